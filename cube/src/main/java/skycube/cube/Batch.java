@@ -1,0 +1,36 @@
+package skycube.cube;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+
+/**
+ * Records as columns, one for each of the schema's fields. Arrays may be longer than needed, and nobody writes to them
+ * once the batch exists.
+ *
+ * @param times each record's own time, before booking
+ */
+public record Batch(int size, long[] times, List<Values> columns) {
+    public sealed interface Values {}
+
+    public record Integers(long[] values) implements Values {}
+
+    /**
+     * Text by dictionary: record {@code i} has entry {@code codes[i]}, and entry {@code e} is the valid UTF-8 in
+     * {@code bytes[offsets[e], offsets[e + 1])}. No two entries are equal.
+     */
+    public record Texts(int entries, byte[] bytes, int[] offsets, int[] codes) implements Values {
+        public String text(int record) {
+            int entry = codes[record];
+            return new String(bytes, offsets[entry], offsets[entry + 1] - offsets[entry], UTF_8);
+        }
+    }
+
+    public long[] integers(Column.Field field) {
+        return ((Integers) columns.get(field.index())).values();
+    }
+
+    public Texts texts(Column.Field field) {
+        return (Texts) columns.get(field.index());
+    }
+}

@@ -1,0 +1,81 @@
+package skycube.cube;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/** A growing buffer of varints and byte strings, which {@link ByteReader} reads back. */
+public final class ByteWriter {
+    private byte[] bytes = new byte[64];
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    public byte[] toArray() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    public ByteWriter oneByte(int value) {
+        reserve(1);
+        bytes[size++] = (byte) value;
+        return this;
+    }
+
+    public ByteWriter flag(boolean value) {
+        return oneByte(value ? 1 : 0);
+    }
+
+    /** Seven bits to a byte, lowest first. A negative number takes ten bytes. */
+    public ByteWriter varint(long value) {
+        reserve(10);
+        long rest = value;
+        for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+            bytes[size++] = (byte) (rest | 0x80);
+        }
+        bytes[size++] = (byte) rest;
+        return this;
+    }
+
+    public ByteWriter signed(long value) {
+        return varint(value << 1 ^ value >> 63);
+    }
+
+    /** Eight bytes, highest first, so that numbers that are not negative sort as their bytes do. */
+    public ByteWriter fixed(long value) {
+        for (int shift = 56; shift >= 0; shift -= 8) {
+            oneByte((int) (value >>> shift));
+        }
+        return this;
+    }
+
+    public ByteWriter raw(byte[] source, int from, int length) {
+        reserve(length);
+        System.arraycopy(source, from, bytes, size, length);
+        size += length;
+        return this;
+    }
+
+    public ByteWriter bytes(byte[] source) {
+        return varint(source.length).raw(source, 0, source.length);
+    }
+
+    public ByteWriter text(String text) {
+        return bytes(text.getBytes(UTF_8));
+    }
+
+    public <T> ByteWriter list(Collection<T> items, Consumer<T> writeItem) {
+        varint(items.size());
+        items.forEach(writeItem);
+        return this;
+    }
+
+    private void reserve(int more) {
+        if (size + more > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+        }
+    }
+}

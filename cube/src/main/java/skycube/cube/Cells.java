@@ -1,0 +1,46 @@
+package skycube.cube;
+
+import java.util.List;
+
+/** Totals by key. */
+public final class Cells extends Totals {
+    private final Keys keys = new Keys();
+
+    public Cells(List<Fold> folds) {
+        super(folds);
+    }
+
+    /** For reading. Add through {@code row}, so that each key gets its totals. */
+    public Keys keys() {
+        return keys;
+    }
+
+    @Override
+    public long memoryBytes() {
+        return super.memoryBytes() + keys.memoryBytes();
+    }
+
+    /** The key's row, added if need be. */
+    public int row(byte[] key, int from, int length) {
+        return ensure(keys.add(key, from, length));
+    }
+
+    public int row(Key key) {
+        return row(key.bytes(), 0, key.length());
+    }
+
+    public int row(Keys other, int otherRow) {
+        return ensure(keys.add(other, otherRow));
+    }
+
+    /** Merges one cell of another table into the cell with its key. */
+    public void add(Cells other, int otherRow) {
+        merge(row(other.keys, otherRow), other, otherRow);
+    }
+
+    public void addAll(Cells other) {
+        for (int row = 0; row < other.size(); row++) {
+            add(other, row);
+        }
+    }
+}

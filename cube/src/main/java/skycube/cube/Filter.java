@@ -1,0 +1,52 @@
+package skycube.cube;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A condition on one record. No column is ever null, so the logic has two values. */
+public sealed interface Filter {
+    Filter ALL = new And(List.of());
+    Filter NONE = new Or(List.of());
+
+    record And(List<Filter> terms) implements Filter {}
+
+    record Or(List<Filter> terms) implements Filter {}
+
+    record Not(Filter term) implements Filter {}
+
+    /** An integer column lies in this closed range. */
+    record Between(Column column, long low, long high) implements Filter {}
+
+    /** A text column is one of these. */
+    record In(Column column, List<String> values) implements Filter {}
+
+    /** A text column sorts before this, or with it if {@code orEqual}, by UTF-8 bytes. */
+    record Before(Column column, String limit, boolean orEqual) implements Filter {}
+
+    /** A text column matches: {@code %} is any text and {@code _} any one code point. Nothing escapes them. */
+    record Like(Column column, String pattern) implements Filter {}
+
+    /** Text that is equal for equal filters only, in every version. */
+    default String canonical() {
+        return switch (this) {
+            case And(var terms) -> join("and", terms.stream().map(Filter::canonical));
+            case Or(var terms) -> join("or", terms.stream().map(Filter::canonical));
+            case Not(var term) -> "not(" + term.canonical() + ")";
+            case Between(var column, long low, long high) -> column.name() + " in " + low + ".." + high;
+            case In(var column, var values) ->
+                join(column.name() + " in", values.stream().map(Filter::quote));
+            case Before(var column, var limit, boolean orEqual) ->
+                column.name() + (orEqual ? " <= " : " < ") + quote(limit);
+            case Like(var column, var pattern) -> column.name() + " like " + quote(pattern);
+        };
+    }
+
+    private static String join(String name, Stream<String> parts) {
+        return parts.collect(Collectors.joining(", ", name + "(", ")"));
+    }
+
+    private static String quote(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+}

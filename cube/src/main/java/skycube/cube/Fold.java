@@ -1,0 +1,46 @@
+package skycube.cube;
+
+/** How two totals of one measure merge. Every fold is exact, commutative and associative. */
+public enum Fold {
+    COUNT(0),
+    SUM(0),
+    MIN(Long.MAX_VALUE),
+    MAX(-1);
+
+    /** As an upper bound, no limit. A sum that would pass it stays at it, and then means "this or more". */
+    public static final long UNBOUNDED = Long.MAX_VALUE;
+
+    private final long identity;
+
+    Fold(long identity) {
+        this.identity = identity;
+    }
+
+    /** The total of no records. */
+    public long identity() {
+        return identity;
+    }
+
+    public boolean isAdditive() {
+        return this == COUNT || this == SUM;
+    }
+
+    public long merge(long a, long b) {
+        return switch (this) {
+            case COUNT, SUM -> add(a, b);
+            case MIN -> Math.min(a, b);
+            case MAX -> Math.max(a, b);
+        };
+    }
+
+    /** Of two totals, the one that has moved further from the identity. */
+    public long furthest(long a, long b) {
+        return this == MIN ? Math.min(a, b) : Math.max(a, b);
+    }
+
+    /** Adds two numbers that are not negative, stopping at {@link #UNBOUNDED}. */
+    public static long add(long a, long b) {
+        long sum = a + b;
+        return sum < 0 ? UNBOUNDED : sum;
+    }
+}

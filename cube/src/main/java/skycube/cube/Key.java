@@ -1,0 +1,125 @@
+package skycube.cube;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Builds a group's key: its columns, one after another, in bytes that sort as the columns do.
+ *
+ * <pre>
+ * text     its UTF-8, with 00 written as 01 01 and 01 as 01 02, then 00
+ * integer  the number of bytes that follow (0 to 8), then the value, high byte first
+ * </pre>
+ */
+public final class Key {
+    private byte[] bytes = new byte[64];
+    private int length;
+
+    /** The buffer, of which the first {@link #length} bytes count. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    public byte[] toArray() {
+        return Arrays.copyOf(bytes, length);
+    }
+
+    public Key clear() {
+        length = 0;
+        return this;
+    }
+
+    public Key text(byte[] utf8, int from, int to) {
+        reserve(2 * (to - from) + 1);
+        for (int at = from; at < to; at++) {
+            byte b = utf8[at];
+            if ((b & 0xfe) == 0) {
+                bytes[length++] = 1;
+                b++;
+            }
+            bytes[length++] = b;
+        }
+        bytes[length++] = 0;
+        return this;
+    }
+
+    public Key text(String text) {
+        byte[] utf8 = text.getBytes(UTF_8);
+        return text(utf8, 0, utf8.length);
+    }
+
+    public Key integer(long value) {
+        reserve(9);
+        int size = (71 - Long.numberOfLeadingZeros(value)) / 8;
+        bytes[length++] = (byte) size;
+        while (size-- > 0) {
+            bytes[length++] = (byte) (value >>> (8 * size));
+        }
+        return this;
+    }
+
+    /** Appends columns that are encoded already. */
+    public Key encoded(byte[] key, int from, int to) {
+        reserve(to - from);
+        System.arraycopy(key, from, bytes, length, to - from);
+        length += to - from;
+        return this;
+    }
+
+    public Key encoded(Keys keys, int row) {
+        reserve(keys.length(row));
+        keys.copy(row, bytes, length);
+        length += keys.length(row);
+        return this;
+    }
+
+    /** Where the column that begins at {@code at} ends. */
+    public static int skip(Column.Type type, byte[] key, int at) {
+        if (type == Column.Type.INTEGER) {
+            return at + 1 + key[at];
+        }
+        int end = at;
+        while (key[end] != 0) {
+            end++;
+        }
+        return end + 1;
+    }
+
+    /** Where the first columns of a key end. */
+    public static int skip(List<Column.Type> types, byte[] key) {
+        int at = 0;
+        for (int column = 0; column < types.size(); column++) {
+            at = skip(types.get(column), key, at);
+        }
+        return at;
+    }
+
+    public static long integerAt(byte[] key, int at) {
+        long value = 0;
+        for (int i = 1; i <= key[at]; i++) {
+            value = value << 8 | (key[at + i] & 0xff);
+        }
+        return value;
+    }
+
+    public static String textAt(byte[] key, int at) {
+        byte[] utf8 = new byte[skip(Column.Type.TEXT, key, at) - at];
+        int size = 0;
+        for (int next = at; key[next] != 0; next++) {
+            utf8[size++] = key[next] == 1 ? (byte) (key[++next] - 1) : key[next];
+        }
+        return new String(utf8, 0, size, UTF_8);
+    }
+
+    private void reserve(int more) {
+        if (length + more > bytes.length) {
+            bytes = Arrays.copyOf(bytes, 2 * (length + more));
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package skycube.cube;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.security.SecureRandom;
+
+/**
+ * A set of byte strings, numbered from 0 in the order of their arrival. Keys are hostile, so the hash has a secret
+ * seed; nothing but speed depends on it.
+ *
+ * <p>One thread may add. Any number may read a set that no longer changes, or a {@link #snapshot}.
+ */
+public final class Keys {
+    public static final int ABSENT = -1;
+
+    private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
+    private static final long HASH_BITS = 0xffff_ffff_0000_0000L;
+
+    private Slab bytes = new Slab(64);
+    /** Key {@code row} lies between words {@code row} and {@code row + 1}. */
+    private Slab offsets = new Slab(64);
+    /** Open addressing. A used slot holds the upper half of the hash, and the row plus one. */
+    private Slab slots = new Slab(64);
+
+    private int slotBits = 3;
+    private int size;
+    private byte[] scratch = new byte[0];
+
+    public int size() {
+        return size;
+    }
+
+    public long memoryBytes() {
+        return bytes.size() + offsets.size() + slots.size();
+    }
+
+    /** The key's row, which is {@code size()} if it is new. */
+    public int add(byte[] key, int from, int length) {
+        long hash = HASHER.hashBytesToLong(key, from, length);
+        long slot = slotOf(hash, key, from, length);
+        int known = (int) slots.word(slot) - 1;
+        if (known != ABSENT) {
+            return known;
+        }
+        long end = offsets.word(size);
+        bytes = bytes.atLeast(end + length);
+        bytes.write(end, key, from, length);
+        offsets = offsets.atLeast(8L * (size + 2));
+        offsets.setWord(++size, end + length);
+        slots.setWord(slot, (hash & HASH_BITS) | size);
+        if (size > 5L << (slotBits - 3)) {
+            rehash();
+        }
+        return size - 1;
+    }
+
+    public int add(byte[] key) {
+        return add(key, 0, key.length);
+    }
+
+    public int add(Keys other, int row) {
+        int length = other.length(row);
+        if (scratch.length < length) {
+            scratch = new byte[2 * length];
+        }
+        other.copy(row, scratch, 0);
+        return add(scratch, 0, length);
+    }
+
+    /** The key's row, or {@link #ABSENT}. */
+    public int find(byte[] key, int from, int length) {
+        return (int) slots.word(slotOf(HASHER.hashBytesToLong(key, from, length), key, from, length)) - 1;
+    }
+
+    public int find(byte[] key) {
+        return find(key, 0, key.length);
+    }
+
+    public int length(int row) {
+        return (int) (offsets.word(row + 1L) - offsets.word(row));
+    }
+
+    public void copy(int row, byte[] target, int at) {
+        bytes.read(offsets.word(row), target, at, length(row));
+    }
+
+    public byte[] get(int row) {
+        byte[] key = new byte[length(row)];
+        copy(row, key, 0);
+        return key;
+    }
+
+    /** Orders two rows by their unsigned bytes, which for a {@link Key} is the order of its columns. */
+    public int compare(int row, int other) {
+        return bytes.compare(offsets.word(row), offsets.word(row + 1L), offsets.word(other), offsets.word(other + 1L));
+    }
+
+    /** The keys so far, at no cost, for another thread to read by row. It cannot find or add. */
+    public Keys snapshot() {
+        var snapshot = new Keys();
+        snapshot.bytes = bytes;
+        snapshot.offsets = offsets;
+        snapshot.slots = new Slab(0);
+        snapshot.size = size;
+        return snapshot;
+    }
+
+    private long slotOf(long hash, byte[] key, int from, int length) {
+        long mask = (1L << slotBits) - 1;
+        for (long slot = hash >>> -slotBits; ; slot = (slot + 1) & mask) {
+            long entry = slots.word(slot);
+            if (entry == 0) {
+                return slot;
+            }
+            int row = (int) entry - 1;
+            if (((entry ^ hash) & HASH_BITS) == 0
+                    && length(row) == length
+                    && bytes.matches(offsets.word(row), key, from, length)) {
+                return slot;
+            }
+        }
+    }
+
+    private void rehash() {
+        Slab old = slots;
+        slots = new Slab(8L << ++slotBits);
+        long mask = (1L << slotBits) - 1;
+        for (long i = 0; i < old.size() / 8; i++) {
+            long entry = old.word(i);
+            if (entry != 0) {
+                long slot = entry >>> -slotBits;
+                while (slots.word(slot) != 0) {
+                    slot = (slot + 1) & mask;
+                }
+                slots.setWord(slot, entry);
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package skycube.cube;
+
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The windows of one length that start at {@code first} and then every {@code slide}. */
+public record Series(long length, long slide, long first) {
+    public Span window(long start) {
+        return new Span(start, start + length);
+    }
+
+    public boolean has(Span window) {
+        return window.length() == length && window.start() >= first && (window.start() - first) % slide == 0;
+    }
+
+    /** The rest of the series, from the first window that ends after that time. */
+    public Series endingAfter(long millis) {
+        long skipped = Math.max(0, Math.floorDiv(millis - length - first, slide) + 1);
+        return new Series(length, slide, first + skipped * slide);
+    }
+
+    /** The windows that start at or before that time, oldest first. */
+    public Stream<Span> begunBy(long millis) {
+        return LongStream.iterate(first, start -> start <= millis, start -> start + slide)
+                .mapToObj(this::window);
+    }
+
+    public Stream<Span> containing(long millis) {
+        return endingAfter(millis).begunBy(millis);
+    }
+}

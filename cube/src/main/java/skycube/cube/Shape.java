@@ -1,0 +1,15 @@
+package skycube.cube;
+
+import java.util.List;
+
+/** As much of a {@link View} as it takes to hold, merge and code its totals. */
+public record Shape(List<Column.Type> keys, List<Fold> folds, int distributions) {
+    public int width() {
+        return folds.size();
+    }
+
+    /** The totals of no records. */
+    public long[] identities() {
+        return folds.stream().mapToLong(Fold::identity).toArray();
+    }
+}

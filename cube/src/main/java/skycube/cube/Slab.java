@@ -1,0 +1,115 @@
+package skycube.cube;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fixed run of zeroed bytes. Small slabs live on the heap. Large ones spill: they map a deleted file in the folder
+ * that the property {@value #SPILL_FOLDER} names, so no number of keys can fill the heap with one table, and the
+ * operating system keeps in memory only what it has room for.
+ */
+public final class Slab {
+    public static final String SPILL_FOLDER = "skycube.spill";
+
+    private static final long MAX_HEAP_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 1 << 28);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+    private final byte @Nullable [] heap;
+    private final MemorySegment segment;
+
+    Slab(long bytes) {
+        heap = bytes <= MAX_HEAP_BYTES ? new byte[(int) bytes] : null;
+        segment = heap != null ? MemorySegment.ofArray(heap) : spill(bytes);
+    }
+
+    long size() {
+        return heap != null ? heap.length : segment.byteSize();
+    }
+
+    long word(long index) {
+        return heap != null
+                ? (long) LONGS.get(heap, (int) index << 3)
+                : segment.getAtIndex(ValueLayout.JAVA_LONG, index);
+    }
+
+    void setWord(long index, long value) {
+        if (heap != null) {
+            LONGS.set(heap, (int) index << 3, value);
+        } else {
+            segment.setAtIndex(ValueLayout.JAVA_LONG, index, value);
+        }
+    }
+
+    void write(long at, byte[] source, int from, int length) {
+        if (heap != null) {
+            System.arraycopy(source, from, heap, (int) at, length);
+        } else {
+            MemorySegment.copy(source, from, segment, ValueLayout.JAVA_BYTE, at, length);
+        }
+    }
+
+    void read(long at, byte[] target, int from, int length) {
+        if (heap != null) {
+            System.arraycopy(heap, (int) at, target, from, length);
+        } else {
+            MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, at, target, from, length);
+        }
+    }
+
+    boolean matches(long at, byte[] other, int from, int length) {
+        if (heap != null) {
+            return Arrays.equals(heap, (int) at, (int) at + length, other, from, from + length);
+        }
+        return MemorySegment.mismatch(segment, at, at + length, MemorySegment.ofArray(other), from, from + length) < 0;
+    }
+
+    /** Compares two ranges as unsigned bytes. */
+    int compare(long from, long to, long otherFrom, long otherTo) {
+        if (heap != null) {
+            return Arrays.compareUnsigned(heap, (int) from, (int) to, heap, (int) otherFrom, (int) otherTo);
+        }
+        long at = MemorySegment.mismatch(segment, from, to, segment, otherFrom, otherTo);
+        if (at < 0 || from + at == to || otherFrom + at == otherTo) {
+            return Long.compare(to - from, otherTo - otherFrom);
+        }
+        return Byte.compareUnsigned(
+                segment.get(ValueLayout.JAVA_BYTE, from + at), segment.get(ValueLayout.JAVA_BYTE, otherFrom + at));
+    }
+
+    /** This slab if it is large enough, or else a larger copy. The original stays readable. */
+    Slab atLeast(long bytes) {
+        if (bytes <= size()) {
+            return this;
+        }
+        var larger = new Slab(Math.max(bytes, 2 * size()));
+        MemorySegment.copy(segment, 0, larger.segment, 0, size());
+        return larger;
+    }
+
+    private static MemorySegment spill(long bytes) {
+        try {
+            Path folder = Path.of(System.getProperty(SPILL_FOLDER, System.getProperty("java.io.tmpdir")));
+            try (var file = FileChannel.open(
+                    Files.createTempFile(folder, "skycube", ".spill"),
+                    StandardOpenOption.READ,
+                    StandardOpenOption.WRITE,
+                    StandardOpenOption.DELETE_ON_CLOSE)) {
+                return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, Arena.ofAuto());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot spill " + bytes + " bytes", e);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package skycube.cube;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a site totals for one shape of query. Queries with equal views share all their work and bytes.
+ *
+ * @param keys the group columns, less those of {@link Column.Location}
+ * @param measures the first is always {@link Measure#RECORDS}, which tells whether a group exists
+ * @param distributions the columns whose values are counted, for percentiles
+ */
+public record View(Filter filter, List<Column> keys, List<Measure> measures, List<Distribution> distributions) {
+    /** A total over the group's records that pass the filter. Only a count has no column. */
+    public record Measure(Fold fold, @Nullable Column column, Filter filter) {
+        public static final Measure RECORDS = new Measure(Fold.COUNT, null, Filter.ALL);
+
+        String canonical() {
+            return fold + "(" + (column == null ? "*" : column.name()) + ")" + where(filter);
+        }
+    }
+
+    /** The values of a column among the group's records that pass the filter. */
+    public record Distribution(Column column, Filter filter) {
+        String canonical() {
+            return "VALUES(" + column.name() + ")" + where(filter);
+        }
+    }
+
+    public View {
+        if (measures.isEmpty() || !measures.getFirst().equals(Measure.RECORDS)) {
+            throw new IllegalArgumentException("a view's first measure must count its records");
+        }
+    }
+
+    /** Text that is equal for equal views only, in every version. */
+    public String canonical() {
+        return Stream.concat(
+                                measures.stream().map(Measure::canonical),
+                                distributions.stream().map(Distribution::canonical))
+                        .collect(Collectors.joining(", ", "[", "]"))
+                + where(filter) + " BY " + keys.stream().map(Column::name).toList();
+    }
+
+    /** Names the view on disk and on the link. It is computed on each call, so keep it. */
+    public long id() {
+        return Digest.of(canonical());
+    }
+
+    public Shape shape() {
+        return new Shape(
+                keys.stream().map(Column::type).toList(),
+                measures.stream().map(Measure::fold).toList(),
+                distributions.size());
+    }
+
+    private static String where(Filter filter) {
+        return filter.equals(Filter.ALL) ? "" : " WHERE " + filter.canonical();
+    }
+}

@@ -1,0 +1,39 @@
+package skycube.hub;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Span;
+import skycube.sql.Row;
+import skycube.sql.Rows;
+
+/**
+ * One revision of one window's answer, as the contract describes it. Immutable, and safe for any thread. Queries with
+ * equal plans share it.
+ *
+ * @param revision safe in a URL
+ * @param rollups rows of {@code rollupColumns}
+ */
+public record Answer(
+        Span window,
+        String revision,
+        boolean isFinal,
+        boolean exact,
+        List<Coverage> sites,
+        List<String> missing,
+        List<String> writtenOff,
+        List<String> columns,
+        Rows rows,
+        @Nullable Map<String, Row.Bounded> unlisted,
+        List<String> rollupColumns,
+        List<Row> rollups) {
+
+    public enum Degradation {
+        TIME,
+        DIMENSIONS,
+        SKETCH
+    }
+
+    public record Coverage(String site, long through, boolean complete, long late, Set<Degradation> degradedBy) {}
+}

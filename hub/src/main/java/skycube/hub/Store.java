@@ -1,0 +1,25 @@
+package skycube.hub;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A hub's disk: byte strings by key, in unsigned order. Safe for any thread. A failure throws, and stops the hub. */
+public interface Store {
+    byte @Nullable [] get(byte[] key);
+
+    /** Visits the entries whose keys begin so, in order. */
+    void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor);
+
+    /** Applies the changes in order, all or none. A crash may lose the newest writes since {@link #sync}, but leaves no gap. */
+    void write(List<Change> changes);
+
+    void sync();
+
+    sealed interface Change {}
+
+    record Put(byte[] key, byte[] value) implements Change {}
+
+    /** Deletes every key that begins so. */
+    record Delete(byte[] prefix) implements Change {}
+}

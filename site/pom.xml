@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 http://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>skycube</groupId>
+    <artifactId>skycube</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>skycube-site</artifactId>
+  <description>A site: its replicated log, its cube and its uplink.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>skycube</groupId>
+      <artifactId>skycube-wire</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

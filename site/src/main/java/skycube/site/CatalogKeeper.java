@@ -1,0 +1,14 @@
+package skycube.site;
+
+import java.util.List;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
+
+/** A site's durable copy of the catalog, from which hubs that lost theirs recover it. */
+public interface CatalogKeeper {
+    /** What is committed. Cheap, and the same object until it changes. */
+    Catalog catalog();
+
+    /** Tries to commit these, without blocking. Success shows in {@link #catalog}; the caller asks again if it does not. */
+    void remember(List<Definition> definitions);
+}

@@ -1,0 +1,53 @@
+package skycube.site;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import skycube.cube.Partial;
+import skycube.cube.Range;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.cube.View;
+
+/**
+ * The cube's upper floor, as the uplink sees it: the totals of the standing queries' views. Every node keeps them, so
+ * that any can take over at once; only the leader cuts. One thread makes these calls, and none of them takes long.
+ */
+public interface Cube {
+    /**
+     * The cube at one position of the log.
+     *
+     * @param increments for each view that is ready, by {@link View#id}: by the start of their slice, the totals of the
+     *     records since the cut before. For a view that was not in that cut they mean nothing. Nobody may write to them.
+     *     A view that drops out of a cut has lost its continuity.
+     */
+    record Cut(long position, long sealedBefore, Map<Long, SortedMap<Long, Partial>> increments) {}
+
+    /** From now on, keeps exactly these views. A new one is ready once it has caught up with the open slices. */
+    void keep(Set<View> views);
+
+    Cut cut();
+
+    /** Stops collecting increments until the next cut, in which every view is then as if new. */
+    void stopCutting();
+
+    /**
+     * The totals of a span as of the latest cut, which the caller then owns. The span must be sealed by that cut, or the
+     * view be in it. Spans that are open go first. Cancelling the future saves the work; it fails if records have expired.
+     */
+    CompletableFuture<Partial> load(View view, Span span);
+
+    /** One {@link Split#of} for each range, in their order. The span must be sealed by the latest cut. */
+    CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges);
+
+    /** As of the latest cut, the starts of the slices that are not sealed and hold records, ascending. */
+    long[] openSlices();
+
+    /** See {@link Records#sealPosition}. */
+    long sealPosition(long millis);
+
+    /** How many late records are booked in the span, as of the latest cut. */
+    long late(Span span);
+}

@@ -1,0 +1,26 @@
+package skycube.site;
+
+import java.util.function.Consumer;
+import skycube.cube.Booked;
+import skycube.cube.Span;
+
+/** The cube's lower floor: the committed records on this node's disk, and the log's seals. Safe for any thread. */
+public interface Records {
+    /**
+     * Hands over, by rising position, each batch up to that position that has a record booked in the span. A batch comes
+     * whole, so it may have others too. The position must be one that a {@link SiteLog.Listener} was told of.
+     */
+    void scan(Span span, long throughPosition, Consumer<Booked> reader);
+
+    /** The position of the first seal at or beyond that time, which must have been sealed. The same on every node. */
+    long sealPosition(long millis);
+
+    /** How many late records are booked in the span, in batches up to that position. */
+    long late(Span span, long throughPosition);
+
+    /** The starts of the slices in the span that hold records, ascending. */
+    long[] slices(Span span);
+
+    /** Records booked before this time may have been deleted. */
+    long keptFrom();
+}

@@ -1,0 +1,75 @@
+package skycube.site;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Batch;
+import skycube.cube.Booked;
+
+/**
+ * One node's handle on the site's replicated log, which is the only truth. Each batch and each seal has a position of
+ * its own. Safe for any thread.
+ */
+public interface SiteLog extends CatalogKeeper, AutoCloseable {
+    /** Hears of committed entries, in order, on one thread, after {@link Records} has them. Blocking slows the log. */
+    interface Listener {
+        /** Comes first, and again whenever the state was replaced: forget what was heard, and go on from here. */
+        void onReset(long position, long sealedBefore);
+
+        void onBatch(Booked batch);
+
+        void onSeal(long position, long sealedBefore);
+    }
+
+    /** Who sent a batch, for exactly-once. {@code bodyHash} tells a retry from another body under the same number. */
+    record Sender(String producer, long sequence, long bodyHash) {}
+
+    /** A line that was not saved, numbered from 1. */
+    record Rejection(int line, String error) {}
+
+    /** @param rejected the first hundred, which are kept so that a retry gets the very same receipt */
+    record Submission(@Nullable Sender sender, Batch batch, List<Rejection> rejected, int rejectedCount) {}
+
+    sealed interface Outcome {}
+
+    /** The batch is fsynced on two nodes. */
+    record Receipt(long position, int saved, int late, long sealedBefore, List<Rejection> rejected, int rejectedCount)
+            implements Outcome {}
+
+    record Conflict(long newestSequence) implements Outcome {}
+
+    /** The batch may or may not be saved. */
+    record Refusal(Trouble trouble, String detail) implements Outcome {}
+
+    enum Trouble {
+        OVERLOADED,
+        UNAVAILABLE,
+        DISK_FULL
+    }
+
+    enum Role {
+        LEADER,
+        FOLLOWER,
+        NOT_SERVING
+    }
+
+    /** @param detail why the node is not serving, and what it waits for */
+    record Health(Role role, String detail) {}
+
+    /** Works at any node. Always completes normally, within a few seconds. */
+    CompletableFuture<Outcome> append(Submission submission);
+
+    Health health();
+
+    /** The term, while this node leads and its listener has heard all that earlier terms committed. Cheap. */
+    OptionalLong leadingTerm();
+
+    /** The site's time: the median of its nodes' clocks, or of two the earlier. Cheap. */
+    long clockMillis();
+
+    Records records();
+
+    @Override
+    void close();
+}

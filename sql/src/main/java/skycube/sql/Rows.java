@@ -1,0 +1,11 @@
+package skycube.sql;
+
+import java.util.List;
+
+/** Rows in their order, a page at a time. Immutable, and safe for any thread. */
+public interface Rows {
+    int count();
+
+    /** Fewer rows than the limit only at the end. */
+    List<Row> page(int offset, int limit);
+}

@@ -1,0 +1,21 @@
+package skycube.wire;
+
+/** An ordered, reliable stream of messages to one authenticated peer, until it closes. No call blocks. */
+public interface Connection {
+    /** The name of the hub or the site (not of its node) at the other end, as its certificate proves. */
+    String peer();
+
+    /** Queues a message. The protocol bounds how much it leaves unacknowledged. Does nothing once closed. */
+    void send(byte[] message);
+
+    /** Drops the connection and all that is queued. The endpoint hears no more of it, not even {@code onClose}. */
+    void close();
+
+    /** When a byte last arrived, even of an unfinished message, as a {@link Now#elapsed}; {@link Now#LONG_AGO} if none has. */
+    long heardAt();
+
+    interface Dialer {
+        /** Returns at once. What is sent waits for the handshake, and a failure shows as {@code onClose}. */
+        Connection dial(String hub);
+    }
+}

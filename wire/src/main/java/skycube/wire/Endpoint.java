@@ -1,0 +1,18 @@
+package skycube.wire;
+
+import skycube.cube.Now;
+
+/**
+ * A site's or a hub's side of the wide-area protocol: a state machine that is told what arrived and what time it is.
+ * One thread makes all calls, under real sockets and in the simulator alike. An exception from any of them is a broken
+ * invariant, and must stop the node.
+ */
+public interface Endpoint {
+    /** The first message of a connection that the peer dialed is all the notice there is of it. */
+    void onMessage(Connection from, byte[] message, Now now);
+
+    void onClose(Connection connection, Now now);
+
+    /** Does what is due. Call it after each round of other calls, and at least every 50 ms. */
+    void poll(Now now);
+}

@@ -1,0 +1,6 @@
+package skycube.wire;
+
+import java.util.List;
+
+/** Facts from one site, applied whole and in the order of their chain, or not at all. */
+public record Frame(List<Report> reports) {}

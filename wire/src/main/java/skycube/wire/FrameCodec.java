@@ -1,0 +1,27 @@
+package skycube.wire;
+
+/**
+ * Codes the frames of one chain. Each end keeps what it has learned from the earlier frames, so a decoder must see every
+ * frame of its encoder, once and in order. Its memory is bounded whatever the keys.
+ */
+public interface FrameCodec {
+    /** What sites and hubs use. */
+    FrameCodec STANDARD = new PlainCodec();
+
+    Encoder encoder();
+
+    Decoder decoder();
+
+    interface Encoder {
+        /** Appends a report to the frame in the making, and returns about how many bytes it took. */
+        int add(Report report);
+
+        /** Ends the frame. */
+        byte[] finish();
+    }
+
+    interface Decoder {
+        /** @throws CorruptException if the frame is damaged or out of step; the decoder is then of no more use */
+        Frame decode(byte[] frame);
+    }
+}

@@ -1,0 +1,37 @@
+package skycube.wire;
+
+import java.util.List;
+import java.util.Optional;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+
+/**
+ * Who is in the cluster, without addresses.
+ *
+ * @param hubs one or two
+ */
+public record Layout(Schema schema, List<String> hubs, List<Site> sites) {
+    /** A site is outside the windows that end by {@code since}, and those that start at {@code until} or later. */
+    public record Site(Place place, String home, long since, long until) {
+        public Site(Place place, String home) {
+            this(place, home, Long.MIN_VALUE, Long.MAX_VALUE);
+        }
+
+        public String name() {
+            return place.site();
+        }
+
+        public boolean existsIn(Span window) {
+            return window.end() > since && window.start() < until;
+        }
+    }
+
+    public Optional<Site> site(String name) {
+        return sites.stream().filter(site -> site.name().equals(name)).findFirst();
+    }
+
+    public Optional<String> otherHub(String hub) {
+        return hubs.stream().filter(other -> !other.equals(hub)).findFirst();
+    }
+}

@@ -1,0 +1,206 @@
+package skycube.wire;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Cells;
+import skycube.cube.Column;
+import skycube.cube.CorruptException;
+import skycube.cube.Fold;
+import skycube.cube.Name;
+import skycube.cube.Partial;
+import skycube.cube.Range;
+import skycube.cube.Series;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Coarse;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
+
+/** Facts as self-contained bytes, field after field, for disks and for messages that have no chain to lean on. */
+public final class Plain {
+    private static final int MAX_PLAIN_BYTES = 1 << 28;
+
+    private Plain() {}
+
+    public static void write(Report report, ByteWriter out) {
+        out.fixed(report.view());
+        write(report.shape(), out);
+        out.varint(report.position())
+                .list(report.series(), series -> write(series, out))
+                .flag(report.slowed());
+        out.list(report.blocks(), block -> {
+            out.list(block.windows(), window -> write(window, out));
+            write(block.totals(), out);
+        });
+        out.list(report.statuses(), status -> write(status, out));
+    }
+
+    public static Report readReport(ByteReader in) {
+        long view = in.fixed();
+        Shape shape = readShape(in);
+        return new Report(
+                view,
+                shape,
+                in.varint(),
+                in.list(() -> readSeries(in)),
+                in.flag(),
+                in.list(() -> new Block(in.list(() -> readSpan(in)), readPartial(shape, in))),
+                in.list(() -> readStatus(shape, in)));
+    }
+
+    public static void write(Status status, ByteWriter out) {
+        write(status.window(), out);
+        Withheld withheld = status.withheld();
+        out.flag(status.fresh()).signed(status.sealedAt()).varint(status.late()).flag(withheld != null);
+        if (withheld != null) {
+            write(withheld.caps(), out);
+            write(withheld.totals(), out);
+            Coarse coarse = withheld.coarse();
+            out.flag(withheld.pressed()).flag(coarse != null);
+            if (coarse != null) {
+                write(coarse.cells(), out);
+                write(coarse.caps(), out);
+            }
+        }
+        out.list(status.splits(), split -> {
+            write(split.range(), out);
+            out.list(
+                    split.pieces(),
+                    piece -> out.varint(piece.low())
+                            .varint(piece.high() - piece.low())
+                            .varint(piece.count()));
+        });
+    }
+
+    public static Status readStatus(Shape shape, ByteReader in) {
+        return new Status(
+                readSpan(in),
+                in.flag(),
+                in.signed(),
+                in.varint(),
+                in.flag() ? readWithheld(shape, in) : null,
+                in.list(() -> new Split(readRange(in), in.list(() -> readPiece(in)))));
+    }
+
+    public static void write(Partial partial, ByteWriter out) {
+        write(partial.groups(), out);
+        partial.histograms().forEach(histogram -> write(histogram, out));
+    }
+
+    public static Partial readPartial(Shape shape, ByteReader in) {
+        Partial partial = Partial.empty(shape);
+        readInto(partial.groups(), in);
+        partial.histograms().forEach(histogram -> readInto(histogram, in));
+        return partial;
+    }
+
+    public static void write(Shape shape, ByteWriter out) {
+        out.list(shape.keys(), type -> out.varint(type.ordinal()))
+                .list(shape.folds(), fold -> out.varint(fold.ordinal()))
+                .varint(shape.distributions());
+    }
+
+    public static Shape readShape(ByteReader in) {
+        return new Shape(
+                in.list(() -> Column.Type.values()[in.below(Column.Type.values().length)]),
+                in.list(() -> Fold.values()[in.below(Fold.values().length)]),
+                in.below(1 << 10));
+    }
+
+    public static void write(Span span, ByteWriter out) {
+        out.signed(span.start() / Span.SLICE_MILLIS).varint(span.length() / Span.SLICE_MILLIS);
+    }
+
+    public static Span readSpan(ByteReader in) {
+        long start = in.signed() * Span.SLICE_MILLIS;
+        return new Span(start, start + in.varint() * Span.SLICE_MILLIS);
+    }
+
+    public static void write(Series series, ByteWriter out) {
+        write(series.window(series.first()), out);
+        out.varint(series.slide() / Span.SLICE_MILLIS - 1);
+    }
+
+    public static Series readSeries(ByteReader in) {
+        Span first = readSpan(in);
+        return new Series(first.length(), (in.below(Integer.MAX_VALUE) + 1L) * Span.SLICE_MILLIS, first.start());
+    }
+
+    public static void write(Range range, ByteWriter out) {
+        out.varint(range.distribution())
+                .bytes(range.group().bytes())
+                .varint(range.low())
+                .varint(range.high() - range.low());
+    }
+
+    public static Range readRange(ByteReader in) {
+        int distribution = in.below(1 << 10);
+        var group = new Name(in.bytes());
+        long low = in.varint();
+        return new Range(distribution, group, low, low + in.varint());
+    }
+
+    public static byte[] compress(byte[] plain) {
+        return Zstd.compress(plain, 1);
+    }
+
+    public static byte[] decompress(byte[] packed) {
+        try {
+            long size = packed.length == 0 ? -1 : Zstd.getFrameContentSize(packed);
+            if (size < 0 || size > MAX_PLAIN_BYTES) {
+                throw new CorruptException("expected a size of 0 to " + MAX_PLAIN_BYTES + " bytes, found " + size);
+            }
+            return Zstd.decompress(packed, (int) size);
+        } catch (ZstdException e) {
+            throw new CorruptException("cannot decompress", e);
+        }
+    }
+
+    private static Withheld readWithheld(Shape shape, ByteReader in) {
+        return new Withheld(
+                readTotals(shape, in),
+                readTotals(shape, in),
+                in.flag(),
+                in.flag() ? new Coarse(readInto(new Cells(shape.folds()), in), readTotals(shape, in)) : null);
+    }
+
+    private static Split.Piece readPiece(ByteReader in) {
+        long low = in.varint();
+        return new Split.Piece(low, low + in.varint(), in.varint());
+    }
+
+    private static void write(Cells cells, ByteWriter out) {
+        out.varint(cells.size());
+        for (int row = 0; row < cells.size(); row++) {
+            out.bytes(cells.keys().get(row));
+            for (int measure = 0; measure < cells.width(); measure++) {
+                out.varint(cells.get(row, measure));
+            }
+        }
+    }
+
+    private static Cells readInto(Cells cells, ByteReader in) {
+        for (int left = in.count(); left > 0; left--) {
+            byte[] key = in.bytes();
+            int row = cells.row(key, 0, key.length);
+            for (int measure = 0; measure < cells.width(); measure++) {
+                cells.set(row, measure, in.varint());
+            }
+        }
+        return cells;
+    }
+
+    private static void write(long[] totals, ByteWriter out) {
+        Arrays.stream(totals).forEach(out::varint);
+    }
+
+    private static long[] readTotals(Shape shape, ByteReader in) {
+        return LongStream.generate(in::varint).limit(shape.width()).toArray();
+    }
+}

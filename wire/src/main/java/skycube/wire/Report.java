@@ -1,0 +1,71 @@
+package skycube.wire;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Cells;
+import skycube.cube.Partial;
+import skycube.cube.Series;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.cube.Split;
+
+/**
+ * News of one view. A site never approximates, it withholds: blocks carry exact totals of records that were not sent
+ * before, and a status bounds what is still held back.
+ *
+ * @param view the {@link View#id}
+ * @param position the place in the site's log that all of this is true for. It never falls within a chain.
+ * @param series the windows that this report speaks for, even without naming them: one of them that it does not name
+ *     has gained no record since the last report. It rarely changes.
+ * @param slowed whether the site reports less often than was asked
+ * @param statuses at most one for a window, in ascending order. A window that has blocks but no status withholds
+ *     nothing, and is otherwise as it was.
+ */
+public record Report(
+        long view,
+        Shape shape,
+        long position,
+        List<Series> series,
+        boolean slowed,
+        List<Block> blocks,
+        List<Status> statuses) {
+
+    /**
+     * Totals to add to each of some windows, in ascending order. Overlapping windows share one block. A group may be
+     * listed with no records, which says that none of it is withheld. The order of cells means nothing.
+     */
+    public record Block(List<Span> windows, Partial totals) {}
+
+    /**
+     * @param fresh whether the window starts over, from nothing, before this report's blocks are added
+     * @param sealedAt the position of the seal that closed the window, or {@link #OPEN}
+     * @param late how many late records are booked in the window
+     * @param withheld null if the hub now has every record's totals
+     */
+    public record Status(
+            Span window,
+            boolean fresh,
+            long sealedAt,
+            long late,
+            @Nullable Withheld withheld,
+            List<Split> splits) {
+        public static final long OPEN = -1;
+    }
+
+    /**
+     * Bounds on what a window still withholds. The groups in this report's blocks withhold nothing.
+     *
+     * @param caps for each measure, the {@link Fold#furthest} total that any one group withholds
+     * @param totals for each measure, all groups' withheld records together
+     * @param pressed whether the link, rather than the hub's wish, set the limit
+     * @param coarse the withheld records by the coarser levels of their keys, if that is worth its bytes
+     */
+    public record Withheld(
+            long[] caps,
+            long[] totals,
+            boolean pressed,
+            @Nullable Coarse coarse) {}
+
+    /** The largest coarse groups of the withheld records, and the caps on any other. */
+    public record Coarse(Cells cells, long[] caps) {}
+}
