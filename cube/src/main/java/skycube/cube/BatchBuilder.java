@@ -1,0 +1,106 @@
+package skycube.cube;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import skycube.cube.Column.Field;
+
+/**
+ * Builds batches record by record: give each field its value once, then call {@link #end}. Once its arrays have grown,
+ * it allocates nothing until {@link #build}, after which it is empty and can be used again. For one thread at a time.
+ */
+public final class BatchBuilder {
+    private static final int FIRST_CAPACITY = 64;
+
+    private final Schema schema;
+    /** By field, then by record. For text, the entry in the field's dictionary. */
+    private final long[][] values;
+
+    private final TextDictionary[] dictionaries;
+    private long[] times = new long[FIRST_CAPACITY];
+    private int size;
+
+    public BatchBuilder(Schema schema) {
+        this.schema = schema;
+        values = new long[schema.fields().size()][FIRST_CAPACITY];
+        dictionaries = new TextDictionary[values.length];
+        Arrays.setAll(dictionaries, _ -> new TextDictionary());
+    }
+
+    /** The number of records that have been ended. */
+    public int size() {
+        return size;
+    }
+
+    public BatchBuilder integer(Field field, long value) {
+        if (value < 0 || value > Column.MAX_INTEGER) {
+            throw new IllegalArgumentException(field.name() + " is outside 0 to 2^40: " + value);
+        }
+        values[field.index()][size] = value;
+        return this;
+    }
+
+    /** The bytes must be valid UTF-8. They are copied if they are new. */
+    public BatchBuilder text(Field field, byte[] utf8, int from, int to) {
+        values[field.index()][size] = dictionaries[field.index()].entryOf(utf8, from, to);
+        return this;
+    }
+
+    public BatchBuilder text(Field field, String text) {
+        byte[] utf8 = text.getBytes(UTF_8);
+        return text(field, utf8, 0, utf8.length);
+    }
+
+    /** Ends the record whose fields were just given. */
+    public BatchBuilder end(long time) {
+        times[size++] = time;
+        if (size == times.length) {
+            times = Arrays.copyOf(times, 2 * size);
+            Arrays.setAll(values, field -> Arrays.copyOf(values[field], 2 * size));
+        }
+        return this;
+    }
+
+    /** Adds a whole record, where speed does not matter: a string or a number for each field, in the schema's order. */
+    public BatchBuilder add(long time, Object... record) {
+        if (record.length != values.length) {
+            throw new IllegalArgumentException("expected " + values.length + " values, found " + record.length);
+        }
+        for (Field field : schema.fields()) {
+            switch (field.type()) {
+                case TEXT -> text(field, (String) record[field.index()]);
+                case INTEGER -> integer(field, ((Number) record[field.index()]).longValue());
+            }
+        }
+        return end(time);
+    }
+
+    /** The records so far, in arrays of their own. The builder starts afresh. */
+    public Batch build() {
+        var batch = new Batch(
+                size,
+                Arrays.copyOf(times, size),
+                schema.fields().stream().map(this::column).toList());
+        clear();
+        return batch;
+    }
+
+    public void clear() {
+        size = 0;
+        for (TextDictionary dictionary : dictionaries) {
+            dictionary.clear();
+        }
+    }
+
+    private Batch.Values column(Field field) {
+        long[] column = values[field.index()];
+        if (field.type() == Column.Type.INTEGER) {
+            return new Batch.Integers(Arrays.copyOf(column, size));
+        }
+        int[] codes = new int[size];
+        for (int record = 0; record < size; record++) {
+            codes[record] = (int) column[record];
+        }
+        return dictionaries[field.index()].toTexts(codes);
+    }
+}

@@ -1,0 +1,150 @@
+package skycube.cube;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * A batch as bytes, for the log and for the disk. One node encodes a batch and three decode it, so decoding is what is
+ * made cheap: numbers are only {@linkplain Packing bit-packed}, and text is compressed once per distinct value.
+ *
+ * <pre>
+ * magic, version  B7 01
+ * size            varint, at most 2^24
+ * fields          varint
+ * times           packed
+ * for each field  00, then its values, packed; or
+ *                 01, the number of entries (varint), their lengths (packed), the records' entries (packed),
+ *                     the length of one zstd frame (varint), and that frame, which holds the entries' bytes
+ * checksum        CRC-32C of all before it, four bytes, high byte first
+ * </pre>
+ *
+ * Decoding checks the checksum and every length and range. That entries are distinct and valid UTF-8 rests on the
+ * checksum alone.
+ */
+public final class BatchCodec {
+    private static final int MAGIC = 0xb7;
+    private static final int VERSION = 1;
+    private static final int INTEGERS = 0;
+    private static final int TEXTS = 1;
+    private static final int MAX_RECORDS = 1 << 24;
+    private static final int MAX_TEXT_BYTES = 1 << 28;
+    private static final int ZSTD_LEVEL = 1;
+
+    private BatchCodec() {}
+
+    public static byte[] encode(Batch batch) {
+        if (batch.size() > MAX_RECORDS) {
+            throw new IllegalArgumentException("a batch holds at most 2^24 records, not " + batch.size());
+        }
+        var out = new ByteWriter().oneByte(MAGIC).oneByte(VERSION);
+        out.varint(batch.size()).varint(batch.columns().size());
+        Packing.write(batch.times(), batch.size(), out);
+        for (Batch.Values column : batch.columns()) {
+            switch (column) {
+                case Batch.Integers(long[] values) -> Packing.write(values, batch.size(), out.oneByte(INTEGERS));
+                case Batch.Texts texts -> writeTexts(texts, batch.size(), out.oneByte(TEXTS));
+            }
+        }
+        byte[] bytes = out.raw(new byte[Integer.BYTES], 0, Integer.BYTES).toArray();
+        ByteBuffer.wrap(bytes).putInt(bytes.length - Integer.BYTES, checksum(bytes));
+        return bytes;
+    }
+
+    /** @throws CorruptException if the bytes are damaged, or were written for a schema with other types of fields */
+    public static Batch decode(Schema schema, byte[] bytes) {
+        var in = new ByteReader(bytes);
+        expect("magic", MAGIC, in.oneByte());
+        expect("version", VERSION, in.oneByte());
+        int size = in.below(MAX_RECORDS + 1);
+        expect("number of fields", schema.fields().size(), in.count());
+        if (in.remaining() < Integer.BYTES) {
+            throw new CorruptException("a batch of " + bytes.length + " bytes has no room for its checksum");
+        }
+        expect("checksum", ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES), checksum(bytes));
+        long[] times = readNumbers(size, in, Long.MIN_VALUE, Long.MAX_VALUE);
+        var columns = new ArrayList<Batch.Values>();
+        for (Column.Field field : schema.fields()) {
+            boolean isText = field.type() == Column.Type.TEXT;
+            expect("type of " + field.name(), isText ? TEXTS : INTEGERS, in.oneByte());
+            columns.add(
+                    isText ? readTexts(size, in) : new Batch.Integers(readNumbers(size, in, 0, Column.MAX_INTEGER)));
+        }
+        expect("bytes after the last field", Integer.BYTES, in.remaining());
+        return new Batch(size, times, List.copyOf(columns));
+    }
+
+    private static void writeTexts(Batch.Texts texts, int size, ByteWriter out) {
+        int[] offsets = texts.offsets();
+        long[] numbers = new long[Math.max(size, texts.entries())];
+        for (int entry = 0; entry < texts.entries(); entry++) {
+            numbers[entry] = offsets[entry + 1] - offsets[entry];
+        }
+        Packing.write(numbers, texts.entries(), out.varint(texts.entries()));
+        for (int record = 0; record < size; record++) {
+            numbers[record] = texts.codes()[record];
+        }
+        Packing.write(numbers, size, out);
+        int length = offsets[texts.entries()] - offsets[0];
+        byte[] frame = new byte[(int) Zstd.compressBound(length)];
+        int used = (int) Zstd.compressByteArray(frame, 0, frame.length, texts.bytes(), offsets[0], length, ZSTD_LEVEL);
+        out.varint(used).raw(frame, 0, used);
+    }
+
+    private static long[] readNumbers(int count, ByteReader in, long least, long most) {
+        Packing packed = Packing.read(count, in);
+        long[] values = new long[count];
+        for (int i = 0; i < count; i++) {
+            values[i] = within(packed.get(i), least, most);
+        }
+        return values;
+    }
+
+    private static Batch.Texts readTexts(int size, ByteReader in) {
+        int entries = in.below(MAX_RECORDS + 1);
+        Packing lengths = Packing.read(entries, in);
+        int[] offsets = new int[entries + 1];
+        for (int entry = 0, end = 0; entry < entries; entry++) {
+            end += (int) within(lengths.get(entry), 0, MAX_TEXT_BYTES - end);
+            offsets[entry + 1] = end;
+        }
+        Packing packed = Packing.read(size, in);
+        int[] codes = new int[size];
+        for (int record = 0; record < size; record++) {
+            codes[record] = (int) within(packed.get(record), 0, entries - 1);
+        }
+        return new Batch.Texts(entries, decompress(in.bytes(), offsets[entries]), offsets, codes);
+    }
+
+    private static byte[] decompress(byte[] frame, int length) {
+        byte[] text = new byte[length];
+        try {
+            expect("length of text", length, Zstd.decompressByteArray(text, 0, length, frame, 0, frame.length));
+        } catch (ZstdException e) {
+            throw new CorruptException("a batch's text does not decompress: " + e.getMessage(), e);
+        }
+        return text;
+    }
+
+    private static int checksum(byte[] bytes) {
+        var crc = new CRC32C();
+        crc.update(bytes, 0, bytes.length - Integer.BYTES);
+        return (int) crc.getValue();
+    }
+
+    private static long within(long value, long least, long most) {
+        if (value < least || value > most) {
+            throw new CorruptException("in a batch: expected " + least + " to " + most + ", found " + value);
+        }
+        return value;
+    }
+
+    private static void expect(String what, long expected, long found) {
+        if (expected != found) {
+            throw new CorruptException("a batch's " + what + ": expected " + expected + ", found " + found);
+        }
+    }
+}

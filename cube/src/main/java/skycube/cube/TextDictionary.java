@@ -1,0 +1,78 @@
+package skycube.cube;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.security.SecureRandom;
+import java.util.Arrays;
+
+/** Numbers the distinct texts of one column of a batch, in the order of their first appearance. */
+final class TextDictionary {
+    /** Texts come from the open internet, so nobody may know which collide. No output depends on the seed. */
+    private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
+
+    /** Open addressing, at most a quarter full. A slot is 0, or half of the hash above the entry's number plus 1. */
+    private long[] slots = new long[64];
+
+    private byte[] bytes = new byte[256];
+    private int[] offsets = new int[slots.length / 4 + 1];
+    private int entries;
+
+    int entryOf(byte[] text, int from, int to) {
+        int hash = (int) HASHER.hashBytesToLong(text, from, to - from);
+        int mask = slots.length - 1;
+        int at = hash & mask;
+        for (long slot = slots[at]; slot != 0; slot = slots[at]) {
+            int entry = (int) slot - 1;
+            if ((int) (slot >>> 32) == hash
+                    && Arrays.equals(bytes, offsets[entry], offsets[entry + 1], text, from, to)) {
+                return entry;
+            }
+            at = (at + 1) & mask;
+        }
+        slots[at] = (long) hash << 32 | (entries + 1);
+        return append(text, from, to - from);
+    }
+
+    Batch.Texts toTexts(int[] codes) {
+        return new Batch.Texts(
+                entries, Arrays.copyOf(bytes, offsets[entries]), Arrays.copyOf(offsets, entries + 1), codes);
+    }
+
+    void clear() {
+        if (slots.length > 64 * (entries + 16)) {
+            slots = new long[slots.length / 4]; // One huge batch must not make all later ones pay for clearing.
+        } else {
+            Arrays.fill(slots, 0);
+        }
+        entries = 0;
+    }
+
+    private int append(byte[] text, int from, int length) {
+        int start = offsets[entries];
+        if (start + length > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(start + length, 2 * bytes.length));
+        }
+        System.arraycopy(text, from, bytes, start, length);
+        offsets[++entries] = start + length;
+        if (4 * entries == slots.length) {
+            grow();
+        }
+        return entries - 1;
+    }
+
+    private void grow() {
+        long[] old = slots;
+        slots = new long[2 * old.length];
+        offsets = Arrays.copyOf(offsets, slots.length / 4 + 1);
+        int mask = slots.length - 1;
+        for (long slot : old) {
+            if (slot != 0) {
+                int at = (int) (slot >>> 32) & mask;
+                while (slots[at] != 0) {
+                    at = (at + 1) & mask;
+                }
+                slots[at] = slot;
+            }
+        }
+    }
+}
