@@ -1,0 +1,91 @@
+package skycube.site.views;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Panes as the files of one folder, which holds nothing else. */
+public final class FolderPaneStore implements PaneStore {
+    private static final String DRAFT_SUFFIX = ".draft";
+
+    private final Path folder;
+
+    /** Makes the folder if need be, and removes the drafts that a crash left in it. */
+    public FolderPaneStore(Path folder) throws IOException {
+        this.folder = Files.createDirectories(folder);
+        try (var drafts = Files.newDirectoryStream(folder, "*" + DRAFT_SUFFIX)) {
+            for (Path draft : drafts) {
+                Files.delete(draft);
+            }
+        }
+    }
+
+    @Override
+    public SortedMap<String, Long> list() throws IOException {
+        var sizes = new TreeMap<String, Long>();
+        try (var files =
+                Files.newDirectoryStream(folder, file -> !file.toString().endsWith(DRAFT_SUFFIX))) {
+            for (Path file : files) {
+                sizes.put(file.getFileName().toString(), Files.size(file));
+            }
+        }
+        return sizes;
+    }
+
+    // Streams, not channels: a channel copies through a direct buffer of the same size, and keeps one for each thread.
+    @Override
+    public Draft create(String name) throws IOException {
+        Path draft = folder.resolve(name + DRAFT_SUFFIX);
+        var out = new FileOutputStream(draft.toFile());
+        return new Draft() {
+            @Override
+            public void append(byte[] bytes) throws IOException {
+                out.write(bytes);
+            }
+
+            @Override
+            public void publish(boolean durable) throws IOException {
+                if (durable) {
+                    out.getFD().sync();
+                }
+                Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+                if (durable) {
+                    syncFolder();
+                }
+            }
+
+            @Override
+            public void close() throws IOException {
+                out.close();
+                Files.deleteIfExists(draft);
+            }
+        };
+    }
+
+    @Override
+    public byte[] read(String name, long offset, int length) throws IOException {
+        try (var file = new RandomAccessFile(folder.resolve(name).toFile(), "r")) {
+            byte[] bytes = new byte[length];
+            file.seek(offset);
+            file.readFully(bytes);
+            return bytes;
+        }
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.deleteIfExists(folder.resolve(name));
+    }
+
+    private void syncFolder() throws IOException {
+        try (var entries = FileChannel.open(folder)) {
+            entries.force(true);
+        }
+    }
+}

@@ -1,0 +1,9 @@
+/**
+ * The cube's upper floor: the totals of each standing query's view, slice by slice. {@link skycube.site.views.SiteCube}
+ * is the way in.
+ *
+ * <p>Open slices are totalled in memory as the log commits. Sealed slices go to pane files, which are rolled up to
+ * minutes and hours. All of it is derived: whatever is missing, damaged or too large to hold is computed again from the
+ * records, so trouble here costs time and never a right answer.
+ */
+package skycube.site.views;
