@@ -22,6 +22,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- bin/skycube builds elsewhere, so that it never disturbs a build or a test that is under way. -->
+    <output>target</output>
   </properties>
 
   <dependencyManagement>
@@ -90,7 +92,12 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output}</directory>
     <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.9.0</version>
+      </plugin>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
         <version>3.5.0</version>

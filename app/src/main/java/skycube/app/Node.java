@@ -1,0 +1,91 @@
+package skycube.app;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import skycube.app.http.HttpServer;
+import skycube.app.http.Routes;
+import skycube.app.link.LinkLoop;
+import skycube.app.link.TlsDialer;
+import skycube.app.security.Identity;
+import skycube.app.security.Secrets;
+import skycube.app.security.Tls;
+import skycube.app.security.Tokens;
+import skycube.app.topology.Address;
+import skycube.app.topology.Topology;
+import skycube.wire.Connection;
+
+/**
+ * What a site node and a hub both start from.
+ *
+ * @param bindHost where to listen, if not on the topology's hosts
+ */
+public record Node(
+        Topology topology,
+        Identity identity,
+        DataFolder data,
+        @Nullable String bindHost) {
+    public static Node open(Topology topology, Identity.Role role, String name, Path data, @Nullable String bindHost) {
+        var identity = Identity.allIn(topology).stream()
+                .filter(each -> each.role() == role && each.node().equals(name))
+                .findFirst()
+                .orElseThrow(
+                        () -> new Failure("the topology has no %s node named \"%s\"".formatted(role.word(), name)));
+        return new Node(topology, identity, DataFolder.lock(data, identity.toString()), bindHost);
+    }
+
+    public String name() {
+        return identity.node();
+    }
+
+    /** Only for a site node. */
+    public Topology.Site site() {
+        return topology.site(identity.member());
+    }
+
+    public Secrets secrets() {
+        return new Secrets(topology.secrets());
+    }
+
+    /** For the log's port, both ways: it trusts the nodes of this site alone. */
+    public Tls logTls() {
+        var site = site();
+        return tls(peer ->
+                peer.role() == Identity.Role.SITE && peer.member().equals(site.name()) && site.hasNode(peer.node()));
+    }
+
+    /** For a hub's link port: it trusts the topology's site nodes and the other hub. */
+    public Tls linkTls() {
+        var peers = new HashSet<>(Identity.allIn(topology));
+        peers.remove(identity);
+        return tls(peers::contains);
+    }
+
+    /** Dials hubs, by way of this node's {@code via} if it has one, and checks that the right hub answers. */
+    public Connection.Dialer dialer(LinkLoop loop) {
+        var via = identity.role() == Identity.Role.HUB ? topology.hub(name()).via() : site().via();
+        var routes = new HashMap<String, TlsDialer.Route>();
+        for (Topology.Hub hub : topology.hubs()) {
+            var tls = tls(Identity.hub(hub.name())::equals);
+            routes.put(hub.name(), new TlsDialer.Route(via.getOrDefault(hub.name(), hub.link()), tls.context()));
+        }
+        return new TlsDialer(loop, routes);
+    }
+
+    /** Where to listen for one of this node's addresses. */
+    public Address listenOn(Address address) {
+        return bindHost == null ? address : new Address(bindHost, address.port());
+    }
+
+    /** Serves the routes on this node's HTTP port. */
+    public HttpServer serve(Routes routes) {
+        var tls = topology.https() ? new Tls(secrets(), secrets().httpsCredential(name()), _ -> false).context() : null;
+        return new HttpServer(listenOn(topology.httpOf(name())), tls, new Tokens(secrets()), routes);
+    }
+
+    private Tls tls(Predicate<Identity> trusted) {
+        return new Tls(secrets(), secrets().credential(name()), trusted);
+    }
+}

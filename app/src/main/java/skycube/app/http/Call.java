@@ -1,0 +1,151 @@
+package skycube.app.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Fields;
+import org.jspecify.annotations.Nullable;
+import skycube.app.topology.Setting;
+
+/** One request and its reply. Whatever reads the request throws a {@link Problem} if the client got it wrong. */
+public final class Call {
+    private static final int MAX_JSON_BYTES = 128 << 10;
+
+    private final Request request;
+    private final Response response;
+    private final Map<String, String> segments;
+    private final Supplier<String> authorize;
+    private @Nullable Fields parameters;
+
+    Call(Request request, Response response, Map<String, String> segments, Supplier<String> authorize) {
+        this.request = request;
+        this.response = response;
+        this.segments = segments;
+        this.authorize = authorize;
+    }
+
+    /** The name of the token's bearer. It checks the token again, so a long reply can notice that it was revoked. */
+    public String bearer() {
+        return authorize.get();
+    }
+
+    /** The part of the path that the route's {@code {name}} stands for. */
+    public String segment(String name) {
+        return requireNonNull(segments.get(name), name);
+    }
+
+    public @Nullable String header(String name) {
+        return request.getHeaders().get(name);
+    }
+
+    public @Nullable String parameter(String name) {
+        if (parameters == null) {
+            try {
+                parameters = Request.extractQueryParameters(request);
+            } catch (RuntimeException _) {
+                throw new Problem(400, "the URL's parameters are not well encoded");
+            }
+        }
+        return parameters.getValue(name);
+    }
+
+    public OptionalLong number(String parameter) {
+        String text = parameter(parameter);
+        return text == null ? OptionalLong.empty() : OptionalLong.of(wholeNumber(parameter, text));
+    }
+
+    public static long wholeNumber(String name, String text) {
+        if (!text.matches("\\d{1,15}")) {
+            throw new Problem(400, name + ": expected a whole number that is not negative, found \"" + text + "\"");
+        }
+        return Long.parseLong(text);
+    }
+
+    /** As the client declared it, or -1. */
+    public long bodyLength() {
+        return request.getLength();
+    }
+
+    /** The body as it was sent. Reading it into a buffer that is used again saves {@link #body}'s allocation. */
+    public InputStream bodyStream() {
+        return Content.Source.asInputStream(request);
+    }
+
+    /** The body as it was sent, or 413. */
+    public byte[] body(int maxBytes) throws IOException {
+        long length = bodyLength();
+        if (length <= maxBytes) {
+            byte[] bytes = length < 0 ? bodyStream().readNBytes(maxBytes + 1) : readExactly((int) length);
+            if (bytes.length <= maxBytes) {
+                return bytes;
+            }
+        }
+        throw new Problem(413, "the body may be " + maxBytes + " bytes at most");
+    }
+
+    /** The body, which must be a JSON object with no other keys than these. Read it within {@link Problem#ifInvalid}. */
+    public Setting json(String... keys) throws IOException {
+        try {
+            JsonNode document = Json.MAPPER.readTree(body(MAX_JSON_BYTES));
+            return Problem.ifInvalid(() -> Setting.root(document).allowing(keys));
+        } catch (JsonProcessingException | java.io.CharConversionException e) {
+            throw new Problem(
+                    400,
+                    "the body is not JSON: "
+                            + (e instanceof JsonProcessingException json ? json.getOriginalMessage() : e.getMessage()));
+        }
+    }
+
+    public Call replyHeader(String name, String value) {
+        response.getHeaders().put(name, value);
+        return this;
+    }
+
+    public void reply(int status, JsonNode body) throws IOException {
+        reply(status, "application/json", Json.MAPPER.writeValueAsBytes(body));
+    }
+
+    public void reply(int status, String contentType, byte[] body) throws IOException {
+        response.setStatus(status);
+        replyHeader("Content-Type", contentType);
+        Content.Sink.write(response, true, ByteBuffer.wrap(body));
+    }
+
+    public void replyNoContent() {
+        response.setStatus(204);
+    }
+
+    /**
+     * Begins a 200 of unknown length. Each write goes straight to the socket and waits for room. Do not close it: the
+     * reply ends when the handler returns, and is broken off if it throws, so that a part never passes for the whole.
+     */
+    public OutputStream stream(String contentType) {
+        replyHeader("Content-Type", contentType);
+        return Content.Sink.asOutputStream(response);
+    }
+
+    /** Breaks the connection, and so wakes a blocked write. Any thread may call it. */
+    public void disconnect() {
+        request.getConnectionMetaData().getConnection().getEndPoint().close();
+    }
+
+    private byte[] readExactly(int length) throws IOException {
+        var bytes = new byte[length];
+        if (bodyStream().readNBytes(bytes, 0, length) < length) {
+            throw new EOFException("the body ended early");
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,52 @@
+package skycube.app.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** One scrape, in Prometheus's text format. Samples may be added in any order; labels come as name, value, name, value. */
+public final class Metrics {
+    public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private final Map<String, StringBuilder> families = new LinkedHashMap<>();
+
+    public void gauge(String name, String help, double value, String... labels) {
+        sample(name, "gauge", help, value, labels);
+    }
+
+    public void flag(String name, String help, boolean value, String... labels) {
+        gauge(name, help, value ? 1 : 0, labels);
+    }
+
+    public void counter(String name, String help, double value, String... labels) {
+        sample(name, "counter", help, value, labels);
+    }
+
+    public byte[] toBytes() {
+        return String.join("", families.values()).getBytes(UTF_8);
+    }
+
+    private void sample(String name, String type, String help, double value, String... labels) {
+        StringBuilder family = families.computeIfAbsent(
+                name, _ -> new StringBuilder("# HELP %s %s\n# TYPE %s %s\n".formatted(name, help, name, type)));
+        family.append(name);
+        for (int i = 0; i < labels.length; i += 2) {
+            String escaped =
+                    labels[i + 1].replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
+            family.append(i == 0 ? '{' : ',')
+                    .append(labels[i])
+                    .append("=\"")
+                    .append(escaped)
+                    .append('"');
+        }
+        family.append(labels.length == 0 ? " " : "} ").append(text(value)).append('\n');
+    }
+
+    private static String text(double value) {
+        if (Double.isInfinite(value)) {
+            return value > 0 ? "+Inf" : "-Inf";
+        }
+        return value == (long) value ? Long.toString((long) value) : Double.toString(value);
+    }
+}

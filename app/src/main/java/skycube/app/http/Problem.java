@@ -1,0 +1,55 @@
+package skycube.app.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.function.Supplier;
+import skycube.sql.SqlException;
+
+/** A reply in the form of RFC 9457. Throw it from a handler. Those that invite a retry get {@code Retry-After}. */
+public final class Problem extends RuntimeException {
+    private final int status;
+    private final transient ObjectNode body;
+
+    /** @param detail what was wrong and how to mend it */
+    public Problem(int status, String detail) {
+        super(detail, null, false, false);
+        this.status = status;
+        this.body = Json.object()
+                .put("type", "about:blank")
+                .put("title", org.eclipse.jetty.http.HttpStatus.getMessage(status))
+                .put("status", status)
+                .put("detail", detail);
+    }
+
+    public static Problem of(SqlException cause) {
+        return new Problem(400, String.valueOf(cause.getMessage()))
+                .with("line", cause.line())
+                .with("column", cause.column());
+    }
+
+    /** Runs code that reads a client's input, and turns its {@link IllegalArgumentException} into a 400. */
+    public static <T> T ifInvalid(Supplier<T> reading) {
+        try {
+            return reading.get();
+        } catch (IllegalArgumentException e) {
+            throw new Problem(400, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Adds a member to the reply. */
+    public Problem with(String name, Object value) {
+        body.putPOJO(name, value);
+        return this;
+    }
+
+    public int status() {
+        return status;
+    }
+
+    ObjectNode body() {
+        return body;
+    }
+
+    boolean invitesRetry() {
+        return status == 429 || status == 503 || status == 507;
+    }
+}

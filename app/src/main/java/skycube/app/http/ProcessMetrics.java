@@ -1,0 +1,56 @@
+package skycube.app.http;
+
+import skycube.app.Failure;
+import skycube.app.Main;
+import skycube.app.Node;
+import skycube.app.security.Credential;
+import skycube.app.security.Identity;
+
+/** The metrics that every node has. */
+final class ProcessMetrics {
+    private ProcessMetrics() {}
+
+    static void report(Node node, Metrics metrics) {
+        Identity identity = node.identity();
+        metrics.gauge(
+                "skycube_node_info",
+                "This node's names and version.",
+                1,
+                "role",
+                identity.role().word(),
+                "member",
+                identity.member(),
+                "node",
+                identity.node(),
+                "version",
+                Main.VERSION);
+        var runtime = Runtime.getRuntime();
+        metrics.gauge(
+                "skycube_heap_used_bytes",
+                "Heap in use, garbage included.",
+                runtime.totalMemory() - runtime.freeMemory());
+        metrics.gauge("skycube_heap_max_bytes", "The most that the heap may grow to.", runtime.maxMemory());
+        ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .ifPresent(cpu -> metrics.counter(
+                        "process_cpu_seconds_total", "Processor time of this process.", cpu.toMillis() / 1e3));
+        var disk = node.data().path().toFile();
+        metrics.gauge("skycube_disk_free_bytes", "Room left on the data folder's disk.", disk.getUsableSpace());
+        metrics.gauge("skycube_disk_size_bytes", "The size of the data folder's disk.", disk.getTotalSpace());
+        metrics.gauge(
+                "skycube_certificate_expiry_timestamp_seconds",
+                "When this node's certificate expires; 0 if its file cannot be read.",
+                expiryMillis(node) / 1e3);
+    }
+
+    private static long expiryMillis(Node node) {
+        try {
+            return Credential.readCertificate(node.secrets().credential(node.name()))
+                    .getNotAfter()
+                    .getTime();
+        } catch (Failure _) {
+            return 0;
+        }
+    }
+}

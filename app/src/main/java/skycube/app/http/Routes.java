@@ -1,0 +1,82 @@
+package skycube.app.http;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import skycube.app.Node;
+
+/** Which handler serves which request, and who may ask. Complete it before the server starts. */
+public final class Routes {
+    public enum Access {
+        PUBLIC,
+        INGEST,
+        OPERATOR
+    }
+
+    public interface Handler {
+        /** Replies, or throws a {@link Problem} or an {@link SqlException}. An IOException means that the client is gone. */
+        void handle(Call call) throws IOException, InterruptedException;
+    }
+
+    /** @param template a path in which {@code {name}} stands for any one segment */
+    public record Route(String method, String template, Access access, Handler handler) {}
+
+    record Match(Route route, Map<String, String> segments) {}
+
+    private final List<Route> routes = new ArrayList<>();
+
+    public Routes add(String method, String template, Access access, Handler handler) {
+        routes.add(new Route(method, template, access, handler));
+        return this;
+    }
+
+    /** @param role gives {@code leader}, {@code follower} or {@code hub}, or throws a 503 that says why not */
+    public Routes health(Supplier<String> role) {
+        return add(
+                "GET",
+                "/health",
+                Access.PUBLIC,
+                call -> call.reply(200, Json.object().put("role", role.get())));
+    }
+
+    /** @param source adds the role's metrics to those of every process */
+    public Routes metrics(Node node, Consumer<Metrics> source) {
+        return add("GET", "/metrics", Access.PUBLIC, call -> {
+            var metrics = new Metrics();
+            ProcessMetrics.report(node, metrics);
+            source.accept(metrics);
+            call.reply(200, Metrics.CONTENT_TYPE, metrics.toBytes());
+        });
+    }
+
+    public List<Route> all() {
+        return List.copyOf(routes);
+    }
+
+    /** The routes for a path, of any method. */
+    List<Match> matching(String path) {
+        String[] segments = path.split("/", -1);
+        return routes.stream().flatMap(route -> match(route, segments).stream()).toList();
+    }
+
+    private static Optional<Match> match(Route route, String[] segments) {
+        String[] wanted = route.template().split("/", -1);
+        if (wanted.length != segments.length) {
+            return Optional.empty();
+        }
+        var named = new HashMap<String, String>();
+        for (int i = 0; i < wanted.length; i++) {
+            if (wanted[i].startsWith("{") && !segments[i].isEmpty()) {
+                named.put(wanted[i].substring(1, wanted[i].length() - 1), segments[i]);
+            } else if (!wanted[i].equals(segments[i])) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(new Match(route, named));
+    }
+}

@@ -1,0 +1,107 @@
+package skycube.app.link;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import skycube.app.Clock;
+import skycube.app.Halt;
+import skycube.app.http.Metrics;
+import skycube.cube.Now;
+import skycube.wire.Endpoint;
+
+/** Drives an {@link Endpoint} on one thread. A turn takes what has arrived, polls, and then sends all that was queued. */
+public final class LinkLoop implements AutoCloseable {
+    private static final long POLL_MILLIS = 50;
+    /** So that polling and sending get their share however much arrives. */
+    private static final long MAX_TURN_MILLIS = 20;
+
+    interface Event {
+        void happen(Endpoint endpoint, Now now);
+    }
+
+    /** Bounded by those who fill it: a reader waits for room, and a caller waits for its result. */
+    private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+
+    private final Set<TlsConnection> unflushed = new LinkedHashSet<>();
+    private final Set<TlsConnection> open = ConcurrentHashMap.newKeySet();
+    private final LinkCounters counters = new LinkCounters();
+    private final Consumer<Throwable> onFailure;
+    private volatile boolean closed;
+
+    /** An exception on this loop stops the process. */
+    public LinkLoop() {
+        this(Halt::because);
+    }
+
+    public LinkLoop(Consumer<Throwable> onFailure) {
+        this.onFailure = onFailure;
+    }
+
+    /** From here on, only the loop's thread may touch the endpoint. */
+    public void start(Endpoint endpoint) {
+        Thread.ofPlatform().name("link-loop").daemon().start(() -> {
+            try {
+                while (!closed) {
+                    turn(endpoint);
+                }
+            } catch (Throwable cause) {
+                onFailure.accept(cause);
+            } finally {
+                open.forEach(TlsConnection::abort);
+            }
+        });
+    }
+
+    /** Makes a call on the loop's thread, for any other. An exception from it is as fatal as the endpoint's own. */
+    public <T> CompletableFuture<T> submit(Function<Now, T> call) {
+        var result = new CompletableFuture<T>();
+        post((_, now) -> result.complete(call.apply(now)));
+        return result;
+    }
+
+    public void report(Metrics metrics) {
+        counters.report(metrics, open.size());
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    void post(Event event) {
+        events.add(event);
+    }
+
+    void flushAfterTurn(TlsConnection connection) {
+        unflushed.add(connection);
+    }
+
+    Set<TlsConnection> open() {
+        return open;
+    }
+
+    LinkCounters counters() {
+        return counters;
+    }
+
+    private void turn(Endpoint endpoint) throws InterruptedException {
+        Event event = events.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
+        Now began = Clock.now();
+        Now now = began;
+        while (event != null) {
+            event.happen(endpoint, now);
+            now = Clock.now();
+            event = now.since(began.elapsed()) < MAX_TURN_MILLIS ? events.poll() : null;
+        }
+        endpoint.poll(now);
+        unflushed.forEach(TlsConnection::flush);
+        unflushed.clear();
+        counters.turnTook(Clock.elapsed() - began.elapsed());
+    }
+}

@@ -1,0 +1,192 @@
+package skycube.app.link;
+
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.util.Arrays;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLSocket;
+import skycube.app.Clock;
+import skycube.cube.ByteWriter;
+import skycube.cube.Now;
+import skycube.wire.Connection;
+
+/**
+ * One link. Inside TLS, each message is its length as a varint and then its bytes; TLS supplies the checksum, and the
+ * messages carry the protocol's version. All that one turn of the loop sends goes out in one write.
+ */
+final class TlsConnection implements Connection {
+    static final int MAX_MESSAGE_BYTES = 32 << 20;
+    /** The reader stops, and so TCP stops the peer, while this much waits for the loop. */
+    private static final int MAX_WAITING_BYTES = 1 << 20;
+    /** What a waiting message is charged beyond its length, so that empty ones are bounded too. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 128;
+    /** The protocol leaves far less unacknowledged. A peer that makes it queue more is dropped. */
+    private static final long MAX_UNSENT_BYTES = 4L * MAX_MESSAGE_BYTES;
+
+    private static final int READ_BYTES = 16 << 10;
+    private static final byte[] END = new byte[0];
+
+    private final LinkLoop loop;
+    private final String peer;
+    private final Socket socket;
+    private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
+    private final BlockingQueue<byte[]> unsent = new LinkedBlockingQueue<>();
+    private final AtomicLong unsentBytes = new AtomicLong();
+    private volatile long heardAt = Now.LONG_AGO;
+    private volatile boolean aborted;
+
+    // The loop's thread alone touches these.
+    private ByteWriter thisTurn = new ByteWriter();
+    private boolean knownToEndpoint;
+    private boolean closed;
+
+    /** @param socket the one below TLS: closing it never blocks, and wakes both threads */
+    TlsConnection(LinkLoop loop, String peer, Socket socket, boolean dialed) {
+        this.loop = loop;
+        this.peer = peer;
+        this.socket = socket;
+        this.knownToEndpoint = dialed;
+        loop.open().add(this);
+    }
+
+    @Override
+    public String peer() {
+        return peer;
+    }
+
+    @Override
+    public void send(byte[] message) {
+        if (message.length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("a message of " + message.length + " bytes is over the link's limit");
+        }
+        if (!closed) {
+            thisTurn.bytes(message);
+            loop.flushAfterTurn(this);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        abort();
+    }
+
+    @Override
+    public long heardAt() {
+        return heardAt;
+    }
+
+    void flush() {
+        byte[] bytes = thisTurn.toArray();
+        thisTurn = new ByteWriter();
+        if (unsentBytes.addAndGet(bytes.length) > MAX_UNSENT_BYTES) {
+            fail(new IOException("it has stopped reading"));
+        } else if (!aborted) {
+            unsent.add(bytes);
+        }
+    }
+
+    /** Reads until the connection ends, on the calling thread, and writes on another. */
+    void run(SSLSocket tls) {
+        Thread.startVirtualThread(() -> writeAll(tls));
+        try {
+            var in = new BufferedInputStream(tls.getInputStream(), READ_BYTES);
+            while (!aborted) {
+                deliver(readMessage(in));
+            }
+        } catch (IOException | InterruptedException e) {
+            fail(e);
+        }
+    }
+
+    void fail(Exception cause) {
+        if (!aborted) {
+            loop.counters().failed(peer, cause.toString());
+        }
+        abort();
+        loop.post((endpoint, now) -> {
+            boolean isNews = knownToEndpoint && !closed;
+            closed = true;
+            if (isNews) {
+                endpoint.onClose(this, now);
+            }
+        });
+    }
+
+    void abort() {
+        aborted = true;
+        loop.open().remove(this);
+        unsent.clear();
+        unsent.add(END);
+        Handshake.drop(socket);
+    }
+
+    private void deliver(byte[] message) throws InterruptedException {
+        int charge = Math.min(message.length + MESSAGE_OVERHEAD_BYTES, MAX_WAITING_BYTES);
+        room.acquire(charge);
+        loop.post((endpoint, now) -> {
+            room.release(charge);
+            if (!closed) {
+                knownToEndpoint = true;
+                endpoint.onMessage(this, message, now);
+            }
+        });
+    }
+
+    /** Grows with what arrives, so that a length alone reserves no memory. */
+    private byte[] readMessage(InputStream in) throws IOException {
+        int length = readLength(in);
+        var message = new byte[Math.min(length, READ_BYTES)];
+        for (int filled = 0; filled < length; ) {
+            if (filled == message.length) {
+                message = Arrays.copyOf(message, Math.min(length, 4 * filled));
+            }
+            int count = heard(in.read(message, filled, Math.min(READ_BYTES, message.length - filled)));
+            loop.counters().bytesReceived.add(count);
+            filled += count;
+        }
+        return message;
+    }
+
+    private int readLength(InputStream in) throws IOException {
+        int length = 0;
+        for (int shift = 0; shift < 28; shift += 7) {
+            int next = heard(in.read());
+            loop.counters().bytesReceived.increment();
+            length |= (next & 0x7f) << shift;
+            if (next < 0x80 && length <= MAX_MESSAGE_BYTES) {
+                return length;
+            } else if (length > MAX_MESSAGE_BYTES) {
+                break;
+            }
+        }
+        throw new IOException("it announced a message of over " + MAX_MESSAGE_BYTES + " bytes");
+    }
+
+    private int heard(int result) throws EOFException {
+        if (result < 0) {
+            throw new EOFException("it closed the connection");
+        }
+        heardAt = Clock.elapsed();
+        return result;
+    }
+
+    private void writeAll(SSLSocket tls) {
+        try {
+            for (byte[] bytes = unsent.take(); !aborted; bytes = unsent.take()) {
+                tls.getOutputStream().write(bytes);
+                unsentBytes.addAndGet(-bytes.length);
+                loop.counters().bytesSent.add(bytes.length);
+                loop.counters().writes.increment();
+            }
+        } catch (IOException | InterruptedException e) {
+            fail(e);
+        }
+    }
+}

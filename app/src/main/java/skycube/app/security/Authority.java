@@ -1,0 +1,109 @@
+package skycube.app.security;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's certificate authority. All keys are P-256, and a node's certificate holds nothing but its name. */
+public record Authority(Credential credential) {
+    private static final X500Principal NAME = new X500Principal("CN=skycube");
+    private static final Duration LIFE = Duration.ofDays(30 * 365);
+    /** A new certificate is valid from this long ago, so that a node with a slow clock takes it. */
+    private static final Duration BACKDATING = Duration.ofDays(2);
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private interface Extensions {
+        void addTo(X509v3CertificateBuilder builder, PublicKey key) throws IOException, GeneralSecurityException;
+    }
+
+    public static Authority create(Instant now) {
+        return new Authority(sign(
+                null,
+                NAME,
+                now,
+                LIFE,
+                (builder, key) -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+                        .addExtension(
+                                Extension.subjectKeyIdentifier,
+                                false,
+                                new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key))));
+    }
+
+    public Credential issue(Identity identity, Instant now, Duration life) {
+        return sign(credential.key(), identity.subject(), now, life, (_, _) -> {});
+    }
+
+    /** For HTTPS alone: it names no {@link Identity}, so no link or log takes it. */
+    public Credential issueForHosts(String node, Collection<String> hosts, Instant now, Duration life) {
+        var names = new GeneralNames(hosts.stream()
+                .map(host ->
+                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+                .toArray(GeneralName[]::new));
+        return sign(
+                credential.key(),
+                new X500Principal("CN=" + node + ",O=https"),
+                now,
+                life,
+                (builder, _) -> builder.addExtension(Extension.subjectAlternativeName, false, names)
+                        .addExtension(
+                                Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+                        .addExtension(
+                                Extension.authorityKeyIdentifier,
+                                false,
+                                new JcaX509ExtensionUtils()
+                                        .createAuthorityKeyIdentifier(
+                                                credential.certificate().getPublicKey())));
+    }
+
+    /** @param signer null for a certificate that signs itself */
+    private static Credential sign(
+            @Nullable PrivateKey signer, X500Principal subject, Instant now, Duration life, Extensions extensions) {
+        try {
+            var generator = KeyPairGenerator.getInstance("EC");
+            generator.initialize(new ECGenParameterSpec("secp256r1"));
+            KeyPair pair = generator.generateKeyPair();
+            var builder = new JcaX509v3CertificateBuilder(
+                    NAME,
+                    new BigInteger(63, RANDOM).setBit(62),
+                    Date.from(now.minus(BACKDATING)),
+                    Date.from(now.plus(life)),
+                    subject,
+                    pair.getPublic());
+            extensions.addTo(builder, pair.getPublic());
+            var signature =
+                    new JcaContentSignerBuilder("SHA256withECDSA").build(signer == null ? pair.getPrivate() : signer);
+            return new Credential(
+                    pair.getPrivate(), new JcaX509CertificateConverter().getCertificate(builder.build(signature)));
+        } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+            throw new IllegalStateException("cannot make a certificate for " + subject, e);
+        }
+    }
+}

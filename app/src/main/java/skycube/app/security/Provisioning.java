@@ -1,0 +1,80 @@
+package skycube.app.security;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import skycube.app.topology.Topology;
+
+/** Fills a secrets folder with what a topology needs. */
+public final class Provisioning {
+    public static final Duration DEFAULT_LIFE = Duration.ofDays(825); // the longest that every browser takes
+
+    private final Topology topology;
+    private final Secrets secrets;
+    private final Instant now;
+    private final List<Path> written = new ArrayList<>();
+
+    private Provisioning(Topology topology, Instant now) {
+        this.topology = topology;
+        this.secrets = new Secrets(topology.secrets());
+        this.now = now;
+    }
+
+    /** Adds what is missing and keeps what is there. Returns the files written. */
+    public static List<Path> fill(Topology topology) {
+        return fill(topology, DEFAULT_LIFE, false);
+    }
+
+    /** @param renew whether to replace the nodes' certificates; the authority and the tokens stay */
+    public static List<Path> fill(Topology topology, Duration life, boolean renew) {
+        var provisioning = new Provisioning(topology, Instant.now());
+        provisioning.ensureAuthority();
+        provisioning.write(provisioning.secrets.ingestToken(), false, () -> Tokens.generate() + "\n");
+        provisioning.write(provisioning.secrets.operatorToken(), false, () -> Tokens.generate() + "\n");
+        Identity.allIn(topology).forEach(identity -> provisioning.certify(identity, life, renew));
+        return provisioning.written;
+    }
+
+    /** A certificate without its key is a node's copy of the folder, and a second authority would split the cluster. */
+    private void ensureAuthority() {
+        if (Files.notExists(secrets.authorityCertificate())) {
+            write(
+                    secrets.authorityKey(),
+                    false,
+                    () -> Authority.create(now).credential().pem());
+            write(
+                    secrets.authorityCertificate(),
+                    false,
+                    () -> authority().credential().certificatePem());
+        }
+    }
+
+    private void certify(Identity identity, Duration life, boolean renew) {
+        String node = identity.node();
+        var hosts = new TreeSet<>(List.of(topology.httpOf(node).host(), "localhost", "127.0.0.1"));
+        write(
+                secrets.credential(node),
+                renew,
+                () -> authority().issue(identity, now, life).pem());
+        write(
+                secrets.httpsCredential(node),
+                renew,
+                () -> authority().issueForHosts(node, hosts, now, life).pem());
+    }
+
+    private Authority authority() {
+        return new Authority(Credential.read(secrets.authorityKey()));
+    }
+
+    private void write(Path file, boolean replace, Supplier<String> content) {
+        if (replace || Files.notExists(file)) {
+            Secrets.write(file, content.get());
+            written.add(file);
+        }
+    }
+}

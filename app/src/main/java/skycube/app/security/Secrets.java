@@ -1,0 +1,70 @@
+package skycube.app.security;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import skycube.app.Failure;
+
+/** The secrets folder. Whatever is written here is readable by its owner alone, and appears whole or not at all. */
+public record Secrets(Path folder) {
+    /** The authority's certificate, which every node and HTTPS client needs. */
+    public Path authorityCertificate() {
+        return folder.resolve("ca.pem");
+    }
+
+    /** The authority's key, which only {@code init} needs. */
+    public Path authorityKey() {
+        return folder.resolve("ca.key");
+    }
+
+    public Path credential(String node) {
+        return folder.resolve("nodes").resolve(node + ".pem");
+    }
+
+    /** HTTPS needs host names in its certificate, which would only add bytes to a link's. */
+    public Path httpsCredential(String node) {
+        return folder.resolve("https").resolve(node + ".pem");
+    }
+
+    public Path ingestToken() {
+        return folder.resolve("ingest.token");
+    }
+
+    public Path operatorToken() {
+        return folder.resolve("operator.token");
+    }
+
+    /** Holds a {@code NAME.token} for each named operator. */
+    public Path operators() {
+        return folder.resolve("operators");
+    }
+
+    public static String read(Path file) {
+        try {
+            return Files.readString(file).strip();
+        } catch (NoSuchFileException _) {
+            throw new Failure(file + " is missing; run `skycube init`, or copy it from where that was run");
+        } catch (IOException e) {
+            throw new Failure("cannot read " + file + ": " + e);
+        }
+    }
+
+    public static void write(Path file, String text) {
+        Path parent = requireNonNull(file.toAbsolutePath().getParent());
+        try {
+            Files.createDirectories(
+                    parent, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            Path draft = Files.createTempFile(parent, ".", ".draft"); // for its owner alone from the start
+            Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new Failure("cannot write " + file + ": " + e);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package skycube.app.security;
+
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.function.Predicate;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/** One side of a TLS connection: the credential that it shows, and the names that it trusts. */
+public record Tls(X509ExtendedKeyManager keys, X509ExtendedTrustManager trust) {
+    static {
+        // A resumed session would skip the check of names and dates, and its ticket outweighs the handshake it saves.
+        System.setProperty("jdk.tls.server.newSessionTicketCount", "0");
+        System.setProperty("jdk.tls.client.enableSessionTicketExtension", "false");
+        System.setProperty("jdk.tls.client.enableStatusRequestExtension", "false");
+        System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
+    }
+
+    public Tls(Secrets secrets, Path credential, Predicate<Identity> trusted) {
+        this(
+                new RenewingKeys(credential),
+                new TrustByName(Credential.readCertificate(secrets.authorityCertificate()), trusted));
+    }
+
+    public SSLContext context() {
+        try {
+            var context = SSLContext.getInstance("TLS");
+            context.init(new KeyManager[] {keys}, new TrustManager[] {trust}, null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package skycube.app.topology;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import skycube.cube.Coarsening;
+import skycube.cube.Column;
+import skycube.cube.Schema;
+
+/** Reads a topology's {@code schema}. Fields are numbered as they are declared: dimensions, then measures. */
+final class SchemaReader {
+    private final Set<String> taken = new HashSet<>(List.of("ts", "site", "region", "position", "booked"));
+    private final List<Column.Field> fields = new ArrayList<>();
+    private final List<Column.Level> levels = new ArrayList<>();
+
+    private SchemaReader() {}
+
+    static Schema read(Setting schema) {
+        schema.allowing("table", "dimensions", "measures");
+        var reader = new SchemaReader();
+        schema.get("dimensions").items().forEach(reader::dimension);
+        schema.get("measures").items().forEach(measure -> reader.field(measure, Column.Type.INTEGER, true));
+        schema.require(!reader.fields.isEmpty(), "expected at least one dimension or measure");
+        return new Schema(schema.get("table").as(SchemaReader::identifier, "requests"), reader.fields, reader.levels);
+    }
+
+    private void dimension(Setting dimension) {
+        dimension.allowing("name", "type", "levels");
+        var type = dimension.get("type").as(SchemaReader::type, Column.Type.TEXT);
+        var field = field(dimension.get("name"), type, false);
+        for (Setting level : dimension.get("levels").items()) {
+            var rule = type == Column.Type.TEXT ? textRule(level) : integerRule(level);
+            levels.add(new Column.Level(newName(level.get("name")), field, rule));
+        }
+    }
+
+    private Column.Field field(Setting name, Column.Type type, boolean isMeasure) {
+        fields.add(new Column.Field(newName(name), type, fields.size(), isMeasure));
+        return fields.getLast();
+    }
+
+    private static Coarsening textRule(Setting level) {
+        Setting afterFirst =
+                level.allowing("name", "after_first", "before_second").get("after_first");
+        Setting beforeSecond = level.get("before_second");
+        level.require(
+                afterFirst.isPresent() != beforeSecond.isPresent(), "expected either after_first or before_second");
+        return afterFirst.isPresent()
+                ? new Coarsening.AfterFirst(separator(afterFirst))
+                : new Coarsening.BeforeSecond(separator(beforeSecond));
+    }
+
+    private static Coarsening integerRule(Setting level) {
+        Setting divisor = level.allowing("name", "divide_by").get("divide_by");
+        divisor.require(divisor.text().matches("[1-9]\\d{0,12}"), "expected a whole number above 0");
+        return new Coarsening.DivideBy(Long.parseLong(divisor.text()));
+    }
+
+    private static char separator(Setting setting) {
+        setting.require(setting.text().matches("[ -~]"), "expected one ASCII character");
+        return setting.text().charAt(0);
+    }
+
+    private String newName(Setting setting) {
+        String name = setting.as(SchemaReader::identifier);
+        setting.require(taken.add(name), "\"" + name + "\" is reserved or already declared");
+        return name;
+    }
+
+    private static String identifier(String text) {
+        if (!text.matches("[a-z][a-z0-9_]{0,62}")) {
+            throw new IllegalArgumentException("expected lower-case letters, digits and '_', found \"" + text + "\"");
+        }
+        return text;
+    }
+
+    private static Column.Type type(String text) {
+        return switch (text) {
+            case "text" -> Column.Type.TEXT;
+            case "integer" -> Column.Type.INTEGER;
+            default -> throw new IllegalArgumentException("expected text or integer, found \"" + text + "\"");
+        };
+    }
+}

@@ -1,0 +1,91 @@
+package skycube.app.topology;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import skycube.app.Failure;
+import skycube.cube.Schema;
+import skycube.wire.Layout;
+
+/** The cluster, as its topology file describes it. {@code docs/topology.md} lists the keys. */
+public record Topology(
+        Path secrets, boolean https, Schema schema, Retention retention, List<Hub> hubs, List<Site> sites) {
+    /** @param via by hub, the address that stands in for its {@code link} */
+    public record Hub(String name, Address http, Address link, Map<String, Address> via) {}
+
+    /** @param latenessMillis how long after its time a record may be sent without being late */
+    public record Site(Layout.Site layout, long latenessMillis, Map<String, Address> via, List<SiteNode> nodes) {
+        public String name() {
+            return layout.name();
+        }
+
+        public boolean hasNode(String name) {
+            return nodes.stream().anyMatch(node -> node.name().equals(name));
+        }
+    }
+
+    public record SiteNode(String name, Address http, Address log) {}
+
+    public record Retention(long recordsMillis, long minutesMillis, long hoursMillis, long finalsMillis) {}
+
+    /** @throws Failure naming the file, and the key or the line that is wrong */
+    public static Topology load(Path file) {
+        try {
+            var yaml = YAMLMapper.builder()
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .build();
+            return new TopologyReader(Setting.root(yaml.readTree(Files.readAllBytes(file))))
+                    .read(file.toAbsolutePath());
+        } catch (JsonProcessingException e) {
+            String line =
+                    e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+            throw new Failure(file + line + ": " + e.getOriginalMessage());
+        } catch (IllegalArgumentException e) {
+            throw new Failure(file + ": " + e.getMessage());
+        } catch (IOException e) {
+            throw new Failure("cannot read the topology: " + e);
+        }
+    }
+
+    public Layout layout() {
+        return new Layout(
+                schema,
+                hubs.stream().map(Hub::name).toList(),
+                sites.stream().map(Site::layout).toList());
+    }
+
+    public Hub hub(String name) {
+        return hubs.stream().filter(hub -> hub.name().equals(name)).findFirst().orElseThrow(() -> unknown("hub", name));
+    }
+
+    public Site site(String name) {
+        return sites.stream()
+                .filter(site -> site.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> unknown("site", name));
+    }
+
+    /** The HTTP address of a hub or a site node. */
+    public Address httpOf(String name) {
+        return sites.stream()
+                .flatMap(site -> site.nodes().stream())
+                .filter(node -> node.name().equals(name))
+                .map(SiteNode::http)
+                .findFirst()
+                .orElseGet(() -> hub(name).http());
+    }
+
+    public URI url(Address http) {
+        return URI.create((https ? "https://" : "http://") + http);
+    }
+
+    private static Failure unknown(String kind, String name) {
+        return new Failure("the topology has no " + kind + " named \"" + name + "\"");
+    }
+}

@@ -1,0 +1,106 @@
+package skycube.app.topology;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.wire.Layout;
+
+/** Reads one topology, and checks what no single key can: that names and addresses are not used twice. */
+final class TopologyReader {
+    private static final int NODES_PER_SITE = 3;
+    private static final long DEFAULT_LATENESS_MILLIS = 2_000;
+    private static final long MAX_LATENESS_MILLIS = 3_600_000;
+
+    private final Setting root;
+    private final List<String> hubNames;
+    private final Map<Object, String> firstUses = new HashMap<>();
+
+    TopologyReader(Setting root) {
+        this.root = root.allowing("secrets", "https", "schema", "retention", "hubs", "sites");
+        this.hubNames = root.get("hubs").items().stream()
+                .map(hub -> hub.get("name").name())
+                .toList();
+    }
+
+    Topology read(Path file) {
+        root.get("hubs").require(hubNames.size() == 1 || hubNames.size() == 2, "expected one or two hubs");
+        root.get("sites").require(!root.get("sites").items().isEmpty(), "expected at least one site");
+        return new Topology(
+                file.resolveSibling(root.get("secrets").as(Path::of, Path.of("secrets")))
+                        .normalize(),
+                root.get("https").flag(true),
+                root.get("schema").isPresent() ? SchemaReader.read(root.get("schema")) : Schema.CDN,
+                retention(root.get("retention").allowing("records", "minutes", "hours", "finals")),
+                root.get("hubs").items().stream().map(this::hub).toList(),
+                root.get("sites").items().stream().map(this::site).toList());
+    }
+
+    private static Topology.Retention retention(Setting retention) {
+        return new Topology.Retention(
+                period(retention.get("records"), "24h"),
+                period(retention.get("minutes"), "7d"),
+                period(retention.get("hours"), "400d"),
+                period(retention.get("finals"), "30d"));
+    }
+
+    private static long period(Setting setting, String otherwise) {
+        long millis = setting.as(Times::duration, Times.duration(otherwise));
+        setting.require(millis > 0, "must be longer than nothing");
+        return millis;
+    }
+
+    private Topology.Hub hub(Setting hub) {
+        hub.allowing("name", "http", "link", "via");
+        return new Topology.Hub(
+                newName(hub), newAddress(hub.get("http")), newAddress(hub.get("link")), via(hub.get("via")));
+    }
+
+    private Topology.Site site(Setting site) {
+        site.allowing("name", "region", "home", "via", "nodes", "lateness", "since", "until");
+        var place = new Place(newName(site), site.get("region").text());
+        String home = site.get("home").as(Setting::checkName, hubNames.getFirst());
+        site.get("home").require(hubNames.contains(home), "expected one of the hubs: " + String.join(", ", hubNames));
+        long since = site.get("since").as(Times::instant, Long.MIN_VALUE);
+        long until = site.get("until").as(Times::instant, Long.MAX_VALUE);
+        site.get("until").require(since < until, "must be later than since");
+        long lateness = site.get("lateness").as(Times::duration, DEFAULT_LATENESS_MILLIS);
+        site.get("lateness").require(lateness <= MAX_LATENESS_MILLIS, "must be 1h at most");
+        var nodes = site.get("nodes").items().stream().map(this::node).toList();
+        site.get("nodes").require(nodes.size() == NODES_PER_SITE, "expected three nodes, found " + nodes.size());
+        return new Topology.Site(new Layout.Site(place, home, since, until), lateness, via(site.get("via")), nodes);
+    }
+
+    private Topology.SiteNode node(Setting node) {
+        node.allowing("name", "http", "log");
+        return new Topology.SiteNode(newName(node), newAddress(node.get("http")), newAddress(node.get("log")));
+    }
+
+    private Map<String, Address> via(Setting via) {
+        via.allowing(hubNames.toArray(String[]::new));
+        return hubNames.stream()
+                .distinct()
+                .filter(hub -> via.get(hub).isPresent())
+                .collect(Collectors.toUnmodifiableMap(
+                        hub -> hub, hub -> via.get(hub).as(Address::parse)));
+    }
+
+    private String newName(Setting owner) {
+        return unused(owner.get("name"), owner.get("name").name(), "");
+    }
+
+    /** Sites may reuse private addresses, so an address need be unique only within its site, or among the hubs. */
+    private Address newAddress(Setting setting) {
+        return unused(
+                setting, setting.as(Address::parse), setting.key().replaceFirst("(^hubs|^sites\\[\\d+]).*", "$1"));
+    }
+
+    private <T> T unused(Setting setting, T value, String scope) {
+        String earlier = firstUses.putIfAbsent(List.of(scope, value), setting.key());
+        setting.require(earlier == null, value + " is already used by " + earlier);
+        return value;
+    }
+}
