@@ -1,0 +1,62 @@
+package skycube.site.log;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import javax.net.ssl.X509KeyManager;
+import javax.net.ssl.X509TrustManager;
+import skycube.cube.Schema;
+import skycube.site.SiteLog;
+
+/**
+ * What one node needs to take part in its site's log.
+ *
+ * @param node this node's name, one of the members'
+ * @param members the site's three nodes; this one listens at its own address
+ * @param folder the log's own, under the node's data folder; it is made if it is missing
+ * @param trust admits the nodes of this site and nobody else; it is asked about certificates only, never addresses
+ * @param lateness how long after its own time a record may be sent without turning late
+ * @param retention how long records are kept at least
+ * @param neededFrom the oldest time that a standing query still needs, from which on nothing expires: {@code
+ *     Long.MAX_VALUE} if none needs any, 0 while that is not known. Asked at the leader only, from any thread.
+ * @param onFatal told once, from any thread, that the node cannot go on safely; it should end the process
+ */
+public record LogConfig(
+        String node,
+        List<Member> members,
+        Path folder,
+        Schema schema,
+        X509KeyManager keys,
+        X509TrustManager trust,
+        Duration lateness,
+        Duration retention,
+        LongSupplier neededFrom,
+        SiteLog.Listener listener,
+        Consumer<Throwable> onFatal) {
+    public static final Duration DEFAULT_LATENESS = Duration.ofSeconds(2);
+    public static final Duration DEFAULT_RETENTION = Duration.ofHours(24);
+
+    /** A node, and the address of its log port. */
+    public record Member(String name, String host, int port) {}
+
+    public LogConfig {
+        members = List.copyOf(members);
+        List<String> names = members.stream().map(Member::name).distinct().toList();
+        if (members.size() != 3 || names.size() != 3 || !names.contains(node)) {
+            throw new IllegalArgumentException("expected three nodes, one of them " + node + ", found " + names);
+        }
+    }
+
+    Member self() {
+        return members.stream()
+                .filter(member -> member.name().equals(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    List<Member> others() {
+        return members.stream().filter(member -> !member.name().equals(node)).toList();
+    }
+}

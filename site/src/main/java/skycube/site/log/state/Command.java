@@ -1,0 +1,16 @@
+package skycube.site.log.state;
+
+import java.util.List;
+import skycube.site.SiteLog;
+import skycube.wire.Definition;
+
+/** What a log entry can ask for. */
+public sealed interface Command {
+    /** @param encoded the batch as it travelled, which the archive stores as it is */
+    record Save(SiteLog.Submission submission, byte[] encoded) implements Command {}
+
+    /** Closes all time before {@code before}, and lets records booked before {@code keepFrom} expire. */
+    record Seal(long before, long keepFrom) implements Command {}
+
+    record Remember(List<Definition> definitions) implements Command {}
+}

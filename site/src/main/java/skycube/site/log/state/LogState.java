@@ -1,0 +1,130 @@
+package skycube.site.log.state;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Batch;
+import skycube.cube.Booked;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.site.SiteLog;
+import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.Receipt;
+import skycube.site.SiteLog.Refusal;
+import skycube.site.SiteLog.Sender;
+import skycube.site.SiteLog.Submission;
+import skycube.site.SiteLog.Trouble;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
+
+/**
+ * The replicated state: the same commands in the same order give the same positions, receipts and archive on every
+ * node. Position 1 is always a seal, so no receipt lacks a sealed time. Not safe for several threads.
+ */
+public final class LogState {
+    private final Archive archive;
+    private final Producers producers = new Producers();
+    private SiteLog.@Nullable Listener listener;
+    private Catalog catalog = Catalog.EMPTY;
+    private long position;
+    private long sealedBefore;
+
+    public LogState(Archive archive) {
+        this.archive = archive;
+    }
+
+    /** Resets the listener to the present position, and from now on tells it of each batch and seal. */
+    public void announceTo(SiteLog.Listener newListener) {
+        listener = newListener;
+        newListener.onReset(position, sealedBefore);
+    }
+
+    /** Only a {@link Command.Save} has an outcome. */
+    public Optional<Outcome> apply(Command command) {
+        switch (command) {
+            case Command.Save(Submission submission, byte[] encoded) -> {
+                return Optional.of(save(submission, encoded));
+            }
+            case Command.Seal(long before, long keepFrom) -> seal(before, keepFrom);
+            case Command.Remember(List<Definition> definitions) -> catalog = catalog.with(definitions);
+        }
+        return Optional.empty();
+    }
+
+    public long position() {
+        return position;
+    }
+
+    /** Zero before the first seal. */
+    public long sealedBefore() {
+        return sealedBefore;
+    }
+
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    /** Writes all but the archive. */
+    public void write(ByteWriter out) {
+        out.varint(position).varint(sealedBefore);
+        producers.write(out);
+        out.list(catalog.all(), definition -> definition.write(out));
+    }
+
+    public static LogState read(ByteReader in, Archive archive) {
+        var state = new LogState(archive);
+        state.position = in.varint();
+        state.sealedBefore = in.varint();
+        state.producers.read(in);
+        state.catalog = Catalog.EMPTY.with(in.list(() -> Definition.read(in)));
+        return state;
+    }
+
+    private Outcome save(Submission submission, byte[] encoded) {
+        if (position == 0) {
+            return new Refusal(Trouble.UNAVAILABLE, "the site's log is only just beginning");
+        }
+        Sender sender = submission.sender();
+        Optional<Outcome> earlier = sender == null ? Optional.empty() : producers.recall(sender);
+        if (earlier.isPresent()) {
+            return earlier.get();
+        }
+        Batch batch = submission.batch();
+        var receipt = new Receipt(
+                position + 1,
+                batch.size(),
+                late(batch),
+                sealedBefore,
+                submission.rejected(),
+                submission.rejectedCount());
+        if (sender != null && !producers.tryRecord(sender, receipt)) {
+            return new Refusal(Trouble.OVERLOADED, "the site remembers too many producers; reuse their names");
+        }
+        var booked = new Booked(++position, sealedBefore, batch);
+        archive.add(booked, encoded);
+        if (listener != null) {
+            listener.onBatch(booked);
+        }
+        return receipt;
+    }
+
+    private int late(Batch batch) {
+        int late = 0;
+        for (int record = 0; record < batch.size(); record++) {
+            late += batch.times()[record] < sealedBefore ? 1 : 0;
+        }
+        return late;
+    }
+
+    private void seal(long before, long keepFrom) {
+        if (before <= sealedBefore) {
+            return;
+        }
+        sealedBefore = before;
+        producers.forgetSilent(before);
+        archive.seal(++position, before, Math.max(archive.keptFrom(), Math.min(keepFrom, before)));
+        if (listener != null) {
+            listener.onSeal(position, before);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package skycube.site.log.state;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import skycube.cube.Booked;
+import skycube.cube.Span;
+
+/** An archive on the heap, for simulations and as the plain model of the one on disk. */
+public final class MemoryRecords implements Archive {
+    private record Kept(Booked booked, Footprint footprint) {}
+
+    private final List<Kept> batches = new ArrayList<>();
+    private final Seals seals = new Seals();
+
+    public synchronized void add(Booked batch) {
+        batches.add(new Kept(batch, Footprint.of(batch)));
+    }
+
+    @Override
+    public void add(Booked batch, byte[] encoded) {
+        add(batch);
+    }
+
+    @Override
+    public synchronized void seal(long position, long sealedBefore, long keptFrom) {
+        if (keptFrom > seals.keptFrom()) {
+            batches.removeIf(kept -> !kept.footprint().touches(new Span(keptFrom, Long.MAX_VALUE)));
+        }
+        seals.add(position, sealedBefore, keptFrom);
+    }
+
+    @Override
+    public void scan(Span span, long throughPosition, Consumer<Booked> reader) {
+        touching(span, throughPosition).forEach(kept -> reader.accept(kept.booked()));
+    }
+
+    @Override
+    public synchronized long sealPosition(long millis) {
+        return seals.position(millis);
+    }
+
+    @Override
+    public long late(Span span, long throughPosition) {
+        return touching(span, throughPosition).stream()
+                .filter(kept -> span.contains(kept.booked().sealedBefore()))
+                .mapToLong(kept -> kept.footprint().late())
+                .sum();
+    }
+
+    @Override
+    public long[] slices(Span span) {
+        return touching(span, Long.MAX_VALUE).stream()
+                .flatMapToLong(kept -> Arrays.stream(kept.footprint().slices()))
+                .filter(span::contains)
+                .distinct()
+                .sorted()
+                .toArray();
+    }
+
+    @Override
+    public synchronized long keptFrom() {
+        return seals.keptFrom();
+    }
+
+    private synchronized List<Kept> touching(Span span, long throughPosition) {
+        return batches.stream()
+                .filter(kept -> kept.booked().position() <= throughPosition
+                        && kept.footprint().touches(span))
+                .toList();
+    }
+}

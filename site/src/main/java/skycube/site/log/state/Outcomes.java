@@ -1,0 +1,61 @@
+package skycube.site.log.state;
+
+import java.util.List;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.site.SiteLog.Conflict;
+import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.Receipt;
+import skycube.site.SiteLog.Refusal;
+import skycube.site.SiteLog.Rejection;
+import skycube.site.SiteLog.Trouble;
+
+/**
+ * Outcomes as bytes, inside messages and files that have their own version and checksum.
+ *
+ * <pre>
+ * 0 position saved late sealedBefore rejections rejectedCount     rejections = count (line text)*
+ * 1 newestSequence
+ * 2 trouble text
+ * </pre>
+ */
+public final class Outcomes {
+    private Outcomes() {}
+
+    public static byte[] encode(Outcome outcome) {
+        var out = new ByteWriter();
+        switch (outcome) {
+            case Receipt receipt -> {
+                out.oneByte(0).varint(receipt.position()).varint(receipt.saved());
+                out.varint(receipt.late()).varint(receipt.sealedBefore());
+                writeRejections(receipt.rejected(), out);
+                out.varint(receipt.rejectedCount());
+            }
+            case Conflict(long newestSequence) -> out.oneByte(1).varint(newestSequence);
+            case Refusal(Trouble trouble, String detail) ->
+                out.oneByte(2).varint(trouble.ordinal()).text(detail);
+        }
+        return out.toArray();
+    }
+
+    public static Outcome decode(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        return switch (in.below(3)) {
+            case 0 -> new Receipt(in.varint(), number(in), number(in), in.varint(), readRejections(in), number(in));
+            case 1 -> new Conflict(in.varint());
+            default -> new Refusal(Trouble.values()[in.below(Trouble.values().length)], in.text());
+        };
+    }
+
+    static void writeRejections(List<Rejection> rejections, ByteWriter out) {
+        out.list(rejections, rejection -> out.varint(rejection.line()).text(rejection.error()));
+    }
+
+    static List<Rejection> readRejections(ByteReader in) {
+        return in.list(() -> new Rejection(number(in), in.text()));
+    }
+
+    static int number(ByteReader in) {
+        return in.below(Integer.MAX_VALUE);
+    }
+}

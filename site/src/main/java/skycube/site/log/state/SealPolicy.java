@@ -1,0 +1,133 @@
+package skycube.site.log.state;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import skycube.cube.Batch;
+import skycube.cube.Now;
+import skycube.cube.Span;
+
+/**
+ * When the leader may seal. A slice is due once the lateness has passed since its end, unless it is held so that a
+ * failure does not make punctual records late:
+ *
+ * <ul>
+ *   <li>for 25 s after a quorum returns, which includes every change of leader;
+ *   <li>for 15 s after a node becomes unreachable, from that moment on;
+ *   <li>for a named producer that has not got past it yet, as {@link Progress} decides.
+ * </ul>
+ *
+ * <p>Each term of a leader has a policy of its own. The {@code wall} of every {@link Now} is the {@link SiteClock}'s.
+ * Not safe for several threads.
+ */
+public final class SealPolicy {
+    /** For a record that was sent just in time to be parsed and to reach the leader. */
+    static final long MARGIN_MILLIS = 250;
+
+    /** A producer tries another node at least every 10 s, and may need two tries to find one that is up. */
+    static final long QUORUM_HOLD_MILLIS = 25_000;
+
+    static final long HOLD_MILLIS = 15_000;
+
+    /** The policy is polled many times a second, so a longer gap means that this node was paused. */
+    private static final long PAUSE_MILLIS = 1_500;
+
+    private record Hold(long untilElapsed, long limit) {}
+
+    private final long latenessMillis;
+    private final Map<String, Progress> producers = new LinkedHashMap<>();
+    private final List<Hold> holds = new ArrayList<>();
+    private long quorumSince;
+    private long polledAt;
+    private int reachableBefore;
+
+    /** @param isNewSite whether nothing was ever sealed, so that no failure can have held anybody up */
+    public SealPolicy(long latenessMillis, boolean isNewSite, Now now) {
+        this.latenessMillis = latenessMillis;
+        this.quorumSince = isNewSite ? Now.LONG_AGO : now.elapsed();
+        this.polledAt = now.elapsed();
+    }
+
+    /** A named producer's batch was committed. */
+    public void onBatch(String producer, Batch batch, Now now) {
+        long reached = Math.min(now.wall(), typicalTime(batch));
+        boolean excused = !holds.isEmpty() || now.since(quorumSince) < QUORUM_HOLD_MILLIS;
+        // A stranger that is far behind holds nothing, or a stream of new names could hold the seal for ever.
+        if (excused || producers.containsKey(producer) || now.wall() - reached <= latenessMillis + HOLD_MILLIS) {
+            producers.computeIfAbsent(producer, _ -> new Progress()).advance(reached, latenessMillis, excused, now);
+        }
+    }
+
+    /**
+     * The time before which all may be sealed now: a multiple of a slice, and {@code sealedBefore} if nothing is due.
+     * Call it at least once a second.
+     *
+     * @param reachable how many of the other two nodes have answered lately
+     */
+    public long poll(long sealedBefore, int reachable, Now now) {
+        noticeFailures(sealedBefore, reachable, now);
+        producers.values().removeIf(progress -> now.since(progress.heardAt) >= HOLD_MILLIS);
+        if (reachable == 0 || now.since(quorumSince) < QUORUM_HOLD_MILLIS) {
+            return sealedBefore;
+        }
+        long limit = now.wall() - MARGIN_MILLIS;
+        for (Hold hold : holds) {
+            limit = Math.min(limit, hold.limit());
+        }
+        for (Progress progress : producers.values()) {
+            if (progress.reached >= sealedBefore && !progress.hasLapsed(now)) {
+                limit = Math.min(limit, progress.reached);
+            }
+        }
+        return Math.max(sealedBefore, Span.sliceOf(limit - latenessMillis));
+    }
+
+    private void noticeFailures(long sealedBefore, int reachable, Now now) {
+        holds.removeIf(hold -> now.elapsed() >= hold.untilElapsed());
+        if (sealedBefore > 0 && (reachable == 0 || now.since(polledAt) > PAUSE_MILLIS)) {
+            quorumSince = now.elapsed();
+        } else if (reachable < reachableBefore) {
+            // The node failed a little before that was noticed.
+            holds.add(new Hold(now.elapsed() + HOLD_MILLIS, now.wall() - 2 * PAUSE_MILLIS));
+        }
+        polledAt = now.elapsed();
+        reachableBefore = reachable;
+    }
+
+    /** The upper quartile of a sample, which neither late records nor a few from the future can move far. */
+    private static long typicalTime(Batch batch) {
+        long[] sample = new long[Math.min(16, batch.size())];
+        Arrays.setAll(sample, i -> batch.times()[(int) ((long) i * batch.size() / sample.length)]);
+        Arrays.sort(sample);
+        return sample.length == 0 ? 0 : sample[3 * sample.length / 4];
+    }
+
+    /**
+     * How far a producer has got. It holds the seal for 15 s after it last kept up, first fell behind, or gained a
+     * second on the clock. Its lag is finite, so one that stays behind holds the seal for a bounded time only.
+     */
+    private static final class Progress {
+        private static final long GAIN_MILLIS = 1_000;
+
+        private long reached;
+        private long leastLag;
+        private long renewedAt;
+        private long heardAt;
+
+        void advance(long time, long latenessMillis, boolean excused, Now now) {
+            heardAt = now.elapsed();
+            reached = Math.max(reached, time);
+            long lag = now.wall() - reached;
+            if (excused || leastLag <= latenessMillis || lag <= Math.max(latenessMillis, leastLag - GAIN_MILLIS)) {
+                leastLag = lag;
+                renewedAt = now.elapsed();
+            }
+        }
+
+        boolean hasLapsed(Now now) {
+            return now.since(renewedAt) >= HOLD_MILLIS;
+        }
+    }
+}
