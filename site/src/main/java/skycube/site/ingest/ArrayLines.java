@@ -1,0 +1,68 @@
+package skycube.site.ingest;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/**
+ * Turns one JSON array into lines, an element to each, byte for byte. It follows only strings and brackets and leaves
+ * the rest to the reader of lines, so that one bad element does not take the others with it.
+ */
+final class ArrayLines extends BulkStream {
+    private final InputStream array;
+    private boolean begun;
+    private boolean inString;
+    private boolean escaped;
+    private int depth;
+
+    ArrayLines(InputStream array) {
+        this.array = array;
+    }
+
+    @Override
+    public int read(byte[] into, int from, int length) throws IOException {
+        int count = array.read(into, from, length);
+        if (count < 0 && (depth > 0 || !begun)) {
+            throw malformed("it ends before the array does");
+        }
+        for (int at = from; at < from + count; at++) {
+            into[at] = inString ? withinString(into[at]) : depth == 0 ? outsideArray(into[at]) : withinArray(into[at]);
+        }
+        return count;
+    }
+
+    private byte withinString(byte next) {
+        inString = escaped || next != '"';
+        escaped = !escaped && next == '\\';
+        return next == '\n' ? (byte) '\r' : next; // Just as wrong in a string, but it does not end the line.
+    }
+
+    private byte withinArray(byte next) {
+        switch (next) {
+            case '"' -> inString = true;
+            case '[', '{' -> depth++;
+            case ']', '}' -> depth--;
+            default -> {}
+        }
+        if (next == '\n' || depth == 0) {
+            return ' ';
+        }
+        return next == ',' && depth == 1 ? (byte) '\n' : next;
+    }
+
+    private byte outsideArray(byte next) throws BodyException {
+        if (next == '[' && !begun) {
+            begun = true;
+            depth = 1;
+        } else if (" \t\r\n".indexOf(next) < 0) {
+            throw malformed(begun ? "it goes on after the array" : "it does not begin with [");
+        }
+        return ' ';
+    }
+
+    private static BodyException malformed(String why) {
+        return new BodyException(
+                BodyException.Reason.MALFORMED,
+                "A body of type application/json must be one array of records, but " + why
+                        + ". For one record to a line, send Content-Type: application/x-ndjson.");
+    }
+}

@@ -1,0 +1,26 @@
+package skycube.site.ingest;
+
+import java.io.IOException;
+
+/** A body cannot be taken at all, so none of it is saved. The message says why, and how to mend it. */
+public final class BodyException extends IOException {
+    public enum Reason {
+        MALFORMED,
+        TOO_LARGE,
+        /** The connection failed or fell silent part of the way through. */
+        BROKEN_OFF,
+        /** The node has no memory to spare just now. */
+        NO_ROOM
+    }
+
+    private final Reason reason;
+
+    BodyException(Reason reason, String message) {
+        super(message);
+        this.reason = reason;
+    }
+
+    public Reason reason() {
+        return reason;
+    }
+}

@@ -1,0 +1,166 @@
+package skycube.site.ingest;
+
+import static skycube.site.ingest.Json.BAD;
+
+import java.util.stream.Stream;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Column;
+import skycube.cube.Column.Field;
+import skycube.cube.Schema;
+
+/**
+ * Reads a line straight into a batch's columns, allocating nothing. It takes exactly the lines that {@link JacksonLine}
+ * takes, but cannot say what is wrong with the others. For one thread at a time.
+ */
+final class FastLine {
+    /** No number that is in range has more, and this many cannot overflow. */
+    private static final int MAX_DIGITS = 18;
+
+    private final Field[] fields;
+    private final FieldNames names;
+    private final Unescaper nameBuffer = new Unescaper();
+    /** A slot for each field, and then one for the time. */
+    private final Slot[] slots;
+
+    private final Slot time;
+    private long lineCount;
+
+    /** One value of the current line, held back until the whole line is known to be good. */
+    private static final class Slot {
+        final Unescaper buffer = new Unescaper();
+        long setInLine;
+        long number;
+        boolean escaped;
+        int from;
+        int to;
+
+        byte[] source(byte[] line) {
+            return escaped ? buffer.utf8 : line;
+        }
+    }
+
+    FastLine(Schema schema) {
+        fields = schema.fields().toArray(Field[]::new);
+        names = new FieldNames(Stream.concat(schema.fields().stream().map(Field::name), Stream.of(Rules.TIME_FIELD))
+                .toList());
+        slots = Stream.generate(Slot::new).limit(fields.length + 1).toArray(Slot[]::new);
+        time = slots[fields.length];
+    }
+
+    /**
+     * Adds the record if the line is good. The bytes must end as {@link Json} asks.
+     *
+     * @return the place of the line feed, or {@link Json#BAD}
+     */
+    int read(byte[] bytes, int from, long nowMillis, BatchBuilder into) {
+        lineCount++;
+        int at = Json.skipSpace(bytes, from);
+        if (bytes[at] != '{') {
+            return BAD;
+        }
+        do {
+            at = readMember(bytes, Json.skipSpace(bytes, at + 1));
+            if (at == BAD) {
+                return BAD;
+            }
+            at = Json.skipSpace(bytes, at);
+        } while (bytes[at] == ',');
+        if (bytes[at] != '}') {
+            return BAD;
+        }
+        at = Json.skipSpace(bytes, at + 1);
+        if (bytes[at] != '\n' || !isComplete() || !Rules.isTimely(time.number, nowMillis)) {
+            return BAD;
+        }
+        add(bytes, into);
+        return at;
+    }
+
+    private int readMember(byte[] bytes, int quote) {
+        if (bytes[quote] != '"') {
+            return BAD;
+        }
+        int at = Json.skipPlainText(bytes, quote + 1);
+        int index;
+        if (bytes[at] == '"') {
+            index = names.indexOf(bytes, quote + 1, at++);
+        } else {
+            at = Json.skipRestOfString(bytes, at);
+            int length = at == BAD ? BAD : nameBuffer.unescape(bytes, quote + 1, at - 1);
+            index = length == BAD ? FieldNames.UNKNOWN : names.indexOf(nameBuffer.utf8, 0, length);
+        }
+        at = at == BAD ? BAD : Json.skipColon(bytes, at);
+        if (at == BAD) {
+            return BAD;
+        }
+        return index == FieldNames.UNKNOWN ? Json.skipValue(bytes, at, 1) : readValue(bytes, at, index);
+    }
+
+    private int readValue(byte[] bytes, int at, int index) {
+        Slot slot = slots[index];
+        if (slot.setInLine == lineCount) {
+            return BAD;
+        }
+        slot.setInLine = lineCount;
+        boolean isText = slot == time ? bytes[at] == '"' : fields[index].type() == Column.Type.TEXT;
+        int end = isText ? readText(bytes, at, slot) : readInteger(bytes, at, slot);
+        if (end == BAD || (slot != time && (slot.number < 0 || slot.number > Column.MAX_INTEGER))) {
+            return BAD;
+        }
+        if (slot == time && isText) {
+            time.number = Rfc3339.parse(time.source(bytes), time.from, time.to);
+        }
+        return end;
+    }
+
+    private static int readText(byte[] bytes, int quote, Slot slot) {
+        if (bytes[quote] != '"') {
+            return BAD;
+        }
+        int at = Json.skipPlainText(bytes, quote + 1);
+        slot.escaped = bytes[at] != '"';
+        if (!slot.escaped) {
+            slot.from = quote + 1;
+            slot.to = at;
+            return slot.to - slot.from <= Rules.MAX_TEXT_BYTES ? at + 1 : BAD;
+        }
+        at = Json.skipRestOfString(bytes, at);
+        slot.from = 0;
+        slot.to = at == BAD ? BAD : slot.buffer.unescape(bytes, quote + 1, at - 1);
+        return slot.to == BAD ? BAD : at;
+    }
+
+    /** Stops before a fraction or an exponent, where the caller then finds no comma. */
+    private static int readInteger(byte[] bytes, int from, Slot slot) {
+        int first = bytes[from] == '-' ? from + 1 : from;
+        int at = first;
+        long value = 0;
+        for (; Json.isDigit(bytes[at]); at++) {
+            value = 10 * value + (bytes[at] - '0');
+        }
+        slot.number = first == from ? value : -value;
+        int digits = at - first;
+        return digits == 0 || digits > MAX_DIGITS || (digits > 1 && bytes[first] == '0') ? BAD : at;
+    }
+
+    private boolean isComplete() {
+        for (Slot slot : slots) {
+            if (slot.setInLine != lineCount) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void add(byte[] bytes, BatchBuilder into) {
+        for (int index = 0; index < fields.length; index++) {
+            Slot slot = slots[index];
+            if (fields[index].type() == Column.Type.TEXT) {
+                into.text(fields[index], slot.source(bytes), slot.from, slot.to);
+            } else {
+                into.integer(fields[index], slot.number);
+            }
+        }
+        into.end(time.number);
+    }
+}

@@ -1,0 +1,123 @@
+package skycube.site.ingest;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Batch;
+import skycube.cube.Schema;
+import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.Receipt;
+import skycube.site.SiteLog.Sender;
+import skycube.site.SiteLog.Submission;
+
+/** Takes bodies at one node, each on its caller's thread, and sees them into the log. Safe for any thread. */
+public final class Intake {
+    private static final int MAX_IDLE_READERS = 8;
+    /** A reader keeps the arrays of its largest batch, so one that has read more than this is not kept. */
+    private static final int MAX_RETAINED_BYTES = 2 << 20;
+
+    /** A producer's name for itself, and its number for this batch. */
+    public record Sequence(String producer, long number) {}
+
+    /** @param peer where it came from, to show beside its bad lines if it has no {@code sequence} */
+    public record Request(
+            InputStream body,
+            Format format,
+            Encoding encoding,
+            @Nullable Sequence sequence,
+            String peer) {}
+
+    /** Since the node started. A batch that is sent again counts again. */
+    public record Stats(long decodedBytes, long savedRecords, long lateRecords, long heldBytes) {}
+
+    private final Schema schema;
+    private final LongSupplier clockMillis;
+    private final Function<Submission, CompletableFuture<Outcome>> log;
+    private final Allowance allowance;
+    private final Queue<NdjsonReader> idleReaders = new ArrayBlockingQueue<>(MAX_IDLE_READERS);
+    private final RejectedLines rejectedLines = new RejectedLines();
+    private final LongAdder decodedBytes = new LongAdder();
+    private final LongAdder savedRecords = new LongAdder();
+    private final LongAdder lateRecords = new LongAdder();
+
+    /**
+     * @param clockMillis see {@link skycube.site.SiteLog#clockMillis}
+     * @param log see {@link skycube.site.SiteLog#append}
+     * @param memoryBytes how much all requests together may hold
+     */
+    public Intake(
+            Schema schema,
+            LongSupplier clockMillis,
+            Function<Submission, CompletableFuture<Outcome>> log,
+            long memoryBytes) {
+        this.schema = schema;
+        this.clockMillis = clockMillis;
+        this.log = log;
+        this.allowance = new Allowance(memoryBytes);
+    }
+
+    /** Blocks until the outcome is known. A receipt that saved nothing means that no line was good. */
+    public Outcome take(Request request) throws BodyException {
+        try (var share = allowance.new Share()) {
+            share.growFor(0);
+            Submission submission = read(request, share);
+            // A named producer may be repeating a batch whose times have since grown too old. Only the log can tell.
+            if (submission.batch().size() == 0 && submission.sender() == null) {
+                return new Receipt(0, 0, 0, 0, submission.rejected(), submission.rejectedCount());
+            }
+            Outcome outcome = log.apply(submission).join();
+            if (outcome instanceof Receipt receipt) {
+                savedRecords.add(receipt.saved());
+                lateRecords.add(receipt.late());
+            }
+            return outcome;
+        }
+    }
+
+    public RejectedLines rejectedLines() {
+        return rejectedLines;
+    }
+
+    public Stats stats() {
+        return new Stats(decodedBytes.sum(), savedRecords.sum(), lateRecords.sum(), allowance.heldBytes());
+    }
+
+    private Submission read(Request request, Allowance.Share share) throws BodyException {
+        try (var body = new DecodedBody(request.body(), request.encoding(), share)) {
+            long nowMillis = clockMillis.getAsLong();
+            Parsed parsed = parse(request.format().toLines(body, schema), nowMillis);
+            Sequence sequence = request.sequence();
+            decodedBytes.add(body.length());
+            rejectedLines.add(parsed, sequence == null ? request.peer() : sequence.producer(), nowMillis);
+            Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), body.hash());
+            return new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount());
+        } catch (BodyException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new BodyException(BodyException.Reason.MALFORMED, "The body cannot be read: " + e.getMessage());
+        }
+    }
+
+    private Parsed parse(InputStream lines, long nowMillis) throws IOException {
+        NdjsonReader reader = Objects.requireNonNullElseGet(idleReaders.poll(), () -> new NdjsonReader(schema));
+        Parsed parsed = reader.read(lines, nowMillis);
+        if (bytesOf(parsed.batch()) <= MAX_RETAINED_BYTES) {
+            idleReaders.offer(reader);
+        }
+        return parsed;
+    }
+
+    private static long bytesOf(Batch batch) {
+        long text = batch.columns().stream()
+                .mapToLong(column -> column instanceof Batch.Texts texts ? texts.bytes().length : 0)
+                .sum();
+        return text + (long) Long.BYTES * batch.size() * (1 + batch.columns().size());
+    }
+}

@@ -1,0 +1,185 @@
+package skycube.site.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.io.JsonEOFException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Column;
+import skycube.cube.Column.Field;
+import skycube.cube.Schema;
+
+/** What a good line is, said plainly, and for any other line what is wrong with it. */
+final class JacksonLine {
+    private static final int MAX_QUOTED_CHARACTERS = 60;
+    private static final int MAX_SYNTAX_CHARACTERS = 150;
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(Rules.MAX_DEPTH)
+                    .maxNumberLength(Integer.MAX_VALUE)
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .build())
+            .build();
+
+    private final Schema schema;
+    private final Map<String, Field> fields;
+
+    private static final class Flaw extends Exception {
+        Flaw(String message) {
+            super(message, null, false, false);
+        }
+    }
+
+    JacksonLine(Schema schema) {
+        this.schema = schema;
+        this.fields = schema.fields().stream().collect(Collectors.toMap(Field::name, field -> field));
+    }
+
+    /** Adds the record and returns nothing, or returns the line's first flaw. */
+    Optional<String> read(byte[] bytes, int from, int to, long nowMillis, BatchBuilder into) {
+        // Jackson's own decoding would let overlong forms and encoded surrogates through.
+        var strictly = new InputStreamReader(new ByteArrayInputStream(bytes, from, to - from), UTF_8.newDecoder());
+        try (JsonParser json = JSON.createParser(strictly)) {
+            add(readMembers(json, nowMillis), into);
+            return Optional.empty();
+        } catch (Flaw flaw) {
+            return Optional.ofNullable(flaw.getMessage());
+        } catch (CharacterCodingException _) {
+            return Optional.of("the line is not valid UTF-8");
+        } catch (StreamConstraintsException _) {
+            return Optional.of("arrays and objects are nested more than " + Rules.MAX_DEPTH + " deep");
+        } catch (JsonProcessingException e) {
+            return Optional.of(describe(e));
+        } catch (IOException e) {
+            throw new UncheckedIOException("reading from memory cannot fail", e);
+        }
+    }
+
+    private Map<String, Object> readMembers(JsonParser json, long nowMillis) throws IOException, Flaw {
+        if (json.nextToken() != JsonToken.START_OBJECT) {
+            throw new Flaw("expected a JSON object, found " + found(json));
+        }
+        var values = new HashMap<String, Object>();
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            json.nextToken();
+            Field field = fields.get(name);
+            if (field == null && !name.equals(Rules.TIME_FIELD)) {
+                json.skipChildren();
+            } else if (values.put(name, field == null ? time(json, nowMillis) : value(json, field)) != null) {
+                throw new Flaw(name + ": given twice");
+            }
+        }
+        if (json.nextToken() != null) {
+            throw new Flaw("expected the line to end after its object, found " + found(json));
+        }
+        return values;
+    }
+
+    private void add(Map<String, Object> values, BatchBuilder into) throws Flaw {
+        long time = (Long) required(values, Rules.TIME_FIELD);
+        var record = new ArrayList<Object>();
+        for (Field field : schema.fields()) {
+            record.add(required(values, field.name()));
+        }
+        into.add(time, record.toArray());
+    }
+
+    private static Object required(Map<String, Object> values, String name) throws Flaw {
+        return Optional.ofNullable(values.get(name)).orElseThrow(() -> new Flaw(name + ": missing"));
+    }
+
+    private static Object value(JsonParser json, Field field) throws IOException, Flaw {
+        return field.type() == Column.Type.TEXT ? text(json, field.name()) : integer(json, field.name());
+    }
+
+    private static Long time(JsonParser json, long nowMillis) throws IOException, Flaw {
+        long time = Rfc3339.INVALID;
+        if (json.hasToken(JsonToken.VALUE_STRING)) {
+            byte[] utf8 = text(json, Rules.TIME_FIELD).getBytes(UTF_8);
+            time = Rfc3339.parse(utf8, 0, utf8.length);
+        } else if (isLong(json)) {
+            time = json.getLongValue();
+        }
+        if (time == Rfc3339.INVALID) {
+            throw new Flaw("ts: expected whole milliseconds since the epoch or an RFC 3339 time, found " + found(json));
+        }
+        if (!Rules.isTimely(time, nowMillis)) {
+            throw new Flaw("ts: " + Rules.whyNotTimely(time, nowMillis));
+        }
+        return time;
+    }
+
+    private static Long integer(JsonParser json, String name) throws IOException, Flaw {
+        if (!json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+            throw new Flaw(name + ": expected an integer, found " + found(json));
+        }
+        if (!isLong(json) || json.getLongValue() < 0 || json.getLongValue() > Column.MAX_INTEGER) {
+            throw new Flaw(name + ": expected 0 to 2^40, found " + found(json));
+        }
+        return json.getLongValue();
+    }
+
+    /** Looks at the length first, since converting millions of digits would take minutes. */
+    private static boolean isLong(JsonParser json) throws IOException {
+        return json.hasToken(JsonToken.VALUE_NUMBER_INT)
+                && json.getTextLength() <= 20
+                && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+    }
+
+    private static String text(JsonParser json, String name) throws IOException, Flaw {
+        if (!json.hasToken(JsonToken.VALUE_STRING)) {
+            throw new Flaw(name + ": expected a string, found " + found(json));
+        }
+        String text = json.getText();
+        if (!UTF_8.newEncoder().canEncode(text)) {
+            throw new Flaw(name + ": has a \\u escape for half of a surrogate pair");
+        }
+        if (text.getBytes(UTF_8).length > Rules.MAX_TEXT_BYTES) {
+            throw new Flaw(name + ": longer than " + Rules.MAX_TEXT_BYTES + " bytes");
+        }
+        return text;
+    }
+
+    private static String found(JsonParser json) throws IOException {
+        return switch (json.currentToken()) {
+            case null -> "nothing";
+            case START_OBJECT -> "an object";
+            case START_ARRAY -> "an array";
+            case VALUE_STRING -> '"' + shorten(json.getText(), MAX_QUOTED_CHARACTERS) + '"';
+            default -> shorten(json.getText(), MAX_QUOTED_CHARACTERS);
+        };
+    }
+
+    private static String describe(JsonProcessingException flaw) {
+        String why = flaw.getOriginalMessage();
+        if (flaw instanceof JsonEOFException || why.startsWith("Unexpected end-of-input")) {
+            return "malformed JSON: the line ends too soon";
+        }
+        // The rest of Jackson's message is about its own settings.
+        String what = why.split(": enable `| \\(for \\w+ starting at| \\(not recognized as one since", 2)[0];
+        return "malformed JSON near column %d: %s"
+                .formatted(flaw.getLocation().getCharOffset() + 1, shorten(what, MAX_SYNTAX_CHARACTERS));
+    }
+
+    /** The round trip mends halves of surrogate pairs, which would make a stored receipt differ from the first. */
+    private static String shorten(String text, int characters) {
+        String start = text.length() <= characters ? text : text.substring(0, characters) + "...";
+        return new String(start.getBytes(UTF_8), UTF_8);
+    }
+}

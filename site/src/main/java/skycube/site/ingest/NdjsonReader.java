@@ -1,0 +1,98 @@
+package skycube.site.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Schema;
+
+/**
+ * Reads lines of JSON into a batch as they arrive, through a buffer that fits the processor's cache, so a body is never
+ * in memory whole. Blank lines are numbered, but neither good nor bad. For one thread at a time; worth using again.
+ */
+public final class NdjsonReader {
+    private static final int BUFFER_BYTES = 128 << 10;
+    /** After what was read: a line feed to end the last line, and what {@link Json} asks. */
+    private static final int SPARE_BYTES = 1 + Json.PADDING;
+
+    private static final int MAX_EXCERPT_BYTES = 1_000;
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
+    private final FastLine fast;
+    private final JacksonLine careful;
+    private final BatchBuilder records;
+    private final List<Parsed.BadLine> badLines = new ArrayList<>();
+    private final byte[] usualBuffer = new byte[BUFFER_BYTES + SPARE_BYTES];
+    private int badLineCount;
+    private int lineNumber;
+
+    public NdjsonReader(Schema schema) {
+        fast = new FastLine(schema);
+        careful = new JacksonLine(schema);
+        records = new BatchBuilder(schema);
+    }
+
+    /** Reads to the end. The caller bounds the stream's length, and with it the memory that this takes. */
+    public Parsed read(InputStream in, long nowMillis) throws IOException {
+        records.clear();
+        badLines.clear();
+        badLineCount = 0;
+        lineNumber = 0;
+        byte[] buffer = usualBuffer;
+        int filled = in.readNBytes(buffer, 0, BUFFER_BYTES);
+        while (filled == buffer.length - SPARE_BYTES) {
+            int whole = endOfWholeLines(buffer, filled);
+            readLines(buffer, whole, nowMillis);
+            filled -= whole;
+            System.arraycopy(buffer, whole, buffer, 0, filled);
+            if (whole == 0) {
+                buffer = Arrays.copyOf(buffer, 2 * filled + SPARE_BYTES);
+            }
+            filled += in.readNBytes(buffer, filled, buffer.length - SPARE_BYTES - filled);
+        }
+        buffer[filled] = '\n';
+        readLines(buffer, filled, nowMillis);
+        return new Parsed(records.build(), List.copyOf(badLines), badLineCount);
+    }
+
+    private static int endOfWholeLines(byte[] buffer, int filled) {
+        int end = filled;
+        while (end > 0 && buffer[end - 1] != '\n') {
+            end--;
+        }
+        return end;
+    }
+
+    private void readLines(byte[] buffer, int end, long nowMillis) {
+        int mark = BYTE_ORDER_MARK.length;
+        boolean marked = lineNumber == 0 && end >= mark && Arrays.equals(buffer, 0, mark, BYTE_ORDER_MARK, 0, mark);
+        for (int at = marked ? mark : 0; at < end; ) {
+            lineNumber++;
+            int lineFeed = fast.read(buffer, at, nowMillis, records);
+            at = 1 + (lineFeed != Json.BAD ? lineFeed : passOver(buffer, at, nowMillis));
+        }
+    }
+
+    /** Only the lines that a receipt lists are explained, so a body of garbage costs no more than a good one. */
+    private int passOver(byte[] buffer, int from, long nowMillis) {
+        int start = Json.skipSpace(buffer, from);
+        int end = start;
+        while (buffer[end] != '\n') {
+            end++;
+        }
+        if (end > start && badLines.size() == Parsed.MAX_LISTED) {
+            badLineCount++;
+        } else if (end > start) {
+            String excerpt = new String(buffer, from, Math.min(end - from, MAX_EXCERPT_BYTES), UTF_8);
+            careful.read(buffer, from, end, nowMillis, records).ifPresent(error -> {
+                badLines.add(new Parsed.BadLine(lineNumber, error, excerpt));
+                badLineCount++;
+            });
+        }
+        return end;
+    }
+}

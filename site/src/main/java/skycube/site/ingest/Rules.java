@@ -1,0 +1,28 @@
+package skycube.site.ingest;
+
+import java.time.Duration;
+import java.time.Instant;
+
+/** The limits on a line, other than JSON's grammar and the schema. */
+final class Rules {
+    static final String TIME_FIELD = "ts";
+    /** Of a text field, in UTF-8. Twice the longest request line that nginx takes by default. */
+    static final int MAX_TEXT_BYTES = 16_384;
+    /** Of arrays and objects, counting the record itself. */
+    static final int MAX_DEPTH = 128;
+
+    private static final long MAX_AHEAD_MILLIS = Duration.ofMinutes(10).toMillis();
+    private static final long MAX_BEHIND_MILLIS = Duration.ofDays(7).toMillis();
+
+    private Rules() {}
+
+    static boolean isTimely(long time, long nowMillis) {
+        return time <= nowMillis + MAX_AHEAD_MILLIS && time >= nowMillis - MAX_BEHIND_MILLIS;
+    }
+
+    static String whyNotTimely(long time, long nowMillis) {
+        String how = time > nowMillis ? "10 minutes ahead of" : "7 days behind";
+        return "%s is more than %s the site's clock, %s; a number must be milliseconds since the epoch"
+                .formatted(Instant.ofEpochMilli(time), how, Instant.ofEpochMilli(nowMillis));
+    }
+}
