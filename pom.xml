@@ -146,7 +146,7 @@
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=skycube -XepExcludedPaths:.*/src/test/.*</arg>
+                <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=skycube -XepExcludedPaths:.*/(src/test|generated-sources)/.*</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

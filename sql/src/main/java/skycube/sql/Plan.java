@@ -1,5 +1,7 @@
 package skycube.sql;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.OptionalInt;
 import skycube.cube.Column;
@@ -9,17 +11,33 @@ import skycube.cube.View;
 
 /** A compiled query. Immutable. */
 public interface Plan {
-    /** @param counter the view's measure that counts the distribution's values */
+    /**
+     * @param counter the view's measure that counts the distribution's values
+     * @param fraction stands for its shortest decimal; negative to count from the greatest value down
+     */
     record Percentile(int distribution, int counter, double fraction) {
         /** Which of {@code count} ascending values it is, from 1. It never falls as the count grows by one, nor rises by more. */
         public long rank(long count) {
-            return Math.clamp((long) Math.ceil(fraction * count), 1, Math.max(1, count));
+            long rank = Math.max(1, share(count));
+            return fraction < 0 ? Math.max(1, count - rank + 1) : rank;
+        }
+
+        /** The fraction of the count, rounded up. In doubles 0.55 of 100 would be 56, so close calls are redone. */
+        private long share(long count) {
+            double share = Math.abs(fraction) * count;
+            if (Math.abs(share - Math.rint(share)) > 4 * Math.ulp(share)) {
+                return (long) Math.ceil(share);
+            }
+            return BigDecimal.valueOf(Math.abs(fraction))
+                    .multiply(BigDecimal.valueOf(count))
+                    .setScale(0, RoundingMode.CEILING)
+                    .longValue();
         }
     }
 
     /** @throws SqlException for anything outside the dialect, with the place in the text */
     static Plan compile(Schema schema, String sql) {
-        throw new UnsupportedOperationException();
+        return Compiler.compile(schema, Parser.parse(sql));
     }
 
     /** Equal for plans that give the same rows, however their text was spelled. Aliases count. */
@@ -54,6 +72,7 @@ public interface Plan {
      */
     Plan rolledUp(Schema schema, int limit);
 
-    /** Takes time in proportion to the groups, and sorts no more than pages ask for. Any thread may call it. */
+    /** Takes time in proportion to the groups, and sorts no more than pages ask for. Any thread may call it. The result
+     * goes on reading the groups, so they must not change afterwards. */
     Result evaluate(Groups groups);
 }

@@ -1,0 +1,55 @@
+// The whole dialect. Whatever is not here is refused. No rule looks more than two tokens ahead, so parsing takes
+// linear time and the parser's shared caches stay small whatever the input.
+grammar Dialect;
+
+options { caseInsensitive = true; }
+
+query
+    : SELECT item (',' item)*
+      FROM table=name
+      (WHERE where=expression)?
+      (GROUP BY keys+=sum (',' keys+=sum)*)?
+      (HAVING having=expression)?
+      (ORDER BY sort (',' sort)*)?
+      (LIMIT limit=NUMBER)?
+      ';'? EOF
+    ;
+
+item        : expression (AS? name)? ;
+sort        : sum (ASC | DESC)? (NULLS LAST)? ;
+
+expression  : conjunction (OR conjunction)* ;
+conjunction : negation (AND negation)* ;
+negation    : NOT negation | predicate ;
+predicate   : subject=sum (COMPARISON other=sum | NOT? test)? ;
+test        : IN '(' sum (',' sum)* ')' | BETWEEN sum AND sum | LIKE sum ;
+
+sum         : product (operators+=('+' | '-') product)* ;
+product     : factor (operators+=('*' | '/') factor)* ;
+factor      : sign=('+' | '-') factor | NUMBER | STRING | '(' expression ')' | name call? ;
+call        : '(' ('*' | argument=sum) ')'
+              (WITHIN GROUP '(' ORDER BY sort ')')?
+              (FILTER '(' WHERE expression ')')? ;
+name        : WORD | QUOTED | LAST | NULLS ;
+
+AND: 'and';  AS: 'as';  ASC: 'asc';  BETWEEN: 'between';  BY: 'by';  DESC: 'desc';  FILTER: 'filter';  FROM: 'from';
+GROUP: 'group';  HAVING: 'having';  IN: 'in';  LAST: 'last';  LIKE: 'like';  LIMIT: 'limit';  NOT: 'not';
+NULLS: 'nulls';  OR: 'or';  ORDER: 'order';  SELECT: 'select';  WHERE: 'where';  WITHIN: 'within';
+
+// Words of wider SQL that would otherwise be taken for a name or an alias.
+FOREIGN
+    : 'all' | 'case' | 'cast' | 'collate' | 'distinct' | 'escape' | 'except' | 'false' | 'ilike' | 'intersect' | 'is'
+    | 'isnull' | 'join' | 'notnull' | 'null' | 'offset' | 'over' | 'qualify' | 'true' | 'union' | 'with'
+    ;
+
+COMPARISON  : '=' | '<>' | '!=' | '<' | '<=' | '>' | '>=' ;
+NUMBER      : (DIGITS ('.' DIGITS?)? | '.' DIGITS) ('e' [+-]? DIGITS)? ;
+// Keeps 0x10 from being read as 0 with the alias x10.
+MALFORMED   : [0-9] [a-z0-9_]* ;
+STRING      : '\'' (~'\'' | '\'\'')* '\'' ;
+QUOTED      : '"' (~'"' | '""')+ '"' ;
+WORD        : [a-z_] [a-z0-9_]* ;
+SPACE       : ([ \t\r\n\f]+ | '--' ~[\r\n]* | '/*' .*? '*/') -> skip ;
+STRAY       : . ;
+
+fragment DIGITS : [0-9]+ ('_' [0-9]+)* ;

@@ -1,0 +1,91 @@
+package skycube.sql;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import skycube.cube.Column;
+import skycube.cube.Digest;
+import skycube.cube.Filter;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.View;
+
+/** @param where as it was written, so that only its tests of site and region can rule a site out */
+record CompiledPlan(
+        View view,
+        Filter where,
+        List<Column> groupBy,
+        List<Percentile> percentiles,
+        List<Output> select,
+        Condition having,
+        List<Ordering.Sort> orderBy,
+        OptionalInt limit)
+        implements Plan {
+    static List<Column> viewKeys(List<Column> groupBy) {
+        return groupBy.stream()
+                .filter(column -> !(column instanceof Column.Location))
+                .toList();
+    }
+
+    @Override
+    public long fingerprint() {
+        return Digest.of(Stream.of(
+                        Stream.of(view.canonical(), NormalForm.of(where).canonical()),
+                        groupBy.stream().map(Column::name),
+                        percentiles.stream().map(percentile -> percentile.distribution() + "@" + percentile.fraction()),
+                        select.stream()
+                                .map(output -> output.name().length() + ":" + output.name() + "="
+                                        + output.value().canonical()),
+                        Stream.of(having.canonical()),
+                        orderBy.stream().map(sort -> sort.value().canonical() + (sort.descending() ? " desc" : "")),
+                        limit.stream().mapToObj(Integer::toString))
+                .map(clause -> clause.collect(Collectors.joining(", ")))
+                .collect(Collectors.joining("; ")));
+    }
+
+    @Override
+    public boolean covers(Place place) {
+        PartialRecord record = column -> column instanceof Column.Location location ? location.of(place) : null;
+        return record.passes(where) != Verdict.NO;
+    }
+
+    @Override
+    public boolean hasHaving() {
+        return !having.equals(Condition.TRUE);
+    }
+
+    @Override
+    public List<String> outputs() {
+        return select.stream().map(Output::name).toList();
+    }
+
+    @Override
+    public Plan rolledUp(Schema schema, int limit) {
+        List<Column> keys = groupBy.stream().map(schema::coarser).distinct().toList();
+        var outputs = new LinkedHashMap<String, Output>();
+        keys.forEach(key -> outputs.put(key.name(), new Output(key.name(), new Expression.KeyColumn(key))));
+        for (Output output : select) {
+            if (output.value() instanceof Quantity quantity && quantity.term().needsOnly(keys)) {
+                outputs.putIfAbsent(output.name(), output);
+            }
+        }
+        var coarse = new View(view.filter(), viewKeys(keys), view.measures(), view.distributions());
+        var mostRecords = new Ordering.Sort(Quantity.integer(new Total.Count(0)), true);
+        return new CompiledPlan(
+                coarse,
+                where,
+                keys,
+                percentiles,
+                List.copyOf(outputs.values()),
+                Condition.TRUE,
+                List.of(mostRecords),
+                OptionalInt.of(limit));
+    }
+
+    @Override
+    public Result evaluate(Groups groups) {
+        return new Evaluation(this, groups);
+    }
+}

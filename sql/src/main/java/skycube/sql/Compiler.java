@@ -1,0 +1,142 @@
+package skycube.sql;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Function;
+import skycube.cube.Column;
+import skycube.cube.Filter;
+import skycube.cube.Schema;
+import skycube.cube.View;
+
+/** Checks a query against the schema, clause by clause, and makes its plan. */
+final class Compiler {
+    private static final int MAX_KEYS = 4;
+    private static final int MAX_OUTPUTS = 64;
+    private static final int MAX_SORTS = 8;
+
+    /** Answers use these for themselves. */
+    private static final Set<String> RESERVED = Set.of("_bounds", "_maybe");
+
+    private final Syntax.Select select;
+    private final Names names;
+    private final Slots slots = new Slots();
+
+    private Compiler(Schema schema, Syntax.Select select) {
+        this.select = select;
+        this.names = new Names(schema, select.items());
+    }
+
+    static Plan compile(Schema schema, Syntax.Select select) {
+        if (!select.table().is(schema.table())) {
+            throw select.table()
+                    .at()
+                    .refuse("there is no table " + select.table().text() + "; the only one is " + schema.table());
+        }
+        var compiler = new Compiler(schema, select);
+        // The first pass only learns which totals are needed; the second finds them in their final order.
+        compiler.plan();
+        compiler.slots.sort();
+        return compiler.plan();
+    }
+
+    private Plan plan() {
+        Filter where = new FilterBinder(names::requireColumn).bind(select.where());
+        List<Column> groupBy = groupBy();
+        var binder = new GroupBinder(names, groupBy, slots);
+        List<Output> outputs = outputs(binder);
+        Condition having = select.having() instanceof Syntax syntax ? binder.condition(syntax, false) : Condition.TRUE;
+        List<Ordering.Sort> orderBy =
+                atMost(MAX_SORTS, "terms in ORDER BY", select.orderBy(), Syntax.Sort::value).stream()
+                        .map(sort -> sort(sort, outputs, binder))
+                        .toList();
+        if (groupBy.isEmpty() && !binder.sawAggregate()) {
+            throw select.items().getFirst().value().at().refuse("a query needs an aggregate or GROUP BY");
+        }
+        View view = slots.view(withoutPlaces(where), CompiledPlan.viewKeys(groupBy));
+        return new CompiledPlan(view, where, groupBy, slots.percentiles(), outputs, having, orderBy, limit());
+    }
+
+    /** Leaves out each term that is decided by where a record was saved. */
+    private static Filter withoutPlaces(Filter where) {
+        return NormalForm.join(
+                true, NormalForm.conjuncts(NormalForm.of(where)).stream().filter(term -> !picksSites(term)));
+    }
+
+    private static boolean picksSites(Filter filter) {
+        return switch (filter) {
+            case Filter.And(var terms) -> terms.stream().allMatch(Compiler::picksSites);
+            case Filter.Or(var terms) -> !terms.isEmpty() && terms.stream().allMatch(Compiler::picksSites);
+            case Filter.Not(var term) -> picksSites(term);
+            case Filter.Between _ -> false;
+            case Filter.In(var column, var _) -> column instanceof Column.Location;
+            case Filter.Like(var column, var _) -> column instanceof Column.Location;
+            case Filter.Before(var column, var _, var _) -> column instanceof Column.Location;
+        };
+    }
+
+    private List<Column> groupBy() {
+        return atMost(MAX_KEYS, "columns in GROUP BY", select.groupBy(), term -> term).stream()
+                .map(this::key)
+                .distinct()
+                .toList();
+    }
+
+    private Column key(Syntax term) {
+        boolean isColumn =
+                term instanceof Syntax.Word word && names.column(word).isPresent();
+        OptionalInt item = isColumn ? OptionalInt.empty() : names.item(term);
+        if (!((item.isPresent() ? select.items().get(item.getAsInt()).value() : term) instanceof Syntax.Word word)) {
+            throw term.at().refuse("GROUP BY takes plain columns only");
+        }
+        Column column = names.requireColumn(word);
+        if (column instanceof Column.Field field && field.isMeasure()) {
+            throw term.at().refuse(column.name() + " is a measure; aggregate it instead of grouping by it");
+        }
+        return column;
+    }
+
+    private List<Output> outputs(GroupBinder binder) {
+        var outputs = new ArrayList<Output>();
+        var taken = new HashSet<>(RESERVED);
+        for (Syntax.Item item : atMost(MAX_OUTPUTS, "values in SELECT", select.items(), Syntax.Item::value)) {
+            Expression value = binder.nextItem();
+            String name = item.alias() instanceof Syntax.Word alias
+                    ? alias.text()
+                    : value instanceof Expression.KeyColumn(var column) ? column.name() : item.text();
+            if (!taken.add(name.toLowerCase(Locale.ROOT))) {
+                throw item.value().at().refuse("the name " + name + " is taken; give this value another with AS");
+            }
+            outputs.add(new Output(name, value));
+        }
+        return List.copyOf(outputs);
+    }
+
+    private Ordering.Sort sort(Syntax.Sort sort, List<Output> outputs, GroupBinder binder) {
+        OptionalInt item = names.item(sort.value());
+        return new Ordering.Sort(
+                item.isPresent() ? outputs.get(item.getAsInt()).value() : binder.value(sort.value()),
+                sort.descending());
+    }
+
+    private OptionalInt limit() {
+        if (!(select.limit() instanceof Syntax.Numeral(var at, var number, var _))) {
+            return OptionalInt.empty();
+        }
+        if (number.stripTrailingZeros().scale() > 0) {
+            throw at.refuse("LIMIT must be a whole number");
+        }
+        // No window holds this many groups, and twice as many still fit an int.
+        return OptionalInt.of((int) Math.min(number.doubleValue(), 1_000_000_000));
+    }
+
+    private static <T> List<T> atMost(int count, String what, List<T> list, Function<T, Syntax> syntax) {
+        if (list.size() > count) {
+            throw syntax.apply(list.get(count)).at().refuse("a query may have " + count + " " + what + " at most");
+        }
+        return list;
+    }
+}

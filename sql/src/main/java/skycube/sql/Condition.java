@@ -1,0 +1,73 @@
+package skycube.sql;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.stream.Collectors;
+import skycube.cube.Filter;
+
+/** HAVING. NOT has been pushed into the comparisons, so there is no need to tell false from null. */
+sealed interface Condition {
+    Condition TRUE = new Junction(true, List.of());
+
+    Verdict holds(Cursor group);
+
+    String canonical();
+
+    /** @param all AND rather than OR */
+    record Junction(boolean all, List<Condition> terms) implements Condition {
+        @Override
+        public Verdict holds(Cursor group) {
+            Verdict verdict = Verdict.of(all);
+            for (int i = 0; i < terms.size() && verdict != Verdict.of(!all); i++) {
+                Verdict next = terms.get(i).holds(group);
+                verdict = all ? verdict.and(next) : verdict.or(next);
+            }
+            return verdict;
+        }
+
+        @Override
+        public String canonical() {
+            return terms.stream()
+                    .map(Condition::canonical)
+                    .sorted()
+                    .collect(Collectors.joining(", ", all ? "AND(" : "OR(", ")"));
+        }
+    }
+
+    record Compare(Comparison comparison, Term left, Term right) implements Condition {
+        @Override
+        public Verdict holds(Cursor group) {
+            Verdict verdict = comparison.holds(left.bound(group, 0), right.bound(group, 1));
+            if (verdict != Verdict.MAYBE || !left.isSettled(group) || !right.isSettled(group)) {
+                return verdict;
+            }
+            return Verdict.of(left.exact(group) instanceof Number a
+                    && right.exact(group) instanceof Number b
+                    && comparison.holds(order(a, b)));
+        }
+
+        private static int order(Number a, Number b) {
+            return a instanceof BigInteger whole
+                    ? whole.compareTo((BigInteger) b)
+                    : (int) Math.signum(a.doubleValue() - b.doubleValue());
+        }
+
+        @Override
+        public String canonical() {
+            return comparison + "(" + left.canonical() + ", " + right.canonical() + ")";
+        }
+    }
+
+    /** A test of a text column of GROUP BY. */
+    record OnKey(Filter filter) implements Condition {
+        @Override
+        public Verdict holds(Cursor group) {
+            return group.passes(filter);
+        }
+
+        @Override
+        public String canonical() {
+            return filter.canonical();
+        }
+    }
+}

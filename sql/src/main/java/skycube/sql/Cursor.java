@@ -1,0 +1,140 @@
+package skycube.sql;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Keys;
+import skycube.cube.View;
+
+/** Points at one group at a time, and holds the scratch space for computing on it. Each thread needs its own. */
+final class Cursor implements PartialRecord {
+    private final CompiledPlan plan;
+    private final Groups groups;
+    private final long[][] low;
+    private final long[][] high;
+    private final boolean hasKey;
+    private final List<Interval> registers = new ArrayList<>();
+    private byte[] key = new byte[0];
+    private int row;
+
+    Cursor(CompiledPlan plan, Groups groups) {
+        this(plan, groups, true);
+    }
+
+    private Cursor(CompiledPlan plan, Groups groups, boolean hasKey) {
+        this.plan = plan;
+        this.groups = groups;
+        this.low = groups.low();
+        this.high = groups.high();
+        this.hasKey = hasKey;
+    }
+
+    /** At a group that has records and lies within those bounds, but whose key is not known. */
+    static Cursor unseen(CompiledPlan plan, Groups.Bounds bounds) {
+        Groups one = oneRow(bounds.low(), bounds.high());
+        one.low()[0][0] = Math.max(1, bounds.low()[0]);
+        return new Cursor(plan, one, false);
+    }
+
+    static Groups oneRow(long[] low, long[] high) {
+        var keys = new Keys();
+        keys.add(new byte[0]);
+        return new Groups(keys, columns(low), columns(high), null);
+    }
+
+    private static long[][] columns(long[] row) {
+        return LongStream.of(row).mapToObj(total -> new long[] {total}).toArray(long[][]::new);
+    }
+
+    Cursor at(int row) {
+        this.row = row;
+        return this;
+    }
+
+    long low(int slot) {
+        return low[slot][row];
+    }
+
+    long high(int slot) {
+        return high[slot][row];
+    }
+
+    /** A sum that has stopped at {@link Fold#UNBOUNDED} is not exact, but a minimum of no records is. */
+    boolean isExact(int slot) {
+        return low(slot) == high(slot) && (low(slot) != Fold.UNBOUNDED || isMinimum(slot));
+    }
+
+    boolean isExact() {
+        int measures = plan.view().measures().size();
+        for (int slot = 0; slot < low.length; slot++) {
+            if (!isExact(slot)
+                    && (slot < measures
+                            || high(plan.percentiles().get(slot - measures).counter()) > 0)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    Interval register(int depth) {
+        while (registers.size() <= depth) {
+            registers.add(new Interval());
+        }
+        return registers.get(depth);
+    }
+
+    boolean hasKey() {
+        return hasKey;
+    }
+
+    long integer(Column column) {
+        int at = find(column);
+        return Key.integerAt(key, at);
+    }
+
+    @Override
+    public @Nullable String text(Column column) {
+        if (!hasKey) {
+            return null;
+        }
+        int at = find(column);
+        return Key.textAt(key, at);
+    }
+
+    /** Orders this group and another by one column of their keys. */
+    int compare(Column column, Cursor other) {
+        int from = find(column);
+        int otherFrom = other.find(column);
+        return Arrays.compareUnsigned(
+                key,
+                from,
+                Key.skip(column.type(), key, from),
+                other.key,
+                otherFrom,
+                Key.skip(column.type(), other.key, otherFrom));
+    }
+
+    /** Reads the key, and says where in it that column begins. */
+    private int find(Column column) {
+        int length = groups.keys().length(row);
+        if (key.length < length) {
+            key = new byte[2 * length];
+        }
+        groups.keys().copy(row, key, 0);
+        int at = 0;
+        for (int before = 0; !plan.groupBy().get(before).equals(column); before++) {
+            at = Key.skip(plan.groupBy().get(before).type(), key, at);
+        }
+        return at;
+    }
+
+    private boolean isMinimum(int slot) {
+        List<View.Measure> measures = plan.view().measures();
+        return slot < measures.size() && measures.get(slot).fold() == Fold.MIN;
+    }
+}

@@ -1,0 +1,167 @@
+package skycube.sql;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import skycube.sql.Ordering.Case;
+
+/** A plan's result. Which rows it lists is decided at once; their order and values wait until a page asks. */
+final class Evaluation implements Result {
+    private final CompiledPlan plan;
+    private final Groups groups;
+    /** False if the only row stands in for a group that the caller has no row for. */
+    private final boolean rowsAreCallers;
+
+    private final Cursor cursor;
+    private final Contest contest;
+    private final int[] listed;
+    /** The first rows of {@link #listed}, in order. */
+    private int[] sorted = new int[0];
+
+    private final boolean exact;
+    private @Nullable Map<String, Row.Bounded> unlisted;
+
+    Evaluation(CompiledPlan plan, Groups known) {
+        this.plan = plan;
+        this.rowsAreCallers = !plan.groupBy().isEmpty() || (known.keys().size() > 0 && known.low()[0][0] > 0);
+        this.groups = !rowsAreCallers
+                ? perhapsNoRecords(known.unseen())
+                : plan.groupBy().isEmpty() ? new Groups(known.keys(), known.low(), known.high(), null) : known;
+        this.cursor = new Cursor(plan, groups);
+        this.contest = new Contest(plan, groups);
+        this.listed = shortlist();
+        this.exact = !hasUnlisted() && IntStream.of(listed).allMatch(this::isExact) && isOrderCertain();
+    }
+
+    @Override
+    public int count() {
+        return listed.length;
+    }
+
+    @Override
+    public synchronized List<Row> page(int offset, int limit) {
+        int end = (int) Math.min(listed.length, (long) offset + limit);
+        // Most readers want the first page only. One who asks for a second is likely to want them all.
+        sortFirst(offset == 0 ? end : listed.length);
+        return IntStream.range(offset, end)
+                .mapToObj(place -> row(sorted[place]))
+                .toList();
+    }
+
+    @Override
+    public boolean exact() {
+        return exact;
+    }
+
+    @Override
+    public synchronized @Nullable Map<String, Row.Bounded> unlisted() {
+        if (unlisted == null && hasUnlisted()) {
+            var shown = new BitSet();
+            IntStream.of(listed).forEach(shown::set);
+            int[] dropped = Selection.where(contest.contenders(), row -> !shown.get(row));
+            var bounds = new LinkedHashMap<String, Row.Bounded>();
+            for (Output output : plan.select()) {
+                if (output.value() instanceof Quantity quantity) {
+                    bounds.put(output.name(), Output.bounded(quantity, hull(quantity.term(), dropped)));
+                }
+            }
+            unlisted = Collections.unmodifiableMap(bounds);
+        }
+        return unlisted;
+    }
+
+    @Override
+    public synchronized int[] undecided() {
+        return rowsAreCallers
+                ? Selection.where(contest.contenders(), row -> !cursor.at(row).isExact())
+                        .clone()
+                : new int[0];
+    }
+
+    @Override
+    public synchronized int[] leaders(int count) {
+        return first(rowsAreCallers ? count : 0, contest.candidates());
+    }
+
+    @Override
+    public synchronized boolean excludes(Groups.Bounds group) {
+        return contest.excludes(group);
+    }
+
+    /** Without GROUP BY there is one row, whether or not any record is in it. */
+    private Groups perhapsNoRecords(Groups.@Nullable Bounds unseen) {
+        long[] none = Arrays.copyOf(
+                plan.view().shape().identities(),
+                plan.view().measures().size() + plan.percentiles().size());
+        long[] low = none.clone();
+        long[] high = none.clone();
+        if (unseen != null && unseen.high()[0] > 0) {
+            int measures = plan.view().measures().size();
+            Arrays.setAll(low, slot -> slot < measures ? Math.min(none[slot], unseen.low()[slot]) : unseen.low()[slot]);
+            Arrays.setAll(high, slot -> Math.max(none[slot], unseen.high()[slot]));
+        }
+        return Cursor.oneRow(low, high);
+    }
+
+    /** The sure rows, then the most promising, up to twice the LIMIT. */
+    private int[] shortlist() {
+        int[] contenders = contest.contenders();
+        long room = 2L * plan.limit().orElse(Integer.MAX_VALUE);
+        if (contenders.length <= room) {
+            return contenders;
+        }
+        int[] sure = Selection.where(contenders, contest::isSure);
+        int[] others = first((int) room - sure.length, Selection.where(contenders, row -> !contest.isSure(row)));
+        return IntStream.concat(IntStream.of(sure), IntStream.of(others)).toArray();
+    }
+
+    private boolean hasUnlisted() {
+        return contest.unseen() != null || listed.length < contest.contenders().length;
+    }
+
+    private boolean isExact(int row) {
+        return contest.isSure(row)
+                && (cursor.at(row).isExact() || plan.select().stream().allMatch(output -> output.isExact(cursor)));
+    }
+
+    private boolean isOrderCertain() {
+        if (contest.ordering().isCertain()) {
+            return true;
+        }
+        sortFirst(listed.length);
+        return IntStream.range(1, sorted.length)
+                .allMatch(
+                        next -> contest.ordering().compare(Case.WORST, sorted[next - 1], Case.BEST, sorted[next]) < 0);
+    }
+
+    private void sortFirst(int count) {
+        if (sorted.length < count) {
+            sorted = first(count, listed);
+        }
+    }
+
+    private int[] first(int count, int[] rows) {
+        return Selection.first(count, rows, contest.ordering().by(Case.ESTIMATED));
+    }
+
+    private Row row(int row) {
+        return new Row(
+                plan.select().stream().map(output -> output.of(cursor.at(row))).toList(), !contest.isSure(row));
+    }
+
+    private Interval hull(Term term, int[] dropped) {
+        Interval hull = new Interval().setNull();
+        for (int row : dropped) {
+            hull.include(term.tightBound(cursor.at(row)));
+        }
+        if (contest.unseen() instanceof Cursor unseen) {
+            hull.include(term.tightBound(unseen));
+        }
+        return hull;
+    }
+}

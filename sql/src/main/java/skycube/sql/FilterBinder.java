@@ -1,0 +1,79 @@
+package skycube.sql;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
+import skycube.cube.Filter;
+
+/** Gives meaning to conditions on records: WHERE and FILTER. The filters are as written, not yet in {@link NormalForm}. */
+record FilterBinder(Function<Syntax.Word, Column> columns) {
+    private static final BigDecimal BELOW_ALL = BigDecimal.valueOf(-1);
+    private static final BigDecimal ABOVE_ALL = BigDecimal.valueOf(Column.MAX_INTEGER + 1);
+
+    Filter bind(@Nullable Syntax syntax) {
+        return switch (syntax) {
+            case null -> Filter.ALL;
+            case Syntax.Junction(var _, boolean all, var terms) -> {
+                List<Filter> filters = terms.stream().map(this::bind).toList();
+                yield all ? new Filter.And(filters) : new Filter.Or(filters);
+            }
+            case Syntax.Not(var _, var term) -> new Filter.Not(bind(term));
+            case Syntax.Like(var _, Syntax.Word subject, var pattern) -> like(subject, pattern);
+            case Syntax.Compare(var _, var comparison, Syntax.Word left, var right) -> compare(left, comparison, right);
+            case Syntax.Compare(var _, var comparison, var left, Syntax.Word right) ->
+                compare(right, comparison.mirrored(), left);
+            default ->
+                throw syntax.at()
+                        .refuse(
+                                "expected a column compared with a literal, such as status >= 500; conditions on aggregates belong in HAVING");
+        };
+    }
+
+    private Filter like(Syntax.Word subject, Syntax pattern) {
+        Column column = columns.apply(subject);
+        if (column.type() != Column.Type.TEXT) {
+            throw subject.at().refuse("LIKE needs text, and " + column.name() + " is an integer; use BETWEEN");
+        }
+        return new Filter.Like(column, text(column, pattern));
+    }
+
+    private Filter compare(Syntax.Word subject, Comparison comparison, Syntax literal) {
+        Column column = columns.apply(subject);
+        if (column.type() == Column.Type.TEXT) {
+            return compare(column, comparison, text(column, literal));
+        }
+        if (!(literal instanceof Syntax.Numeral numeral)) {
+            throw literal.at().refuse(column.name() + " is an integer; compare it with a plain number");
+        }
+        return compare(column, comparison, numeral.value().max(BELOW_ALL).min(ABOVE_ALL));
+    }
+
+    private static Filter compare(Column column, Comparison comparison, String text) {
+        return switch (comparison) {
+            case EQUAL -> new Filter.In(column, List.of(text));
+            case LESS, AT_MOST -> new Filter.Before(column, text, comparison == Comparison.AT_MOST);
+            case UNEQUAL, GREATER, AT_LEAST -> new Filter.Not(compare(column, comparison.negated(), text));
+        };
+    }
+
+    private static Filter compare(Column column, Comparison comparison, BigDecimal number) {
+        long floor = number.setScale(0, RoundingMode.FLOOR).longValue();
+        long ceiling = number.setScale(0, RoundingMode.CEILING).longValue();
+        return switch (comparison) {
+            case EQUAL -> new Filter.Between(column, ceiling, floor);
+            case AT_MOST -> new Filter.Between(column, 0, floor);
+            case AT_LEAST -> new Filter.Between(column, ceiling, Column.MAX_INTEGER);
+            case UNEQUAL, GREATER, LESS -> new Filter.Not(compare(column, comparison.negated(), number));
+        };
+    }
+
+    private static String text(Column column, Syntax literal) {
+        if (literal instanceof Syntax.Text text) {
+            return text.value();
+        }
+        throw literal.at().refuse(column.name() + " is text; compare it with a literal in single quotes");
+    }
+}

@@ -1,0 +1,114 @@
+package skycube.sql;
+
+import java.util.List;
+import java.util.Optional;
+import skycube.cube.Column;
+import skycube.cube.Filter;
+
+/** Gives meaning to values and conditions over groups: in SELECT, HAVING and ORDER BY. */
+final class GroupBinder {
+    /** Aliases can double an expression with every use, so the limit is on what they expand to. */
+    private static final int MAX_STEPS = 2_000;
+
+    private static final int MAX_DEPTH = 300;
+
+    private final Names names;
+    private final List<Column> groupBy;
+    private final AggregateBinder aggregates;
+    /** The items of SELECT so far, whose aliases later text may use. */
+    private int items;
+
+    private int steps;
+    private int depth;
+    private boolean sawAggregate;
+
+    GroupBinder(Names names, List<Column> groupBy, Slots slots) {
+        this.names = names;
+        this.groupBy = groupBy;
+        this.aggregates = new AggregateBinder(names, slots);
+    }
+
+    boolean sawAggregate() {
+        return sawAggregate;
+    }
+
+    Expression nextItem() {
+        Expression value = value(names.items().get(items).value());
+        items++;
+        return value;
+    }
+
+    Expression value(Syntax syntax) {
+        if (++steps > MAX_STEPS || ++depth > MAX_DEPTH) {
+            throw syntax.at()
+                    .refuse("the query's expressions are too large once its aliases are spelled out; split it");
+        }
+        Expression value = switch (syntax) {
+            case Syntax.Word word -> named(word);
+            case Syntax.Numeral(var _, var number, boolean floating) -> Quantity.constant(number, floating);
+            case Syntax.Arithmetic(var _, var operator, var left, var right) ->
+                number(left).apply(operator, number(right));
+            case Syntax.Call call -> aggregates.bind(call);
+            default -> throw syntax.at().refuse("expected a group column, an aggregate or a number");
+        };
+        if (value instanceof Quantity quantity && !quantity.staysFinite()) {
+            throw syntax.at().refuse("this could leave the range of a double; use fewer factors or plainer numbers");
+        }
+        sawAggregate |= syntax instanceof Syntax.Call;
+        depth--;
+        return value;
+    }
+
+    Condition condition(Syntax syntax, boolean negated) {
+        return switch (syntax) {
+            case Syntax.Not(var _, var term) -> condition(term, !negated);
+            case Syntax.Junction(var _, boolean all, var terms) ->
+                new Condition.Junction(
+                        all != negated,
+                        terms.stream().map(term -> condition(term, negated)).toList());
+            case Syntax.Compare(var _, var comparison, var left, var right)
+            when !(left instanceof Syntax.Text || right instanceof Syntax.Text) ->
+                number(left).compare(negated ? comparison.negated() : comparison, number(right));
+            case Syntax.Compare _, Syntax.Like _ -> {
+                Filter filter = new FilterBinder(this::keyColumn).bind(syntax);
+                yield new Condition.OnKey(negated ? new Filter.Not(filter) : filter);
+            }
+            default -> throw syntax.at().refuse("expected a condition, such as count(*) > 100");
+        };
+    }
+
+    private Quantity number(Syntax syntax) {
+        return switch (value(syntax)) {
+            case Quantity quantity -> quantity;
+            case Expression.KeyColumn(var column)
+            when column.type() == Column.Type.INTEGER -> Quantity.integer(new Term.KeyValue(column));
+            case Expression.KeyColumn(var column) ->
+                throw syntax.at()
+                        .refuse(column.name() + " is text, so it can only be compared with a literal in single quotes");
+        };
+    }
+
+    private Column keyColumn(Syntax.Word word) {
+        if (value(word) instanceof Expression.KeyColumn(var column)) {
+            return column;
+        }
+        throw word.at().refuse(word.text() + " is a number; compare it with a number");
+    }
+
+    /** As in DuckDB, a group column comes before an alias of the same name. */
+    private Expression named(Syntax.Word word) {
+        Optional<Column> column = names.column(word).filter(groupBy::contains);
+        if (column.isPresent()) {
+            return new Expression.KeyColumn(column.get());
+        }
+        int item = names.aliased(word).orElse(items);
+        if (item >= items) {
+            throw word.at().refuse(names.requireColumn(word).name() + " must be in GROUP BY or inside an aggregate");
+        }
+        int visible = items;
+        items = item;
+        Expression value = value(names.items().get(item).value());
+        items = visible;
+        return value;
+    }
+}

@@ -1,0 +1,43 @@
+package skycube.sql;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import skycube.cube.Column;
+import skycube.cube.Schema;
+
+/** What names mean in one query. Case never matters. */
+record Names(Schema schema, List<Syntax.Item> items) {
+    Optional<Column> column(Syntax.Word word) {
+        return schema.columns().stream()
+                .filter(column -> word.is(column.name()))
+                .findFirst();
+    }
+
+    Column requireColumn(Syntax.Word word) {
+        return column(word)
+                .orElseThrow(() -> word.at()
+                        .refuse("there is no column " + word.text() + "; the columns are "
+                                + schema.columns().stream().map(Column::name).collect(Collectors.joining(", "))));
+    }
+
+    /** Which item of SELECT has that alias. */
+    OptionalInt aliased(Syntax.Word word) {
+        return IntStream.range(0, items.size())
+                .filter(index -> items.get(index).alias() instanceof Syntax.Word alias && word.is(alias.text()))
+                .findFirst();
+    }
+
+    /** Which item of SELECT a term of GROUP BY or ORDER BY stands for, by its alias or its number. */
+    OptionalInt item(Syntax term) {
+        if (term instanceof Syntax.Numeral(var at, var number, boolean floating)) {
+            if (floating || number.scale() != 0 || number.signum() <= 0 || number.doubleValue() > items.size()) {
+                throw at.refuse("a number here must be the place of a value in SELECT, from 1 to " + items.size());
+            }
+            return OptionalInt.of(number.intValue() - 1);
+        }
+        return term instanceof Syntax.Word word ? aliased(word) : OptionalInt.empty();
+    }
+}

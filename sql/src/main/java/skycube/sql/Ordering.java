@@ -1,0 +1,141 @@
+package skycube.sql;
+
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import skycube.cube.Keys;
+
+/**
+ * ORDER BY over uncertain groups. Each group has a best, an estimated and a worst place in one total order, and its
+ * true place lies between the best and the worst. So a group surely precedes another if its worst precedes the other's
+ * best. Ties go by the keys. Not safe for several threads.
+ */
+final class Ordering {
+    record Sort(Expression value, boolean descending) {}
+
+    enum Case {
+        BEST,
+        ESTIMATED,
+        WORST
+    }
+
+    private final List<Sort> sorts;
+    private final Keys keys;
+    private final Cursor left;
+    private final Cursor right;
+    /**
+     * By sort, case and row; smaller comes first, and null is NaN, which comes last. While every row is exact, the
+     * cases share one array.
+     */
+    private final double[][][] places;
+
+    private boolean certain = true;
+
+    Ordering(CompiledPlan plan, Groups groups, int[] rows) {
+        this.sorts = plan.orderBy();
+        this.keys = groups.keys();
+        this.left = new Cursor(plan, groups);
+        this.right = new Cursor(plan, groups);
+        this.places = sorts.stream()
+                .map(sort -> sort.value() instanceof Quantity quantity ? places(sort, quantity, rows) : new double[0][])
+                .toArray(double[][][]::new);
+    }
+
+    /** Whether all rows' three places are the same. */
+    boolean isCertain() {
+        return certain;
+    }
+
+    IntComparator by(Case which) {
+        return (row, other) -> compare(which, row, which, other);
+    }
+
+    int compare(Case which, int row, Case otherCase, int other) {
+        for (int i = 0; i < sorts.size(); i++) {
+            Sort sort = sorts.get(i);
+            int order = switch (sort.value()) {
+                case Expression.KeyColumn(var column) ->
+                    sign(sort) * left.at(row).compare(column, right.at(other));
+                case Quantity quantity ->
+                    compare(
+                            sort,
+                            quantity,
+                            places[i][which.ordinal()][row],
+                            left.at(row),
+                            places[i][otherCase.ordinal()][other],
+                            right.at(other));
+            };
+            if (order != 0) {
+                return order;
+            }
+        }
+        return keys.compare(row, other);
+    }
+
+    /** Whether the row surely precedes a group whose key is not known, and which therefore wins every tie. */
+    boolean precedes(int row, Cursor unseen) {
+        for (int i = 0; i < sorts.size() && sorts.get(i).value() instanceof Quantity quantity; i++) {
+            Sort sort = sorts.get(i);
+            double best = place(sort, Case.BEST, bound(quantity, unseen));
+            int order = compare(sort, quantity, places[i][Case.WORST.ordinal()][row], left.at(row), best, unseen);
+            if (order != 0) {
+                return order < 0;
+            }
+        }
+        return false;
+    }
+
+    private double[][] places(Sort sort, Quantity quantity, int[] rows) {
+        double[] estimates = new double[keys.size()];
+        double[] best = estimates;
+        double[] worst = estimates;
+        for (int row : rows) {
+            Interval interval = bound(quantity, left.at(row));
+            if (best == estimates && !interval.isExact()) {
+                best = estimates.clone();
+                worst = estimates.clone();
+                certain = false;
+            }
+            best[row] = place(sort, Case.BEST, interval);
+            worst[row] = place(sort, Case.WORST, interval);
+            estimates[row] = place(sort, Case.ESTIMATED, interval);
+        }
+        return new double[][] {best, estimates, worst};
+    }
+
+    /** An exact integer that no double holds is placed at the nearest one; its {@link #remainder} breaks the ties. */
+    private static Interval bound(Quantity quantity, Cursor group) {
+        Interval interval = quantity.term().tightBound(group);
+        return !interval.isExact() && quantity.term().isSettled(group) ? interval.set(interval.estimate) : interval;
+    }
+
+    private static double place(Sort sort, Case which, Interval interval) {
+        if (interval.isNull() || (which == Case.WORST && interval.nullable)) {
+            return Double.NaN;
+        }
+        double value = which == Case.ESTIMATED
+                ? interval.estimate
+                : (which == Case.BEST) == sort.descending() ? interval.high : interval.low;
+        return sign(sort) * value + 0.0; // Adding zero turns -0.0 into 0.0.
+    }
+
+    private static int compare(
+            Sort sort, Quantity quantity, double place, Cursor group, double otherPlace, Cursor other) {
+        int order = Double.compare(place, otherPlace);
+        if (order != 0 || quantity.isFloating() || !(Math.abs(place) >= Interval.INEXACT)) {
+            return order;
+        }
+        return sign(sort) * remainder(quantity.term(), group).compareTo(remainder(quantity.term(), other));
+    }
+
+    private static BigInteger remainder(Term term, Cursor group) {
+        return term.isSettled(group) && term.exact(group) instanceof BigInteger exact
+                ? exact.subtract(new BigDecimal(exact.doubleValue()).toBigInteger())
+                : BigInteger.ZERO;
+    }
+
+    private static int sign(Sort sort) {
+        return sort.descending() ? -1 : 1;
+    }
+}

@@ -1,0 +1,50 @@
+package skycube.sql;
+
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+
+/** One value of SELECT. */
+record Output(String name, Expression value) {
+    boolean isExact(Cursor group) {
+        return !(value instanceof Quantity(var term, var _, var _, var _))
+                || term.isSettled(group)
+                || term.bound(group, 0).isExact();
+    }
+
+    Row.Value of(Cursor group) {
+        return switch (value) {
+            case Expression.KeyColumn(var column) ->
+                new Row.Exact(
+                        column.type() == Column.Type.TEXT ? group.text(column) : Long.valueOf(group.integer(column)));
+            case Quantity quantity -> of(quantity, group);
+        };
+    }
+
+    private static Row.Value of(Quantity quantity, Cursor group) {
+        Term term = quantity.term();
+        if (term.isSettled(group)) {
+            return new Row.Exact(term.exact(group) instanceof Number exact ? quantity.shown(exact) : null);
+        }
+        Interval interval = term.bound(group, 0);
+        if (interval.isExact()) {
+            return new Row.Exact(shown(quantity, interval.low));
+        }
+        if (term instanceof Total.Sum(int slot, var _)) {
+            // Not through a double, or a large sum's lower bound could fall from what an exact row once showed.
+            long high = group.high(slot);
+            return new Row.Bounded(
+                    group.low(slot), group.low(slot), high == Fold.UNBOUNDED ? null : Long.valueOf(high));
+        }
+        return bounded(quantity, interval);
+    }
+
+    static Row.Bounded bounded(Quantity quantity, Interval interval) {
+        return new Row.Bounded(
+                shown(quantity, interval.estimate), shown(quantity, interval.low), shown(quantity, interval.high));
+    }
+
+    private static @Nullable Number shown(Quantity quantity, double value) {
+        return Double.isFinite(value) ? quantity.shown(value) : null;
+    }
+}

@@ -1,0 +1,167 @@
+package skycube.sql;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.misc.Interval;
+import skycube.sql.Syntax.Position;
+import skycube.sql.grammar.DialectParser;
+
+/** Turns text into {@link Syntax}, by the grammar in {@code Dialect.g4}. */
+final class Parser {
+    /** As many as DuckDB's widest decimal has. */
+    private static final int MAX_DIGITS = 38;
+
+    private Parser() {}
+
+    static Syntax.Select parse(String sql) {
+        var query = StrictParser.query(sql);
+        return new Syntax.Select(
+                query.item().stream().map(Parser::item).toList(),
+                word(query.table),
+                query.where == null ? null : expression(query.where),
+                query.keys.stream().map(Parser::sum).toList(),
+                query.having == null ? null : expression(query.having),
+                query.sort().stream().map(Parser::sort).toList(),
+                query.limit == null ? null : numeral(query.limit));
+    }
+
+    private static Syntax.Item item(DialectParser.ItemContext item) {
+        var value = item.expression();
+        String text = value.start
+                .getInputStream()
+                .getText(Interval.of(value.start.getStartIndex(), value.stop.getStopIndex()));
+        return new Syntax.Item(expression(value), item.name() == null ? null : word(item.name()), text);
+    }
+
+    private static Syntax.Sort sort(DialectParser.SortContext sort) {
+        return new Syntax.Sort(sum(sort.sum()), sort.DESC() != null);
+    }
+
+    private static Syntax expression(DialectParser.ExpressionContext expression) {
+        return junction(
+                false,
+                expression.conjunction().stream()
+                        .map(conjunction ->
+                                junction(true, conjunction.negation().stream().map(Parser::negation))));
+    }
+
+    private static Syntax junction(boolean all, Stream<Syntax> parts) {
+        List<Syntax> terms = parts.toList();
+        return terms.size() == 1
+                ? terms.getFirst()
+                : new Syntax.Junction(terms.getFirst().at(), all, terms);
+    }
+
+    private static Syntax negation(DialectParser.NegationContext negation) {
+        return negation.NOT() == null
+                ? predicate(negation.predicate())
+                : new Syntax.Not(at(negation.start), negation(negation.negation()));
+    }
+
+    private static Syntax predicate(DialectParser.PredicateContext predicate) {
+        Syntax subject = sum(predicate.subject);
+        if (predicate.other != null) {
+            return compare(subject, Comparison.of(predicate.COMPARISON().getText()), sum(predicate.other));
+        }
+        if (predicate.test() == null) {
+            return subject;
+        }
+        Syntax test = test(subject, predicate.test());
+        return predicate.NOT() == null ? test : new Syntax.Not(subject.at(), test);
+    }
+
+    private static Syntax test(Syntax subject, DialectParser.TestContext test) {
+        List<Syntax> operands = test.sum().stream().map(Parser::sum).toList();
+        return switch (test.start.getType()) {
+            case DialectParser.IN ->
+                junction(false, operands.stream().map(value -> compare(subject, Comparison.EQUAL, value)));
+            case DialectParser.BETWEEN ->
+                junction(
+                        true,
+                        Stream.of(
+                                compare(subject, Comparison.AT_LEAST, operands.getFirst()),
+                                compare(subject, Comparison.AT_MOST, operands.getLast())));
+            default -> new Syntax.Like(subject.at(), subject, operands.getFirst());
+        };
+    }
+
+    private static Syntax compare(Syntax left, Comparison comparison, Syntax right) {
+        return new Syntax.Compare(left.at(), comparison, left, right);
+    }
+
+    private static Syntax sum(DialectParser.SumContext sum) {
+        return chain(
+                sum.product(), sum.operators, product -> chain(product.factor(), product.operators, Parser::factor));
+    }
+
+    private static <T extends ParserRuleContext> Syntax chain(
+            List<T> operands, List<Token> operators, Function<T, Syntax> parse) {
+        Syntax result = parse.apply(operands.getFirst());
+        for (int i = 0; i < operators.size(); i++) {
+            result = new Syntax.Arithmetic(
+                    result.at(), Operator.of(operators.get(i).getText()), result, parse.apply(operands.get(i + 1)));
+        }
+        return result;
+    }
+
+    private static Syntax factor(DialectParser.FactorContext factor) {
+        Position at = at(factor.start);
+        if (factor.sign != null) {
+            return signed(at, Operator.of(factor.sign.getText()), factor(factor.factor()));
+        }
+        if (factor.name() != null) {
+            return factor.call() == null ? word(factor.name()) : call(word(factor.name()), factor.call());
+        }
+        return switch (factor.start.getType()) {
+            case DialectParser.NUMBER -> numeral(factor.start);
+            case DialectParser.STRING -> new Syntax.Text(at, unquote(factor.start.getText()));
+            default -> expression(factor.expression());
+        };
+    }
+
+    private static Syntax signed(Position at, Operator sign, Syntax operand) {
+        if (operand instanceof Syntax.Numeral(var _, var value, boolean floating)) {
+            return new Syntax.Numeral(at, sign == Operator.ADD ? value : value.negate(), floating);
+        }
+        return new Syntax.Arithmetic(at, sign, new Syntax.Numeral(at, BigDecimal.ZERO, false), operand);
+    }
+
+    private static Syntax call(Syntax.Word function, DialectParser.CallContext call) {
+        return new Syntax.Call(
+                function.at(),
+                function.text().toLowerCase(Locale.ROOT),
+                call.argument == null ? null : sum(call.argument),
+                call.sort() == null ? null : sort(call.sort()),
+                call.expression() == null ? null : expression(call.expression()));
+    }
+
+    private static Syntax.Numeral numeral(Token token) {
+        String digits = token.getText().replace("_", "").toLowerCase(Locale.ROOT);
+        if (digits.length() > MAX_DIGITS || !Double.isFinite(Double.parseDouble(digits))) {
+            throw at(token).refuse("this number is too large or too long; use " + MAX_DIGITS + " digits at most");
+        }
+        boolean floating = digits.contains("e");
+        return new Syntax.Numeral(
+                at(token),
+                floating ? BigDecimal.valueOf(Double.parseDouble(digits)) : new BigDecimal(digits),
+                floating);
+    }
+
+    private static Syntax.Word word(DialectParser.NameContext name) {
+        return new Syntax.Word(at(name.start), name.QUOTED() == null ? name.getText() : unquote(name.getText()));
+    }
+
+    private static String unquote(String text) {
+        String quote = text.substring(0, 1);
+        return text.substring(1, text.length() - 1).replace(quote + quote, quote);
+    }
+
+    static Position at(Token token) {
+        return new Position(token.getLine(), token.getCharPositionInLine() + 1);
+    }
+}

@@ -1,0 +1,110 @@
+package skycube.sql;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
+/**
+ * A number with its SQL type. As in DuckDB, integers and decimals stay exact under {@code + - *}, and whatever meets
+ * {@code /} or a double is a double.
+ *
+ * @param scale an exact quantity is its term over ten to this power; {@link #FLOATING} for a double
+ * @param top the term's size is at most two to this power
+ * @param grain the term is a whole multiple of two to minus this power
+ */
+record Quantity(Term term, int scale, int top, int grain) implements Expression {
+    private static final int FLOATING = -1;
+    private static final int MAX_EXPONENT = 1_000;
+    private static final int MAX_SCALE = 38;
+
+    static Quantity integer(Term term) {
+        return new Quantity(term, 0, Long.SIZE, 0);
+    }
+
+    static Quantity constant(BigDecimal value, boolean floating) {
+        if (floating) {
+            int exponent = value.signum() == 0 ? 0 : Math.getExponent(value.doubleValue());
+            return new Quantity(
+                    new Term.Constant(value.doubleValue()),
+                    FLOATING,
+                    Math.max(0, exponent + 1),
+                    Math.max(0, Double.PRECISION - exponent));
+        }
+        return new Quantity(
+                new Term.Constant(value.unscaledValue()),
+                value.scale(),
+                value.unscaledValue().bitLength(),
+                0);
+    }
+
+    boolean isFloating() {
+        return scale == FLOATING;
+    }
+
+    /** Whether no totals can make it overflow or underflow. Plans have no others, so infinity only ever means "no limit". */
+    boolean staysFinite() {
+        return top <= MAX_EXPONENT && grain <= MAX_EXPONENT && scale <= MAX_SCALE;
+    }
+
+    Quantity apply(Operator operator, Quantity other) {
+        if (operator == Operator.DIVIDE) {
+            return floating().dividedBy(other.floating());
+        }
+        boolean floating = isFloating() || other.isFloating();
+        boolean product = operator == Operator.MULTIPLY;
+        Quantity left = product && !floating ? this : like(other);
+        Quantity right = product && !floating ? other : other.like(this);
+        var result = new Term.Arithmetic(operator, left.term, right.term, floating);
+        return product
+                ? new Quantity(
+                        result,
+                        floating ? FLOATING : scale + other.scale,
+                        left.top + right.top,
+                        left.grain + right.grain)
+                : new Quantity(
+                        result, left.scale, Math.max(left.top, right.top) + 1, Math.max(left.grain, right.grain));
+    }
+
+    Condition compare(Comparison comparison, Quantity other) {
+        return new Condition.Compare(comparison, like(other).term, other.like(this).term);
+    }
+
+    /** A value of its term, as answers show it: a Long, a BigInteger or a Double. */
+    Number shown(Number value) {
+        if (scale != 0) {
+            return (isFloating() ? value.doubleValue() : value.doubleValue() / Math.pow(10, scale)) + 0.0;
+        }
+        BigInteger whole =
+                value instanceof BigInteger exact ? exact : new BigDecimal(value.doubleValue()).toBigInteger();
+        return whole.bitLength() < Long.SIZE ? Long.valueOf(whole.longValue()) : whole;
+    }
+
+    @Override
+    public String canonical() {
+        return term.canonical() + "e" + scale;
+    }
+
+    private Quantity dividedBy(Quantity divisor) {
+        var quotient = new Term.Quotient(term, divisor.term, Math.scalb(1.0, -divisor.grain));
+        return new Quantity(quotient, FLOATING, top + divisor.grain, grain + divisor.top + Double.PRECISION);
+    }
+
+    /** In the type that it has in common with the other. */
+    private Quantity like(Quantity other) {
+        if (isFloating() || other.isFloating()) {
+            return floating();
+        }
+        int places = other.scale - scale;
+        return places <= 0 ? this : apply(Operator.MULTIPLY, constant(BigDecimal.ONE.setScale(places), false));
+    }
+
+    private Quantity floating() {
+        if (isFloating()) {
+            return this;
+        }
+        return new Quantity(
+                new Term.Floating(term, Math.pow(10, scale)),
+                FLOATING,
+                top,
+                scale == 0 ? 0 : 4 * scale + Double.PRECISION);
+    }
+}

@@ -1,0 +1,61 @@
+package skycube.sql;
+
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An expression as it was written, before its names mean anything. IN and BETWEEN are spelled out as comparisons. */
+sealed interface Syntax {
+    Position at();
+
+    /** Lines and columns count from 1. */
+    record Position(int line, int column) {
+        SqlException refuse(String problem) {
+            return new SqlException(problem, line, column);
+        }
+    }
+
+    record Word(Position at, String text) implements Syntax {
+        boolean is(String name) {
+            return text.equalsIgnoreCase(name);
+        }
+    }
+
+    /** @param floating whether it has an exponent, which makes it a double rather than an exact decimal */
+    record Numeral(Position at, BigDecimal value, boolean floating) implements Syntax {}
+
+    record Text(Position at, String value) implements Syntax {}
+
+    record Arithmetic(Position at, Operator operator, Syntax left, Syntax right) implements Syntax {}
+
+    /** @param argument null for {@code *} */
+    record Call(
+            Position at,
+            String function,
+            @Nullable Syntax argument,
+            @Nullable Sort within,
+            @Nullable Syntax filter) implements Syntax {}
+
+    record Compare(Position at, Comparison comparison, Syntax left, Syntax right) implements Syntax {}
+
+    record Like(Position at, Syntax subject, Syntax pattern) implements Syntax {}
+
+    record Not(Position at, Syntax term) implements Syntax {}
+
+    /** @param all AND rather than OR */
+    record Junction(Position at, boolean all, List<Syntax> terms) implements Syntax {}
+
+    /** @param text as it was written, which names a value that has no alias */
+    record Item(Syntax value, @Nullable Word alias, String text) {}
+
+    record Sort(Syntax value, boolean descending) {}
+
+    record Select(
+            List<Item> items,
+            Word table,
+            @Nullable Syntax where,
+            List<Syntax> groupBy,
+            @Nullable Syntax having,
+            List<Sort> orderBy,
+            @Nullable Numeral limit) {}
+}

@@ -1,0 +1,213 @@
+package skycube.sql;
+
+import java.math.BigInteger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
+
+/** A number computed from a group. It can be bounded quickly, or computed slowly and exactly if its totals are known. */
+sealed interface Term permits Total, Term.Constant, Term.KeyValue, Term.Floating, Term.Arithmetic, Term.Quotient {
+    /** Sets and returns the group's {@link Cursor#register} of that depth, and may use deeper ones. */
+    Interval bound(Cursor group, int depth);
+
+    /** A BigInteger or a Double; null is SQL's. Only for a group in which it {@link #isSettled}. */
+    @Nullable
+    Number exact(Cursor group);
+
+    String canonical();
+
+    default List<Term> operands() {
+        return List.of();
+    }
+
+    /** Whether all that it is computed from is exact. */
+    default boolean isSettled(Cursor group) {
+        return true;
+    }
+
+    default boolean needsOnly(List<Column> keys) {
+        return operands().stream().allMatch(operand -> operand.needsOnly(keys));
+    }
+
+    /** As {@link #bound}, with no slack left from rounding along the way if the group is settled. */
+    default Interval tightBound(Cursor group) {
+        Interval interval = bound(group, 0);
+        if (interval.isExact() || !isSettled(group)) {
+            return interval;
+        }
+        Number value = exact(group);
+        return value == null ? interval.setNull() : Constant.bound(value, interval);
+    }
+
+    record Constant(Number value) implements Term {
+        private static Interval bound(Number value, Interval into) {
+            into.set(value.doubleValue());
+            return value instanceof BigInteger ? into.outward() : into;
+        }
+
+        @Override
+        public Interval bound(Cursor group, int depth) {
+            return bound(value, group.register(depth));
+        }
+
+        @Override
+        public Number exact(Cursor group) {
+            return value;
+        }
+
+        @Override
+        public String canonical() {
+            return value.toString();
+        }
+    }
+
+    /** An integer column of GROUP BY. */
+    record KeyValue(Column column) implements Term {
+        @Override
+        public Interval bound(Cursor group, int depth) {
+            return group.hasKey()
+                    ? group.register(depth).set(group.integer(column))
+                    : group.register(depth).set(0, Interval.NO_LIMIT, 0, false);
+        }
+
+        @Override
+        public Number exact(Cursor group) {
+            return BigInteger.valueOf(group.integer(column));
+        }
+
+        @Override
+        public boolean isSettled(Cursor group) {
+            return group.hasKey();
+        }
+
+        @Override
+        public boolean needsOnly(List<Column> keys) {
+            return keys.contains(column);
+        }
+
+        @Override
+        public String canonical() {
+            return column.name();
+        }
+    }
+
+    /** An exact number as a double. */
+    record Floating(Term whole, double divisor) implements Term {
+        @Override
+        public Interval bound(Cursor group, int depth) {
+            Interval it = whole.bound(group, depth);
+            return divisor == 1 ? it : it.set(it.low / divisor, it.high / divisor, it.estimate / divisor, it.nullable);
+        }
+
+        @Override
+        public @Nullable Number exact(Cursor group) {
+            return whole.exact(group) instanceof Number value ? Double.valueOf(value.doubleValue() / divisor) : null;
+        }
+
+        @Override
+        public boolean isSettled(Cursor group) {
+            return whole.isSettled(group);
+        }
+
+        @Override
+        public List<Term> operands() {
+            return List.of(whole);
+        }
+
+        @Override
+        public String canonical() {
+            return "DOUBLE(" + whole.canonical() + ", " + divisor + ")";
+        }
+    }
+
+    record Arithmetic(Operator operator, Term left, Term right, boolean floating) implements Term {
+        @Override
+        public Interval bound(Cursor group, int depth) {
+            Interval result = left.bound(group, depth).apply(operator, right.bound(group, depth + 1));
+            return floating ? result : result.outward();
+        }
+
+        @Override
+        public @Nullable Number exact(Cursor group) {
+            if (!(left.exact(group) instanceof Number a && right.exact(group) instanceof Number b)) {
+                return null;
+            }
+            return floating
+                    ? Double.valueOf(operator.apply(a.doubleValue(), b.doubleValue()))
+                    : operator.apply((BigInteger) a, (BigInteger) b);
+        }
+
+        @Override
+        public boolean isSettled(Cursor group) {
+            return left.isSettled(group) && right.isSettled(group);
+        }
+
+        @Override
+        public List<Term> operands() {
+            return List.of(left, right);
+        }
+
+        @Override
+        public String canonical() {
+            return operator + "(" + left.canonical() + ", " + right.canonical() + ")";
+        }
+    }
+
+    /** @param least no divisor but zero is smaller in size */
+    record Quotient(Term dividend, Term divisor, double least, double ceiling) implements Term {
+        Quotient(Term dividend, Term divisor, double least) {
+            this(dividend, divisor, least, ceiling(dividend, divisor));
+        }
+
+        /** Intervals forget that a part is no greater than its whole, so a share or a percentage is capped here. */
+        private static double ceiling(Term dividend, Term divisor) {
+            if (dividend instanceof Floating(var part, double unit)
+                    && divisor instanceof Floating(Total.Count(int slot), var _)
+                    && slot == 0) {
+                double most = multipleOfCount(part) / unit;
+                return most == Math.rint(most) && most <= 1_000_000 && unit <= 100 ? most : Interval.NO_LIMIT;
+            }
+            return Interval.NO_LIMIT;
+        }
+
+        private static double multipleOfCount(Term term) {
+            return switch (term) {
+                case Total.Count _ -> 1;
+                case Arithmetic(var operator, Constant(var factor), Total.Count _, var _)
+                when operator == Operator.MULTIPLY -> Math.abs(factor.doubleValue());
+                case Arithmetic(var operator, Total.Count _, Constant(var factor), var _)
+                when operator == Operator.MULTIPLY -> Math.abs(factor.doubleValue());
+                default -> Interval.NO_LIMIT;
+            };
+        }
+
+        @Override
+        public Interval bound(Cursor group, int depth) {
+            Interval it = dividend.bound(group, depth).divide(divisor.bound(group, depth + 1), least);
+            return it.high > ceiling ? it.set(Math.min(it.low, ceiling), ceiling, it.estimate, it.nullable) : it;
+        }
+
+        @Override
+        public @Nullable Number exact(Cursor group) {
+            if (dividend.exact(group) instanceof Double a && divisor.exact(group) instanceof Double b && b != 0) {
+                return a / b;
+            }
+            return null;
+        }
+
+        @Override
+        public boolean isSettled(Cursor group) {
+            return dividend.isSettled(group) && divisor.isSettled(group);
+        }
+
+        @Override
+        public List<Term> operands() {
+            return List.of(dividend, divisor);
+        }
+
+        @Override
+        public String canonical() {
+            return "DIVIDE(" + dividend.canonical() + ", " + divisor.canonical() + ")";
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package skycube.sql;
+
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Fold;
+
+/** An aggregate that one slot of {@link Groups} holds. Over no records, all but a count are null. */
+sealed interface Total extends Term {
+    int slot();
+
+    @Override
+    default String canonical() {
+        return "#" + slot();
+    }
+
+    @Override
+    default boolean isSettled(Cursor group) {
+        return group.isExact(slot());
+    }
+
+    @Override
+    default @Nullable Number exact(Cursor group) {
+        return BigInteger.valueOf(group.low(slot()));
+    }
+
+    record Count(int slot) implements Total {
+        @Override
+        public Interval bound(Cursor group, int depth) {
+            long low = group.low(slot);
+            return group.register(depth).setTotals(low, high(group), low, false);
+        }
+
+        long high(Cursor group) {
+            return Math.max(group.low(slot), Math.min(group.high(slot), group.high(0)));
+        }
+    }
+
+    /** @param counter the slot that counts its records */
+    record Sum(int slot, int counter) implements Total {
+        @Override
+        public Interval bound(Cursor group, int depth) {
+            long low = group.low(slot);
+            return group.high(counter) == 0
+                    ? group.register(depth).setNull()
+                    : group.register(depth).setTotals(low, group.high(slot), low, mayBeEmpty(group));
+        }
+
+        @Override
+        public boolean isSettled(Cursor group) {
+            return group.high(counter) == 0 || (group.isExact(slot) && !mayBeEmpty(group));
+        }
+
+        @Override
+        public @Nullable Number exact(Cursor group) {
+            return group.high(counter) == 0 ? null : Total.super.exact(group);
+        }
+
+        private boolean mayBeEmpty(Cursor group) {
+            return group.low(counter) == 0 && group.low(slot) == 0;
+        }
+    }
+
+    /** A minimum or maximum. It needs no counter, since no value equals its fold's identity. */
+    record Extreme(int slot, Fold fold, boolean filtered) implements Total {
+        @Override
+        public Interval bound(Cursor group, int depth) {
+            if (isEmpty(group)) {
+                return group.register(depth).setNull();
+            }
+            long seen = fold == Fold.MIN ? group.high(slot) : group.low(slot);
+            boolean sawNone = seen == fold.identity();
+            boolean nullable = sawNone && (filtered || group.low(0) == 0);
+            return group.register(depth)
+                    .setTotals(Math.max(0, group.low(slot)), group.high(slot), sawNone ? Double.NaN : seen, nullable);
+        }
+
+        @Override
+        public @Nullable Number exact(Cursor group) {
+            return isEmpty(group) ? null : Total.super.exact(group);
+        }
+
+        private boolean isEmpty(Cursor group) {
+            return (fold == Fold.MIN ? group.low(slot) : group.high(slot)) == fold.identity();
+        }
+    }
+
+    /** @param counter the slot that counts its values */
+    record Percentile(int slot, int counter) implements Total {
+        @Override
+        public Interval bound(Cursor group, int depth) {
+            if (group.high(counter) == 0) {
+                return group.register(depth).setNull();
+            }
+            long low = group.low(slot);
+            long high = group.high(slot);
+            long middle = high == Fold.UNBOUNDED ? low : low + (high - low) / 2;
+            return group.register(depth).setTotals(low, high, middle, group.low(counter) == 0);
+        }
+
+        @Override
+        public boolean isSettled(Cursor group) {
+            return group.high(counter) == 0 || (group.low(counter) > 0 && group.isExact(slot));
+        }
+
+        @Override
+        public @Nullable Number exact(Cursor group) {
+            return group.high(counter) == 0 ? null : Total.super.exact(group);
+        }
+    }
+}
