@@ -50,6 +50,11 @@ public final class Call {
         return request.getHeaders().get(name);
     }
 
+    /** The client's IP address. */
+    public String peer() {
+        return Request.getRemoteAddr(request);
+    }
+
     public @Nullable String parameter(String name) {
         if (parameters == null) {
             try {

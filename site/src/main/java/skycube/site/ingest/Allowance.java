@@ -34,7 +34,7 @@ final class Allowance {
             if (heldBytes.addAndGet(more) > limitBytes) {
                 close();
                 throw new BodyException(
-                        BodyException.Reason.NO_ROOM, "This node is taking in all it can. Send the batch again.");
+                        BodyException.Reason.NO_ROOM, "this node is taking in all it can; send the batch again");
             }
         }
 

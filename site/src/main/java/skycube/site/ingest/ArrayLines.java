@@ -62,7 +62,7 @@ final class ArrayLines extends BulkStream {
     private static BodyException malformed(String why) {
         return new BodyException(
                 BodyException.Reason.MALFORMED,
-                "A body of type application/json must be one array of records, but " + why
-                        + ". For one record to a line, send Content-Type: application/x-ndjson.");
+                "a body of type application/json must be one array of records, but " + why
+                        + "; for one record to a line, send Content-Type: application/x-ndjson");
     }
 }

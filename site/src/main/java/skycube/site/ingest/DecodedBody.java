@@ -68,7 +68,7 @@ final class DecodedBody extends BulkStream {
 
     static void requireAtMost(int limit, long length) throws BodyException {
         if (length > limit) {
-            throw new BodyException(Reason.TOO_LARGE, "The body is over 16 MiB once decoded. Send smaller batches.");
+            throw new BodyException(Reason.TOO_LARGE, "the body is over 16 MiB once decoded; send smaller batches");
         }
     }
 
@@ -78,7 +78,7 @@ final class DecodedBody extends BulkStream {
                 ? explained
                 : new BodyException(
                         Reason.MALFORMED,
-                        "The body is not valid %s: %s. Check Content-Encoding."
+                        "the body is not valid %s: %s; check Content-Encoding"
                                 .formatted(encoding.name().toLowerCase(Locale.ROOT), why));
     }
 
@@ -96,7 +96,7 @@ final class DecodedBody extends BulkStream {
             try {
                 count = sent.read(into, from, wanted);
             } catch (IOException _) {
-                throw new BodyException(Reason.BROKEN_OFF, "The body stopped arriving. Send it again.");
+                throw new BodyException(Reason.BROKEN_OFF, "the body stopped arriving; send it again");
             }
             length += Math.max(0, count);
             requireAtMost(MAX_ENCODED_BYTES, length);

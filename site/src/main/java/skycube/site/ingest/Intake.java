@@ -101,7 +101,7 @@ public final class Intake {
         } catch (BodyException e) {
             throw e;
         } catch (IOException e) {
-            throw new BodyException(BodyException.Reason.MALFORMED, "The body cannot be read: " + e.getMessage());
+            throw new BodyException(BodyException.Reason.MALFORMED, "the body cannot be read: " + e.getMessage());
         }
     }
 

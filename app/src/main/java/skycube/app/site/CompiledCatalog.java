@@ -1,0 +1,96 @@
+package skycube.app.site;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import skycube.cube.Demand;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.View;
+import skycube.hub.Demands;
+import skycube.site.CatalogKeeper;
+import skycube.site.SiteLog;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
+
+/**
+ * The log's catalog, shown only once its SQL is compiled and the cube keeps its views. That happens on a thread of its
+ * own, on every node, so thousands of new queries hold up neither the log nor the link, and a new leader has no work
+ * left to do.
+ */
+final class CompiledCatalog implements CatalogKeeper {
+    private static final Duration PAUSE = Duration.ofMillis(50);
+
+    private final SiteLog log;
+    private final Schema schema;
+    private final Place place;
+    private final Consumer<Set<View>> keepViews;
+    private final Map<Definition, Optional<Demand>> demands = new ConcurrentHashMap<>();
+    private volatile Catalog shown = Catalog.EMPTY;
+    private volatile OptionalLong shownInTerm = OptionalLong.empty();
+
+    CompiledCatalog(SiteLog log, Schema schema, Place place, Consumer<Set<View>> keepViews) {
+        this.log = log;
+        this.schema = schema;
+        this.place = place;
+        this.keepViews = keepViews;
+    }
+
+    void start() {
+        Thread.ofPlatform().name("catalog").daemon().start(() -> {
+            while (true) {
+                refresh();
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        });
+    }
+
+    @Override
+    public Catalog catalog() {
+        return shown;
+    }
+
+    @Override
+    public void remember(List<Definition> definitions) {
+        List<Definition> news =
+                definitions.stream().filter(each -> !log.catalog().has(each)).toList();
+        if (!news.isEmpty()) {
+            log.remember(news);
+        }
+    }
+
+    Optional<Demand> demandOf(Definition definition) {
+        return demands.computeIfAbsent(definition, _ -> Demands.of(definition, schema, place));
+    }
+
+    /** Held back until all that earlier terms committed is shown: a hub that lost its catalog believes the site's. */
+    OptionalLong leadingTerm() {
+        OptionalLong term = log.leadingTerm();
+        return term.equals(shownInTerm) ? term : OptionalLong.empty();
+    }
+
+    void refresh() {
+        OptionalLong term = log.leadingTerm();
+        Catalog committed = log.catalog();
+        if (committed != shown) {
+            List<Definition> live = committed.live();
+            Set<View> views = live.stream()
+                    .flatMap(definition -> demandOf(definition).stream())
+                    .map(Demand::view)
+                    .collect(Collectors.toCollection(LinkedHashSet::new));
+            keepViews.accept(views);
+            shown = committed;
+            demands.keySet().retainAll(new HashSet<>(live));
+        }
+        shownInTerm = term;
+    }
+}

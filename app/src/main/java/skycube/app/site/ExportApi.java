@@ -1,0 +1,113 @@
+package skycube.app.site;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import skycube.app.http.Call;
+import skycube.app.http.Json;
+import skycube.app.http.Problem;
+import skycube.cube.Batch;
+import skycube.cube.Booked;
+import skycube.cube.Column;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.site.Records;
+
+/** {@code GET /v1/records}: the saved records of a span, from which anyone can compute a final answer again. */
+final class ExportApi {
+    /** Each reads the disk and takes a core, which saving records needs more. */
+    private static final int MAX_EXPORTS = 4;
+
+    private static final int WRITE_BYTES = 64 << 10;
+
+    private final Schema schema;
+    private final Supplier<Records> records;
+    private final Progress progress;
+    private final Semaphore places = new Semaphore(MAX_EXPORTS);
+
+    /** @param records throws a {@link Problem} while the node cannot serve */
+    ExportApi(Schema schema, Supplier<Records> records, Progress progress) {
+        this.schema = schema;
+        this.records = records;
+        this.progress = progress;
+    }
+
+    void export(Call call) throws IOException {
+        long from = required(call, "from");
+        long to = required(call, "to");
+        if (from > to) {
+            throw new Problem(400, "from must not be after to");
+        }
+        if (!places.tryAcquire()) {
+            throw new Problem(429, "this node runs " + MAX_EXPORTS + " exports at a time; try another");
+        }
+        try {
+            stream(call, from, to);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        } finally {
+            places.release();
+        }
+    }
+
+    private void stream(Call call, long from, long to) throws IOException {
+        Records saved = records.get();
+        Progress.Mark mark = progress.mark().orElseThrow(() -> new Problem(503, "this node is still catching up"));
+        requireKept(saved, from);
+        call.replyHeader("Skycube-Through", Long.toString(mark.position()))
+                .replyHeader("Skycube-Sealed-Before", Long.toString(mark.sealedBefore()));
+        JsonGenerator json =
+                Json.MAPPER.createGenerator(new BufferedOutputStream(call.stream("application/x-ndjson"), WRITE_BYTES));
+        json.setRootValueSeparator(null);
+        var slices = new Span(Span.sliceOf(from), Span.sliceOf(to + Span.SLICE_MILLIS - 1));
+        saved.scan(slices, mark.position(), batch -> write(batch, from, to, json));
+        requireKept(saved, from); // Some may have expired meanwhile, and a part must not pass for the whole.
+        json.flush();
+    }
+
+    private void write(Booked booked, long from, long to, JsonGenerator json) {
+        try {
+            for (int record = 0; record < booked.batch().size(); record++) {
+                if (from <= booked.time(record) && booked.time(record) < to) {
+                    writeRecord(booked, record, json);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void writeRecord(Booked booked, int record, JsonGenerator json) throws IOException {
+        json.writeStartObject();
+        json.writeNumberField("ts", booked.batch().times()[record]);
+        for (Column.Field field : schema.fields()) {
+            json.writeFieldName(field.name());
+            switch (booked.batch().columns().get(field.index())) {
+                case Batch.Integers(long[] values) -> json.writeNumber(values[record]);
+                case Batch.Texts(int _, byte[] bytes, int[] offsets, int[] codes) -> {
+                    int entry = codes[record];
+                    json.writeUTF8String(bytes, offsets[entry], offsets[entry + 1] - offsets[entry]);
+                }
+            }
+        }
+        json.writeNumberField("position", booked.position());
+        json.writeNumberField("booked", booked.time(record));
+        json.writeEndObject();
+        json.writeRaw('\n');
+    }
+
+    private static void requireKept(Records saved, long from) {
+        long keptFrom = saved.keptFrom();
+        if (from < keptFrom) {
+            throw new Problem(410, "records booked before " + keptFrom + " have expired").with("kept_from", keptFrom);
+        }
+    }
+
+    private static long required(Call call, String name) {
+        return call.number(name)
+                .orElseThrow(() -> new Problem(400, name + ": missing; give milliseconds since the epoch"));
+    }
+}

@@ -1,0 +1,41 @@
+package skycube.app.site;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Booked;
+import skycube.site.SiteLog;
+
+/** Passes the log's entries on to the cube, and notes how far this node has got. Any thread may ask. */
+final class Progress implements SiteLog.Listener {
+    record Mark(long position, long sealedBefore) {}
+
+    private final SiteLog.Listener cube;
+    private volatile @Nullable Mark mark;
+
+    Progress(SiteLog.Listener cube) {
+        this.cube = cube;
+    }
+
+    /** Empty until the node has caught up for the first time. */
+    Optional<Mark> mark() {
+        return Optional.ofNullable(mark);
+    }
+
+    @Override
+    public void onReset(long position, long sealedBefore) {
+        cube.onReset(position, sealedBefore);
+        mark = new Mark(position, sealedBefore);
+    }
+
+    @Override
+    public void onBatch(Booked batch) {
+        mark = new Mark(batch.position(), batch.sealedBefore());
+        cube.onBatch(batch);
+    }
+
+    @Override
+    public void onSeal(long position, long sealedBefore) {
+        mark = new Mark(position, sealedBefore);
+        cube.onSeal(position, sealedBefore);
+    }
+}

@@ -1,0 +1,31 @@
+package skycube.app.site;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import skycube.app.Node;
+import skycube.app.NodeOptions;
+import skycube.app.Subcommand;
+import skycube.app.http.HttpServer;
+import skycube.app.security.Identity;
+
+@Command(name = "site", description = "Run one of a site's three nodes.")
+public final class SiteCommand implements Subcommand, Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteCommand.class);
+
+    @Mixin
+    private NodeOptions options = new NodeOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Node node = options.open(Identity.Role.SITE);
+        HttpServer server = node.serve(new SiteNode(node).routes());
+        LOG.info(
+                "{} serves {}", node.name(), node.topology().url(node.topology().httpOf(node.name())));
+        server.join();
+        return 0;
+    }
+}

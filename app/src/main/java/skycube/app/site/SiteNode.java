@@ -1,0 +1,172 @@
+package skycube.app.site;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import skycube.app.Halt;
+import skycube.app.Node;
+import skycube.app.http.Problem;
+import skycube.app.http.Routes;
+import skycube.app.http.Routes.Access;
+import skycube.app.link.LinkLoop;
+import skycube.app.security.Tls;
+import skycube.app.topology.Topology;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Slab;
+import skycube.cube.View;
+import skycube.site.Records;
+import skycube.site.SiteLog;
+import skycube.site.ingest.Intake;
+import skycube.site.log.LogConfig;
+import skycube.site.log.ReplicatedLog;
+import skycube.site.uplink.Uplink;
+import skycube.site.views.CubeSettings;
+import skycube.site.views.FolderPaneStore;
+import skycube.site.views.SiteCube;
+import skycube.wire.FrameCodec;
+
+/**
+ * A running site node. Its data folder holds {@code log} (the only truth), {@code panes} (totals, which can be computed
+ * again) and {@code spill} (tables too large for the heap, as files already deleted).
+ */
+final class SiteNode {
+    /** Of the heap, the cube takes a quarter, requests a quarter and the uplink an eighth. */
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    private final Node node;
+    private final Schema schema;
+    private final LinkLoop loop = new LinkLoop();
+    /** The cube must exist before the log, but needs its records, possibly before {@code open} has returned. */
+    private final CompletableFuture<SiteLog> opened = new CompletableFuture<>();
+
+    private final SiteCube cube;
+    private final Progress progress;
+    private final SiteLog log;
+    private final CompiledCatalog catalog;
+    private final Uplink uplink;
+    private final Intake intake;
+
+    SiteNode(Node node) throws IOException {
+        this.node = node;
+        schema = node.topology().schema();
+        System.setProperty(
+                Slab.SPILL_FOLDER, Files.createDirectories(folder("spill")).toString());
+        cube = new SiteCube(cubeParts());
+        progress = new Progress(cube);
+        log = ReplicatedLog.open(logConfig());
+        opened.complete(log);
+        catalog = new CompiledCatalog(log, schema, place(), this::keep);
+        uplink = new Uplink(uplinkParts());
+        intake = new Intake(schema, log::clockMillis, log::append, HEAP_BYTES / 4);
+        loop.start(uplink);
+        catalog.start();
+    }
+
+    Routes routes() {
+        var records = new RecordsApi(intake, this::role);
+        var export = new ExportApi(schema, this::recordsIfServing, progress);
+        return new Routes()
+                .health(this::role)
+                .metrics(node, new SiteMetrics(log, progress, intake, loop, uplink)::report)
+                .add("POST", "/v1/records", Access.INGEST, records::save)
+                .add("GET", "/v1/records", Access.OPERATOR, export::export)
+                .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
+    }
+
+    /** @throws Problem if the node cannot serve */
+    private String role() {
+        SiteLog.Health health = log.health();
+        return switch (health.role()) {
+            case LEADER -> "leader";
+            case FOLLOWER -> "follower";
+            case NOT_SERVING -> throw new Problem(503, health.detail() + "; try another node of the site");
+        };
+    }
+
+    private Records recordsIfServing() {
+        role();
+        return log.records();
+    }
+
+    /** The cube takes its calls from the uplink's thread only. */
+    private void keep(Set<View> views) {
+        loop.submit(_ -> {
+                    cube.keep(views);
+                    return views;
+                })
+                .join();
+    }
+
+    private long neededFrom() {
+        SiteLog current = opened.getNow(null);
+        return current == null
+                ? 0
+                : current.catalog().live().stream()
+                        .mapToLong(definition -> definition.windows().first())
+                        .min()
+                        .orElse(Long.MAX_VALUE);
+    }
+
+    private SiteCube.Parts cubeParts() throws IOException {
+        Topology.Retention retention = node.topology().retention();
+        return new SiteCube.Parts(
+                schema,
+                place(),
+                () -> opened.join().records(),
+                new FolderPaneStore(folder("panes")),
+                Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("cube-", 1).daemon().factory()),
+                CubeSettings.defaults()
+                        .withRetention(
+                                Duration.ofMillis(retention.minutesMillis()),
+                                Duration.ofMillis(retention.hoursMillis())));
+    }
+
+    private LogConfig logConfig() {
+        Tls tls = node.logTls();
+        return new LogConfig(
+                node.name(),
+                node.site().nodes().stream().map(SiteNode::member).toList(),
+                folder("log"),
+                schema,
+                tls.keys(),
+                tls.trust(),
+                Duration.ofMillis(node.site().latenessMillis()),
+                Duration.ofMillis(node.topology().retention().recordsMillis()),
+                this::neededFrom,
+                progress,
+                Halt::because);
+    }
+
+    private static LogConfig.Member member(Topology.SiteNode peer) {
+        return new LogConfig.Member(peer.name(), peer.log().host(), peer.log().port());
+    }
+
+    private Uplink.Parts uplinkParts() {
+        return new Uplink.Parts(
+                node.topology().layout(),
+                node.site().layout(),
+                cube,
+                catalog,
+                catalog::demandOf,
+                catalog::leadingTerm,
+                node.dialer(loop),
+                FrameCodec.STANDARD,
+                new SecureRandom(),
+                HEAP_BYTES / 8);
+    }
+
+    private Place place() {
+        return node.site().layout().place();
+    }
+
+    private Path folder(String name) {
+        return node.data().path().resolve(name);
+    }
+}
