@@ -46,6 +46,14 @@ record CompiledPlan(
     }
 
     @Override
+    public List<String> keyOutputs() {
+        return select.stream()
+                .filter(output -> output.value() instanceof Expression.KeyColumn)
+                .map(Output::name)
+                .toList();
+    }
+
+    @Override
     public boolean covers(Place place) {
         PartialRecord record = column -> column instanceof Column.Location location ? location.of(place) : null;
         return record.passes(where) != Verdict.NO;

@@ -61,6 +61,9 @@ public interface Plan {
     /** The names of a row's values, in the order of SELECT. */
     List<String> outputs();
 
+    /** Those of the {@link #outputs} that are group columns, and so say which group a row is. */
+    List<String> keyOutputs();
+
     /** Whether every group is a row. */
     default boolean listsAll() {
         return limit().isEmpty() && !hasHaving();

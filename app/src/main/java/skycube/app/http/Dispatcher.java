@@ -30,6 +30,7 @@ final class Dispatcher extends Handler.Abstract {
 
     @Override
     public boolean handle(Request request, Response response, Callback done) {
+        request.addIdleTimeoutListener(_ -> false); // a handler may wait long; a stalled read or write still fails
         try {
             dispatch(request, response);
             done.succeeded();

@@ -1,0 +1,31 @@
+package skycube.app.answers;
+
+import java.io.IOException;
+import skycube.app.http.Call;
+import skycube.app.http.Problem;
+import skycube.app.topology.Setting;
+import skycube.app.topology.Times;
+import skycube.cube.Span;
+
+/** The body of {@code POST /v1/sql}. */
+public record LookBack(String sql, Span span, long timeoutMillis) {
+    private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
+    private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
+
+    public static LookBack read(Call call) throws IOException {
+        Setting body = call.json("sql", "from", "to", "timeout");
+        return Problem.ifInvalid(() -> {
+            var span = new Span(boundary(body.get("from")), boundary(body.get("to")));
+            body.get("to").require(span.length() > 0, "must be later than from");
+            long timeout = body.get("timeout").as(Times::duration, DEFAULT_TIMEOUT_MILLIS);
+            body.get("timeout").require(timeout <= MAX_TIMEOUT_MILLIS, "must be 1h at most");
+            return new LookBack(body.get("sql").text(), span, timeout);
+        });
+    }
+
+    private static long boundary(Setting setting) {
+        long millis = setting.as(Times::instant);
+        setting.require(millis >= 0 && millis % Span.SLICE_MILLIS == 0, "must be a multiple of 5 s, such as " + Span.sliceOf(Math.max(0, millis)));
+        return millis;
+    }
+}

@@ -1,0 +1,130 @@
+package skycube.app.hub;
+
+import java.io.IOException;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import skycube.app.Clock;
+import skycube.app.answers.AnswerPages;
+import skycube.app.answers.LookBack;
+import skycube.app.http.Call;
+import skycube.app.http.Metrics;
+import skycube.app.http.Problem;
+import skycube.cube.Schema;
+import skycube.cube.Series;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.sql.Plan;
+import skycube.wire.Definition;
+
+/** Reading answers: one window, a stream of revisions, the latest as metrics, or a look back. */
+final class AnswerHandlers {
+    /** Each holds a virtual thread and a buffer of 16 KB. */
+    private static final int MAX_STREAMS = 16_000;
+    /** Each makes every site read its cube and spend its link. */
+    private static final int MAX_LOOKS_BACK = 16;
+
+    private final Desk desk;
+    private final Schema schema;
+    private final AnswerPages pages;
+    private final Semaphore streams = new Semaphore(MAX_STREAMS);
+    private final Semaphore looksBack = new Semaphore(MAX_LOOKS_BACK);
+    private final LongAdder slowReaders = new LongAdder();
+
+    AnswerHandlers(Desk desk, Schema schema, AnswerPages pages) {
+        this.desk = desk;
+        this.schema = schema;
+        this.pages = pages;
+    }
+
+    void window(Call call) throws IOException, InterruptedException {
+        String name = call.segment("name");
+        long start = Call.wholeNumber("the window's start", call.segment("start"));
+        String after = call.parameter("after");
+        pages.reply(call, name, () -> found(desk.await((hub, now) -> checking(after, () -> hub.answer(name, start, after, now)))));
+    }
+
+    void stream(Call call) throws IOException, InterruptedException {
+        String name = call.segment("name");
+        int limit = AnswerPages.limit(call);
+        OptionalLong from = call.number("from");
+        String after = call.parameter("after");
+        enter(streams, "streams");
+        var mailbox = new Mailbox(Clock::elapsed, () -> {
+            slowReaders.increment();
+            Thread.startVirtualThread(call::disconnect);
+        });
+        try {
+            if (!desk.ask((hub, now) -> checking(after, () -> hub.follow(name, from, after, mailbox, now)))) {
+                throw QueryHandlers.unknown(name);
+            }
+            new EventStream(call, name, limit, pages, mailbox).run();
+        } finally {
+            mailbox.close();
+            streams.release();
+        }
+    }
+
+    /** The newest window that has ended, so that counts do not saw; with {@code window=open}, the newest that has begun. */
+    void metrics(Call call) throws IOException {
+        String name = call.segment("name");
+        String which = Objects.requireNonNullElse(call.parameter("window"), "ended");
+        if (!which.equals("ended") && !which.equals("open")) {
+            throw new Problem(400, "window: expected \"ended\" or \"open\"");
+        }
+        int limit = AnswerPages.limit(call);
+        Definition definition = desk.ask((hub, _) -> QueryHandlers.find(hub, name)).definition();
+        Series windows = definition.windows();
+        long latestStart = Clock.now().wall() - (which.equals("open") ? 0 : windows.length());
+        long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
+        var metrics = new Metrics();
+        Hub.Lookup lookup = desk.await((hub, now) -> hub.answer(name, start, null, now));
+        if (!(lookup instanceof Hub.NotFound)) {
+            new AnswerMetrics(name, Plan.compile(schema, definition.sql()).keyOutputs(), found(lookup)).report(limit, metrics);
+        }
+        call.reply(200, Metrics.CONTENT_TYPE, metrics.toBytes());
+    }
+
+    void lookBack(Call call) throws IOException, InterruptedException {
+        pages.reply(call, null, () -> {
+            var request = LookBack.read(call);
+            Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
+            long timeout = request.timeoutMillis();
+            enter(looksBack, "looks back");
+            try {
+                return found(desk.await(timeout, (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, now)));
+            } finally {
+                looksBack.release();
+            }
+        });
+    }
+
+    void report(Metrics metrics) {
+        pages.report(metrics);
+        metrics.gauge("skycube_streams", "Open streams of answers.", MAX_STREAMS - streams.availablePermits());
+        metrics.counter("skycube_slow_readers_total", "Streams cut off for falling behind.", slowReaders.sum());
+    }
+
+    private static void enter(Semaphore places, String what) {
+        if (!places.tryAcquire()) {
+            throw new Problem(429, "this hub has as many " + what + " under way as it takes; ask again, or ask the other hub");
+        }
+    }
+
+    /** Only a revision from the client excuses an {@link IllegalArgumentException}. */
+    private static <T> T checking(@Nullable String after, Supplier<T> question) {
+        return after == null ? question.get() : Problem.ifInvalid(question);
+    }
+
+    private static Answer found(Hub.Lookup lookup) {
+        return switch (lookup) {
+            case Hub.Found(Answer answer) -> answer;
+            case Hub.NotFound(String detail) -> throw new Problem(404, detail);
+            case Hub.Expired(String detail) -> throw new Problem(410, detail);
+            case Hub.NotYet(String detail) -> throw new Problem(503, detail);
+        };
+    }
+}

@@ -1,0 +1,77 @@
+package skycube.app.hub;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.app.http.Metrics;
+import skycube.hub.Answer;
+import skycube.sql.Plan;
+import skycube.sql.Row;
+
+/** One answer as Prometheus samples: a row's group columns become labels, and each other value a sample with its bounds. */
+record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
+    void report(int limit, Metrics metrics) {
+        String[] labels = {"query", query};
+        metrics.gauge("skycube_answer_window_end_timestamp_seconds", "When the answer's window ends.", answer.window().end() / 1e3, labels);
+        metrics.flag("skycube_answer_final", "Whether the answer is final.", answer.isFinal(), labels);
+        metrics.flag("skycube_answer_exact", "Whether the answer is exact for the sites that it covers.", answer.exact(), labels);
+        metrics.gauge("skycube_answer_rows", "Rows in the answer, those beyond the limit included.", answer.rows().count(), labels);
+        long complete = answer.sites().stream().filter(Answer.Coverage::complete).count();
+        String help = "Sites that the answer covers, covers completely, or misses.";
+        metrics.gauge("skycube_answer_sites", help, answer.sites().size(), "query", query, "state", "covered");
+        metrics.gauge("skycube_answer_sites", help, complete, "query", query, "state", "complete");
+        metrics.gauge("skycube_answer_sites", help, answer.missing().size(), "query", query, "state", "missing");
+        var seen = new HashMap<List<String>, Integer>();
+        answer.rows().page(0, limit).forEach(row -> report(row, seen, metrics));
+    }
+
+    private void report(Row row, Map<List<String>, Integer> seen, Metrics metrics) {
+        List<String> labels = labels(row, seen);
+        if (row.maybe()) {
+            metrics.flag("skycube_answer_maybe", "Marks a row that may not belong to the truth.", true, labels.toArray(String[]::new));
+        }
+        for (int i = 0; i < answer.columns().size(); i++) {
+            if (!keyColumns.contains(answer.columns().get(i))) {
+                var column = Stream.concat(labels.stream(), Stream.of("column", answer.columns().get(i)));
+                report(row.values().get(i), column.toArray(String[]::new), metrics);
+            }
+        }
+    }
+
+    private static void report(Row.Value value, String[] labels, Metrics metrics) {
+        Row.Bounded bounded = switch (value) {
+            case Row.Bounded already -> already;
+            case Row.Exact(Number number) -> new Row.Bounded(number, number, number);
+            case Row.Exact _ -> new Row.Bounded(null, null, null);
+        };
+        if (bounded.estimate() != null) {
+            metrics.gauge("skycube_answer_value", "A value of the answer, or its estimate.", bounded.estimate().doubleValue(), labels);
+            metrics.gauge("skycube_answer_low", "The truth is at least this.", or(bounded.low(), Double.NEGATIVE_INFINITY), labels);
+            metrics.gauge("skycube_answer_high", "The truth is at most this.", or(bounded.high(), Double.POSITIVE_INFINITY), labels);
+        }
+    }
+
+    /** Rows that would have equal labels, as when SELECT leaves out a group column, are told apart by a number. */
+    private List<String> labels(Row row, Map<List<String>, Integer> seen) {
+        var labels = new LinkedHashMap<String, String>(Map.of("query", query));
+        for (int i = 0; i < answer.columns().size(); i++) {
+            if (keyColumns.contains(answer.columns().get(i)) && row.values().get(i) instanceof Row.Exact exact) {
+                String name = answer.columns().get(i);
+                boolean isFree = name.matches("[A-Za-z]\\w*") && !name.matches("query|column|repeat|group_\\d+");
+                labels.put(isFree ? name : "group_" + i, String.valueOf(exact.value()));
+            }
+        }
+        int repeat = seen.merge(List.copyOf(labels.values()), 1, Integer::sum);
+        if (repeat > 1) {
+            labels.put("repeat", Integer.toString(repeat));
+        }
+        return labels.entrySet().stream().flatMap(label -> Stream.of(label.getKey(), label.getValue())).toList();
+    }
+
+    private static double or(@Nullable Number end, double open) {
+        return end == null ? open : end.doubleValue();
+    }
+}

@@ -1,0 +1,61 @@
+package skycube.app.hub;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import skycube.app.http.Problem;
+import skycube.app.link.LinkLoop;
+import skycube.cube.Now;
+import skycube.hub.Hub;
+import skycube.sql.SqlException;
+
+/** Where requests put questions to the hub. A question runs on the loop's thread, while the request's own waits. */
+record Desk(LinkLoop loop, Hub hub) {
+    private static final long PATIENCE_MILLIS = 20_000;
+
+    interface Question<T> {
+        /** May throw a {@link Problem} or an {@link SqlException}. Anything else stops the hub. */
+        T put(Hub hub, Now now);
+    }
+
+    /** For what the hub answers at once. It is 503 while the hub is catching up. */
+    <T> T ask(Question<T> question) {
+        return await((hub, now) -> CompletableFuture.completedFuture(question.put(hub, now)));
+    }
+
+    <T> T await(Question<CompletableFuture<T>> question) {
+        return await(0, question);
+    }
+
+    /** @param expectedMillis how long the hub may take by design */
+    <T> T await(long expectedMillis, Question<CompletableFuture<T>> question) {
+        return join(loop.submit(now -> put(question, now)).thenCompose(reply -> reply), expectedMillis + PATIENCE_MILLIS);
+    }
+
+    /** The one question that a hub answers while it is catching up. */
+    Hub.Status status() {
+        return join(loop.submit(hub::status), PATIENCE_MILLIS);
+    }
+
+    private <T> CompletableFuture<T> put(Question<CompletableFuture<T>> question, Now now) {
+        try {
+            hub.waitingFor().ifPresent(what -> {
+                throw new Problem(503, "this hub is catching up: " + what);
+            });
+            return question.put(hub, now);
+        } catch (Problem | SqlException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    private static <T> T join(CompletableFuture<T> reply, long millis) {
+        try {
+            return reply.get(millis, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+        } catch (TimeoutException | InterruptedException _) {
+            throw new Problem(503, "this hub is too busy to answer in time; ask again, or ask the other hub");
+        }
+    }
+}

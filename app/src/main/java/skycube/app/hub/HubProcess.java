@@ -1,0 +1,64 @@
+package skycube.app.hub;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.app.Clock;
+import skycube.app.Node;
+import skycube.app.answers.AnswerPages;
+import skycube.app.http.HttpServer;
+import skycube.app.link.LinkListener;
+import skycube.app.link.LinkLoop;
+import skycube.cube.CorruptException;
+import skycube.hub.Hub;
+import skycube.hub.Store;
+import skycube.wire.FrameCodec;
+
+/** The parts of a running hub. It ends only with its process: a hub may be killed at any moment. */
+record HubProcess(HttpServer http) {
+    private static final Logger LOG = LoggerFactory.getLogger(HubProcess.class);
+
+    static HubProcess start(Node node) throws IOException {
+        var loop = new LinkLoop();
+        Hub hub = recover(node, loop);
+        var addresses = node.topology().hub(node.name());
+        new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls());
+        loop.start(hub);
+        var http = node.serve(HubRoutes.of(node, new Desk(loop, hub), new AnswerPages()));
+        LOG.info("Hub {} takes links on {} and serves {}", node.name(), addresses.link(), node.topology().url(addresses.http()));
+        return new HubProcess(http);
+    }
+
+    /** All that a hub stores is also at the other hub or the sites, so a damaged store costs only time. */
+    private static Hub recover(Node node, LinkLoop loop) throws IOException {
+        var folder = new StoreFolder(node.data().path());
+        try {
+            return open(node, loop, folder);
+        } catch (CorruptException damage) {
+            LOG.error("The store is damaged. Moving it to {} and catching up from the others", folder.setAside(), damage);
+            return open(node, loop, folder);
+        }
+    }
+
+    private static Hub open(Node node, LinkLoop loop, StoreFolder folder) throws IOException {
+        var store = RocksStore.open(folder);
+        try {
+            return new Hub(parts(node, loop, store), Clock.now());
+        } catch (CorruptException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    private static Hub.Parts parts(Node node, LinkLoop loop, Store store) {
+        var runtime = Runtime.getRuntime();
+        var workers = Executors.newFixedThreadPool(
+                Math.clamp(runtime.availableProcessors() / 2, 2, 16),
+                Thread.ofPlatform().name("answers-", 0).daemon().factory());
+        return new Hub.Parts(node.topology().layout(), node.name(), store, node.dialer(loop), FrameCodec.STANDARD, workers,
+                new SplittableRandom(new SecureRandom().nextLong()), runtime.maxMemory() / 4, node.topology().retention().finalsMillis());
+    }
+}

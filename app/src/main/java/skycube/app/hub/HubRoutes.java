@@ -1,0 +1,36 @@
+package skycube.app.hub;
+
+import static skycube.app.http.Routes.Access.OPERATOR;
+
+import skycube.app.Node;
+import skycube.app.answers.AnswerPages;
+import skycube.app.http.Routes;
+
+/** Everything that a hub serves over HTTP. */
+final class HubRoutes {
+    private HubRoutes() {}
+
+    static Routes of(Node node, Desk desk, AnswerPages pages) {
+        var queries = new QueryHandlers(desk, node.topology().schema());
+        var answers = new AnswerHandlers(desk, node.topology().schema(), pages);
+        var sites = new SiteHandlers(desk, node);
+        return new Routes()
+                .health(() -> desk.ask((_, _) -> "hub"))
+                .metrics(node, metrics -> {
+                    desk.loop().report(metrics);
+                    answers.report(metrics);
+                    HubMetrics.report(desk, metrics);
+                })
+                .add("GET", "/v1/queries", OPERATOR, queries::list)
+                .add("PUT", "/v1/queries/{name}", OPERATOR, queries::put)
+                .add("GET", "/v1/queries/{name}", OPERATOR, queries::get)
+                .add("DELETE", "/v1/queries/{name}", OPERATOR, queries::delete)
+                .add("POST", "/v1/explain", OPERATOR, queries::explain)
+                .add("GET", "/v1/queries/{name}/windows/{start}", OPERATOR, answers::window)
+                .add("GET", "/v1/queries/{name}/stream", OPERATOR, answers::stream)
+                .add("GET", "/v1/queries/{name}/metrics", OPERATOR, answers::metrics)
+                .add("POST", "/v1/sql", OPERATOR, answers::lookBack)
+                .add("GET", "/v1/status", OPERATOR, sites::status)
+                .add("POST", "/v1/sites/{site}/write-off", OPERATOR, sites::writeOff);
+    }
+}

@@ -1,0 +1,107 @@
+package skycube.app.hub;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+
+/**
+ * What one stream has yet to send: the newest revision of each window, in the order in which the windows changed. So a
+ * slow reader skips revisions, but no final one, since nothing follows that. One that falls far behind is cut off.
+ */
+final class Mailbox implements Hub.Follower {
+    static final long MAX_LAG_MILLIS = 60_000;
+
+    /** @param since when its window began to wait, whatever revisions came later */
+    private record Letter(Answer answer, long since) {}
+
+    private final LongSupplier elapsed;
+    private final Runnable disconnect;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition changed = lock.newCondition();
+    private final LinkedHashMap<Span, Letter> waiting = new LinkedHashMap<>();
+    private volatile boolean open = true;
+    private volatile boolean ended;
+
+    /** @param disconnect must not block */
+    Mailbox(LongSupplier elapsed, Runnable disconnect) {
+        this.elapsed = elapsed;
+        this.disconnect = disconnect;
+    }
+
+    @Override
+    public void onAnswer(Answer answer) {
+        long now = elapsed.getAsLong();
+        change(() -> {
+            if (open && !waiting.isEmpty() && now - waiting.firstEntry().getValue().since() > MAX_LAG_MILLIS) {
+                close();
+                disconnect.run();
+            } else if (open) {
+                waiting.merge(answer.window(), new Letter(answer, now), (old, _) -> new Letter(answer, old.since()));
+            }
+        });
+    }
+
+    @Override
+    public void onEnd() {
+        change(() -> ended = true);
+    }
+
+    @Override
+    public boolean isOpen() {
+        return open;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    void close() {
+        change(() -> {
+            open = false;
+            waiting.clear();
+        });
+    }
+
+    /** The windows with something to send, waiting up to that long for the first. */
+    List<Span> await(long millis) throws InterruptedException {
+        lock.lock();
+        try {
+            if (waiting.isEmpty() && open && !ended) {
+                changed.await(millis, TimeUnit.MILLISECONDS);
+            }
+            return List.copyOf(waiting.keySet());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Takes the window's newest revision, unless the function makes nothing of it. The function must be quick. */
+    <T> Optional<T> take(Span window, Function<Answer, Optional<T>> use) {
+        lock.lock();
+        try {
+            Optional<T> taken = Optional.ofNullable(waiting.get(window)).flatMap(letter -> use.apply(letter.answer()));
+            taken.ifPresent(_ -> waiting.remove(window));
+            return taken;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void change(Runnable how) {
+        lock.lock();
+        try {
+            how.run();
+            changed.signal();
+        } finally {
+            lock.unlock();
+        }
+    }
+}

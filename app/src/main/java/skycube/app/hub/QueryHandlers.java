@@ -1,0 +1,132 @@
+package skycube.app.hub;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.OptionalLong;
+import skycube.app.http.Call;
+import skycube.app.http.Json;
+import skycube.app.http.Problem;
+import skycube.app.security.Tokens;
+import skycube.app.topology.Setting;
+import skycube.app.topology.Times;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.sql.Plan;
+import skycube.wire.Definition;
+
+/** Putting, listing and deleting standing queries. Any operator reads all; only its owner deletes one. */
+record QueryHandlers(Desk desk, Schema schema) {
+    private static final long MAX_WINDOW_MILLIS = Times.duration("24h");
+    private static final long MAX_SLIDES = 60;
+    private static final String UNCONFIRMED =
+            "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
+
+    void put(Call call) throws IOException {
+        Setting body = call.json("sql", "window", "slide", "refresh", "live", "since");
+        Hub.Request request = Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
+        Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
+        switch (desk.<Hub.Registration>await((hub, now) -> hub.register(request, now))) {
+            case Hub.Registered(Hub.Standing query, boolean isNew) -> call.reply(isNew ? 201 : 200, json(query));
+            case Hub.NameTaken(Hub.Standing holder) ->
+                throw new Problem(409, "another definition has that name; delete it first, or choose another name")
+                        .with("existing", json(holder));
+            case Hub.Unconfirmed() -> throw new Problem(503, UNCONFIRMED);
+        }
+    }
+
+    void get(Call call) throws IOException {
+        call.reply(200, json(desk.ask((hub, _) -> find(hub, call.segment("name")))));
+    }
+
+    void list(Call call) throws IOException {
+        ObjectNode reply = Json.object();
+        ArrayNode queries = reply.putArray("queries");
+        desk.ask((hub, _) -> hub.queries()).forEach(query -> queries.add(json(query)));
+        call.reply(200, reply);
+    }
+
+    void delete(Call call) {
+        String name = call.segment("name");
+        String bearer = call.bearer();
+        Hub.Deletion deletion = desk.await((hub, now) -> {
+            String owner = hub.query(name).map(query -> query.definition().owner()).orElse(bearer);
+            if (!bearer.equals(owner) && !bearer.equals(Tokens.ADMINISTRATOR)) {
+                throw new Problem(403, "\"%s\" belongs to %s; only that token or operator.token may delete it".formatted(name, owner));
+            }
+            return hub.delete(name, now);
+        });
+        switch (deletion) {
+            case DELETED -> call.replyNoContent();
+            case UNKNOWN -> throw unknown(name);
+            case UNCONFIRMED -> throw new Problem(503, UNCONFIRMED);
+        }
+    }
+
+    void explain(Call call) throws IOException {
+        Setting body = call.json("sql");
+        String sql = Problem.ifInvalid(() -> body.get("sql").text());
+        Plan plan = Plan.compile(schema, sql);
+        call.reply(200, desk.<JsonNode>ask((hub, _) -> {
+            Hub.Explanation explanation = hub.explain(sql);
+            Long cost = explanation.sharedWith().stream().findFirst().flatMap(hub::query).map(QueryHandlers::cost).orElse(null);
+            return Json.object()
+                    .put("view", explanation.view())
+                    .put("view_bytes_per_minute", cost)
+                    .putPOJO("columns", plan.outputs())
+                    .putPOJO("group_columns", plan.keyOutputs()).putPOJO("sites", explanation.sites())
+                    .putPOJO("shared_with", explanation.sharedWith());
+        }));
+    }
+
+    static Hub.Standing find(Hub hub, String name) {
+        return hub.query(name).orElseThrow(() -> unknown(name));
+    }
+
+    static Problem unknown(String name) {
+        return new Problem(404, "there is no query named \"" + name + "\"; GET /v1/queries lists those there are");
+    }
+
+    private static Hub.Request request(String name, Setting body, String owner) {
+        long window = body.get("window").as(Times::duration, Times.duration("1m"));
+        body.get("window").require(isSlices(window) && window <= MAX_WINDOW_MILLIS, "expected a multiple of 5s, up to 24h");
+        long slide = body.get("slide").as(Times::duration, window);
+        body.get("slide").require(isSlices(slide) && window % slide == 0 && window / slide <= MAX_SLIDES,
+                "expected a multiple of 5s that divides the window at most 60 times");
+        long refresh = body.get("refresh").as(Times::duration, 5_000L);
+        body.get("refresh").require(refresh >= 1_000 && refresh <= 10_000, "expected 1s to 10s");
+        String live = body.get("live").as(text -> text, "exact");
+        body.get("live").require(live.equals("exact") || live.equals("bounded"), "expected \"exact\" or \"bounded\"");
+        var since = body.get("since").as(text -> OptionalLong.of(Times.instant(text)), OptionalLong.empty());
+        body.get("since").require(since.orElse(0) >= 0, "must not be before 1970");
+        return new Hub.Request(name, body.get("sql").text(), window, slide, refresh, live.equals("bounded"), since, owner);
+    }
+
+    private static boolean isSlices(long millis) {
+        return millis > 0 && millis % Span.SLICE_MILLIS == 0;
+    }
+
+    private static long cost(Hub.Standing query) {
+        return query.bytesPerMinute().values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private static ObjectNode json(Hub.Standing query) {
+        Definition definition = query.definition();
+        return Json.object()
+                .put("name", query.name())
+                .put("id", definition.idText())
+                .put("sql", definition.sql())
+                .put("window", Times.durationText(definition.windows().length()))
+                .put("slide", Times.durationText(definition.windows().slide()))
+                .put("refresh", Times.durationText(definition.refreshMillis()))
+                .put("live", definition.bounded() ? "bounded" : "exact")
+                .put("from", definition.windows().first())
+                .put("owner", definition.owner())
+                .put("created_at", definition.createdAt())
+                .put("view", query.view())
+                .put("shared_with", query.sharedWith())
+                .putPOJO("bytes_per_minute", query.bytesPerMinute());
+    }
+}

@@ -1,0 +1,186 @@
+package skycube.app.hub;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import skycube.cube.CorruptException;
+import skycube.hub.Store;
+
+/** A hub's store on RocksDB, in about 100 MB of memory. Damage shows as a {@link CorruptException}. */
+final class RocksStore implements Store, AutoCloseable {
+    private static final long WRITE_BUFFER_BYTES = 16 << 20;
+    private static final long CACHE_BYTES = 32 << 20;
+    /** Up to this size all checksums are read at the start, which takes seconds. Beyond it, as each block is used. */
+    private static final long MAX_VERIFIED_BYTES = 2L << 30;
+
+    private interface Visitor {
+        void visit(RocksIterator entry) throws RocksDBException;
+    }
+
+    private final StoreFolder folder;
+    private final Options options;
+    private final RocksDB database;
+    private final WriteOptions unsynced = new WriteOptions();
+
+    private RocksStore(StoreFolder folder, Options options, RocksDB database) {
+        this.folder = folder;
+        this.options = options;
+        this.database = database;
+    }
+
+    static RocksStore open(StoreFolder folder) throws IOException {
+        folder.requireNoDamageNoted();
+        NativeLibraryLoader.getInstance().loadLibrary(folder.nativeLibrary().toString());
+        RocksDB.loadLibrary();
+        Options options = options();
+        RocksDB database = null;
+        try {
+            database = RocksDB.open(options, folder.store().toString());
+            if (database.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_BYTES) {
+                database.verifyChecksum();
+            }
+            return new RocksStore(folder, options, database);
+        } catch (RocksDBException e) {
+            if (database != null) {
+                database.close();
+            }
+            options.close();
+            throw failure(folder, e);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        try {
+            return database.get(key);
+        } catch (RocksDBException e) {
+            throw failure(folder, e);
+        }
+    }
+
+    @Override
+    public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+        iterate(prefix, entry -> visitor.accept(entry.key(), entry.value()));
+    }
+
+    @Override
+    public synchronized void write(List<Change> changes) {
+        var written = new TreeSet<byte[]>(Arrays::compareUnsigned);
+        try (var batch = new WriteBatch()) {
+            for (Change change : changes) {
+                switch (change) {
+                    case Put(byte[] key, byte[] value) -> {
+                        batch.put(key, value);
+                        written.add(key);
+                    }
+                    case Delete(byte[] prefix) -> delete(prefix, written, batch);
+                }
+            }
+            database.write(unsynced, batch);
+        } catch (RocksDBException e) {
+            throw failure(folder, e);
+        }
+    }
+
+    @Override
+    public void sync() {
+        try {
+            database.syncWal();
+        } catch (RocksDBException e) {
+            throw failure(folder, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        database.close();
+        unsynced.close();
+        options.close();
+    }
+
+    /** Key by key, because every read pays for each range tombstone until it is flushed. */
+    private void delete(byte[] prefix, TreeSet<byte[]> writtenInBatch, WriteBatch batch) throws RocksDBException {
+        iterate(prefix, entry -> batch.delete(entry.key()));
+        byte[] end = successor(prefix);
+        for (byte[] key : end == null ? writtenInBatch.tailSet(prefix) : writtenInBatch.subSet(prefix, end)) {
+            batch.delete(key);
+        }
+    }
+
+    private void iterate(byte[] prefix, Visitor visitor) {
+        byte[] end = successor(prefix);
+        try (var bound = end == null ? null : new Slice(end);
+                var reading = bound == null ? new ReadOptions() : new ReadOptions().setIterateUpperBound(bound);
+                var entry = database.newIterator(reading)) {
+            for (entry.seek(prefix); entry.isValid(); entry.next()) {
+                visitor.visit(entry);
+            }
+            entry.status();
+        } catch (RocksDBException e) {
+            throw failure(folder, e);
+        }
+    }
+
+    /** The first key beyond all that begin so, or null if there is none. */
+    private static byte @Nullable [] successor(byte[] prefix) {
+        for (int length = prefix.length; length > 0; length--) {
+            if (prefix[length - 1] != (byte) 0xff) {
+                byte[] end = Arrays.copyOf(prefix, length);
+                end[length - 1]++;
+                return end;
+            }
+        }
+        return null;
+    }
+
+    private static Options options() {
+        var tables = new BlockBasedTableConfig()
+                .setBlockCache(new LRUCache(CACHE_BYTES))
+                .setCacheIndexAndFilterBlocks(true)
+                .setBlockSize(16 << 10)
+                .setFilterPolicy(new BloomFilter(10));
+        return new Options()
+                .setCreateIfMissing(true)
+                // It stops at the first bad record, which leaves an old store, and a hub catches up from any old store.
+                .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+                .setTableFormatConfig(tables)
+                .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                .setMaxWriteBufferNumber(4)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setMaxOpenFiles(512)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(1 << 20)
+                .setKeepLogFileNum(2);
+    }
+
+    /** A full or failing disk is not damage: starting empty would mend nothing. */
+    private static RuntimeException failure(StoreFolder folder, RocksDBException cause) {
+        Status.Code code = cause.getStatus() == null ? Status.Code.Undefined : cause.getStatus().getCode();
+        String what = folder.store() + ": " + cause.getMessage();
+        if (code == Status.Code.IOError && !what.contains("No such file")) {
+            return new UncheckedIOException(what, new IOException(cause));
+        }
+        folder.noteDamage(what);
+        return new CorruptException(what, cause);
+    }
+}
