@@ -55,8 +55,11 @@ public final class AnswerPages {
     public void reply(Call call, @Nullable String query, Source source) throws IOException, InterruptedException {
         int limit = limit(call);
         String cursor = call.parameter("cursor");
-        Page page = cursor != null ? next(query, cursor, limit) : first(query, source.get(), limit)
-                .orElseThrow(() -> new Problem(429, "cursors hold all the memory that they may; ask again shortly"));
+        Page page = cursor != null
+                ? next(query, cursor, limit)
+                : first(query, source.get(), limit)
+                        .orElseThrow(
+                                () -> new Problem(429, "cursors hold all the memory that they may; ask again shortly"));
         page.replyTo(call);
     }
 
@@ -100,13 +103,18 @@ public final class AnswerPages {
     }
 
     public void report(Metrics metrics) {
-        metrics.gauge("skycube_cursor_bytes", "The estimated memory of the revisions that cursors hold.", pins.heldBytes());
-        metrics.counter("skycube_cursor_refusals_total", "Pages put off for want of memory for their cursor.", refusals.sum());
+        metrics.gauge(
+                "skycube_cursor_bytes", "The estimated memory of the revisions that cursors hold.", pins.heldBytes());
+        metrics.counter(
+                "skycube_cursor_refusals_total", "Pages put off for want of memory for their cursor.", refusals.sum());
     }
 
     /** As the contract spells them, in its order. */
     public static List<String> words(Set<Answer.Degradation> degradations) {
-        return degradations.stream().sorted().map(each -> each.name().toLowerCase(Locale.ROOT)).toList();
+        return degradations.stream()
+                .sorted()
+                .map(each -> each.name().toLowerCase(Locale.ROOT))
+                .toList();
     }
 
     private Page page(Pins.Pin pin, int offset, int limit) {

@@ -25,7 +25,9 @@ public record LookBack(String sql, Span span, long timeoutMillis) {
 
     private static long boundary(Setting setting) {
         long millis = setting.as(Times::instant);
-        setting.require(millis >= 0 && millis % Span.SLICE_MILLIS == 0, "must be a multiple of 5 s, such as " + Span.sliceOf(Math.max(0, millis)));
+        setting.require(
+                millis >= 0 && millis % Span.SLICE_MILLIS == 0,
+                "must be a multiple of 5 s, such as " + Span.sliceOf(Math.max(0, millis)));
         return millis;
     }
 }

@@ -26,6 +26,7 @@ final class Pins {
 
     /** A value's two bounds, or a key's bytes. */
     private static final long BYTES_PER_VALUE = 16;
+
     private static final long BYTES_PER_SITE = 64;
     private static final long BYTES_PER_PIN = 256;
 
@@ -40,6 +41,7 @@ final class Pins {
     private final Map<Rows, List<Pin>> byRows = new IdentityHashMap<>();
     /** Random at first, so that a cursor from before a restart finds nothing. */
     private long nextId = new SecureRandom().nextLong();
+
     private long heldBytes;
 
     Pins(long budgetBytes, LongSupplier elapsed) {

@@ -34,8 +34,11 @@ final class RowText {
     /** Writes rows {@code from} up to {@code to}, which must exist, without brackets around them. */
     void write(Answer answer, int from, int to, OutputStream out) throws IOException {
         if (from == 0 && to > 0 && to <= MAX_CACHED_ROWS) {
-            Rendered rendered = firstRows.asMap().compute(answer.rows(),
-                    (_, known) -> known != null && known.ends().length >= to ? known : render(answer, 0, to));
+            Rendered rendered = firstRows
+                    .asMap()
+                    .compute(
+                            answer.rows(),
+                            (_, known) -> known != null && known.ends().length >= to ? known : render(answer, 0, to));
             out.write(requireNonNull(rendered).text(), 0, rendered.ends()[to - 1]);
             return;
         }

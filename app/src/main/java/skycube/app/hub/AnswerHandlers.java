@@ -44,7 +44,10 @@ final class AnswerHandlers {
         String name = call.segment("name");
         long start = Call.wholeNumber("the window's start", call.segment("start"));
         String after = call.parameter("after");
-        pages.reply(call, name, () -> found(desk.await((hub, now) -> checking(after, () -> hub.answer(name, start, after, now)))));
+        pages.reply(
+                call,
+                name,
+                () -> found(desk.await((hub, now) -> checking(after, () -> hub.answer(name, start, after, now)))));
     }
 
     void stream(Call call) throws IOException, InterruptedException {
@@ -76,14 +79,16 @@ final class AnswerHandlers {
             throw new Problem(400, "window: expected \"ended\" or \"open\"");
         }
         int limit = AnswerPages.limit(call);
-        Definition definition = desk.ask((hub, _) -> QueryHandlers.find(hub, name)).definition();
+        Definition definition =
+                desk.ask((hub, _) -> QueryHandlers.find(hub, name)).definition();
         Series windows = definition.windows();
         long latestStart = Clock.now().wall() - (which.equals("open") ? 0 : windows.length());
         long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
         var metrics = new Metrics();
         Hub.Lookup lookup = desk.await((hub, now) -> hub.answer(name, start, null, now));
         if (!(lookup instanceof Hub.NotFound)) {
-            new AnswerMetrics(name, Plan.compile(schema, definition.sql()).keyOutputs(), found(lookup)).report(limit, metrics);
+            new AnswerMetrics(name, Plan.compile(schema, definition.sql()).keyOutputs(), found(lookup))
+                    .report(limit, metrics);
         }
         call.reply(200, Metrics.CONTENT_TYPE, metrics.toBytes());
     }
@@ -95,7 +100,8 @@ final class AnswerHandlers {
             long timeout = request.timeoutMillis();
             enter(looksBack, "looks back");
             try {
-                return found(desk.await(timeout, (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, now)));
+                return found(
+                        desk.await(timeout, (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, now)));
             } finally {
                 looksBack.release();
             }
@@ -110,7 +116,8 @@ final class AnswerHandlers {
 
     private static void enter(Semaphore places, String what) {
         if (!places.tryAcquire()) {
-            throw new Problem(429, "this hub has as many " + what + " under way as it takes; ask again, or ask the other hub");
+            throw new Problem(
+                    429, "this hub has as many " + what + " under way as it takes; ask again, or ask the other hub");
         }
     }
 

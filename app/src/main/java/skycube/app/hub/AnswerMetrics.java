@@ -8,18 +8,30 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Metrics;
 import skycube.hub.Answer;
-import skycube.sql.Plan;
 import skycube.sql.Row;
 
 /** One answer as Prometheus samples: a row's group columns become labels, and each other value a sample with its bounds. */
 record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
     void report(int limit, Metrics metrics) {
         String[] labels = {"query", query};
-        metrics.gauge("skycube_answer_window_end_timestamp_seconds", "When the answer's window ends.", answer.window().end() / 1e3, labels);
+        metrics.gauge(
+                "skycube_answer_window_end_timestamp_seconds",
+                "When the answer's window ends.",
+                answer.window().end() / 1e3,
+                labels);
         metrics.flag("skycube_answer_final", "Whether the answer is final.", answer.isFinal(), labels);
-        metrics.flag("skycube_answer_exact", "Whether the answer is exact for the sites that it covers.", answer.exact(), labels);
-        metrics.gauge("skycube_answer_rows", "Rows in the answer, those beyond the limit included.", answer.rows().count(), labels);
-        long complete = answer.sites().stream().filter(Answer.Coverage::complete).count();
+        metrics.flag(
+                "skycube_answer_exact",
+                "Whether the answer is exact for the sites that it covers.",
+                answer.exact(),
+                labels);
+        metrics.gauge(
+                "skycube_answer_rows",
+                "Rows in the answer, those beyond the limit included.",
+                answer.rows().count(),
+                labels);
+        long complete =
+                answer.sites().stream().filter(Answer.Coverage::complete).count();
         String help = "Sites that the answer covers, covers completely, or misses.";
         metrics.gauge("skycube_answer_sites", help, answer.sites().size(), "query", query, "state", "covered");
         metrics.gauge("skycube_answer_sites", help, complete, "query", query, "state", "complete");
@@ -31,11 +43,16 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
     private void report(Row row, Map<List<String>, Integer> seen, Metrics metrics) {
         List<String> labels = labels(row, seen);
         if (row.maybe()) {
-            metrics.flag("skycube_answer_maybe", "Marks a row that may not belong to the truth.", true, labels.toArray(String[]::new));
+            metrics.flag(
+                    "skycube_answer_maybe",
+                    "Marks a row that may not belong to the truth.",
+                    true,
+                    labels.toArray(String[]::new));
         }
         for (int i = 0; i < answer.columns().size(); i++) {
             if (!keyColumns.contains(answer.columns().get(i))) {
-                var column = Stream.concat(labels.stream(), Stream.of("column", answer.columns().get(i)));
+                var column = Stream.concat(
+                        labels.stream(), Stream.of("column", answer.columns().get(i)));
                 report(row.values().get(i), column.toArray(String[]::new), metrics);
             }
         }
@@ -48,9 +65,21 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
             case Row.Exact _ -> new Row.Bounded(null, null, null);
         };
         if (bounded.estimate() != null) {
-            metrics.gauge("skycube_answer_value", "A value of the answer, or its estimate.", bounded.estimate().doubleValue(), labels);
-            metrics.gauge("skycube_answer_low", "The truth is at least this.", or(bounded.low(), Double.NEGATIVE_INFINITY), labels);
-            metrics.gauge("skycube_answer_high", "The truth is at most this.", or(bounded.high(), Double.POSITIVE_INFINITY), labels);
+            metrics.gauge(
+                    "skycube_answer_value",
+                    "A value of the answer, or its estimate.",
+                    bounded.estimate().doubleValue(),
+                    labels);
+            metrics.gauge(
+                    "skycube_answer_low",
+                    "The truth is at least this.",
+                    or(bounded.low(), Double.NEGATIVE_INFINITY),
+                    labels);
+            metrics.gauge(
+                    "skycube_answer_high",
+                    "The truth is at most this.",
+                    or(bounded.high(), Double.POSITIVE_INFINITY),
+                    labels);
         }
     }
 
@@ -68,7 +97,9 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
         if (repeat > 1) {
             labels.put("repeat", Integer.toString(repeat));
         }
-        return labels.entrySet().stream().flatMap(label -> Stream.of(label.getKey(), label.getValue())).toList();
+        return labels.entrySet().stream()
+                .flatMap(label -> Stream.of(label.getKey(), label.getValue()))
+                .toList();
     }
 
     private static double or(@Nullable Number end, double open) {

@@ -30,7 +30,8 @@ record Desk(LinkLoop loop, Hub hub) {
 
     /** @param expectedMillis how long the hub may take by design */
     <T> T await(long expectedMillis, Question<CompletableFuture<T>> question) {
-        return join(loop.submit(now -> put(question, now)).thenCompose(reply -> reply), expectedMillis + PATIENCE_MILLIS);
+        return join(
+                loop.submit(now -> put(question, now)).thenCompose(reply -> reply), expectedMillis + PATIENCE_MILLIS);
     }
 
     /** The one question that a hub answers while it is catching up. */

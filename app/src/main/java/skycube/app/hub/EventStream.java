@@ -20,6 +20,7 @@ final class EventStream {
     private static final long HEARTBEAT_MILLIS = 3_000;
     /** A huge answer is sent less often, to spare the cursors' memory, but often enough for the promised freshness. */
     private static final long MAX_PAUSE_MILLIS = 3_000;
+
     private static final long REFUSED_PAUSE_MILLIS = 250;
 
     private final Call call;
@@ -75,7 +76,9 @@ final class EventStream {
 
     private Optional<Page> firstPage(Answer answer) {
         Optional<Page> page = pages.first(query, answer, limit);
-        long pause = page.isEmpty() ? REFUSED_PAUSE_MILLIS : page.get().hasCursor() ? pages.sustainableIntervalMillis(answer) : 0;
+        long pause = page.isEmpty()
+                ? REFUSED_PAUSE_MILLIS
+                : page.get().hasCursor() ? pages.sustainableIntervalMillis(answer) : 0;
         pauseMillis = Math.min(Math.max(pauseMillis, pause), MAX_PAUSE_MILLIS);
         return page;
     }

@@ -19,7 +19,9 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Node node = options.open(Identity.Role.HUB);
-        System.setProperty(Slab.SPILL_FOLDER, Files.createDirectories(node.data().path().resolve("spill")).toString());
+        System.setProperty(
+                Slab.SPILL_FOLDER,
+                Files.createDirectories(node.data().path().resolve("spill")).toString());
         HubProcess.start(node).http().join();
         return 0;
     }

@@ -11,7 +11,10 @@ final class HubMetrics {
 
     static void report(Desk desk, Metrics metrics) {
         Hub.Status status = desk.status();
-        metrics.flag("skycube_hub_serving", "Whether the hub has caught up and answers.", status.waitingFor().isEmpty());
+        metrics.flag(
+                "skycube_hub_serving",
+                "Whether the hub has caught up and answers.",
+                status.waitingFor().isEmpty());
         metrics.flag("skycube_hub_peer_reachable", "Whether the other hub is in reach.", status.peerReachable());
         metrics.gauge("skycube_queries", "Standing queries.", status.queries());
         metrics.gauge("skycube_views", "Distinct views that the standing queries need.", status.views());
@@ -23,24 +26,52 @@ final class HubMetrics {
 
     private static void report(Hub.SiteStatus site, Metrics metrics) {
         String[] labels = {"site", site.site(), "region", site.region()};
-        metrics.flag("skycube_site_reachable", "Whether the site is in reach, directly or by way of the other hub.", site.reachable(), labels);
-        metrics.gauge("skycube_site_silent_seconds", "Since the site was last heard.", seconds(site.silentMillis()), labels);
+        metrics.flag(
+                "skycube_site_reachable",
+                "Whether the site is in reach, directly or by way of the other hub.",
+                site.reachable(),
+                labels);
+        metrics.gauge(
+                "skycube_site_silent_seconds", "Since the site was last heard.", seconds(site.silentMillis()), labels);
         metrics.gauge("skycube_site_position", "How far into its log the site has reported.", site.position(), labels);
-        metrics.counter("skycube_site_received_bytes_total", "Bytes of the site's reports.", site.bytesReceived(), labels);
-        metrics.gauge("skycube_site_link_bytes_per_second", "What the site believes its link can carry.", site.linkRate(), labels);
+        metrics.counter(
+                "skycube_site_received_bytes_total", "Bytes of the site's reports.", site.bytesReceived(), labels);
+        metrics.gauge(
+                "skycube_site_link_bytes_per_second",
+                "What the site believes its link can carry.",
+                site.linkRate(),
+                labels);
         metrics.gauge("skycube_site_backlog_bytes", "What the site has yet to send.", site.backlogBytes(), labels);
         metrics.gauge("skycube_site_windows_owed", "Ended windows that wait for the site.", site.windowsOwed(), labels);
-        metrics.gauge("skycube_site_time_to_final_seconds", "Until those windows are expected to be final.", seconds(site.millisToFinal()), labels);
+        metrics.gauge(
+                "skycube_site_time_to_final_seconds",
+                "Until those windows are expected to be final.",
+                seconds(site.millisToFinal()),
+                labels);
         for (var way : Answer.Degradation.values()) {
-            metrics.flag("skycube_site_degraded", "Whether the site withholds in this way.", site.degradedBy().contains(way),
-                    "site", site.site(), "region", site.region(), "by", way.name().toLowerCase(Locale.ROOT));
+            metrics.flag(
+                    "skycube_site_degraded",
+                    "Whether the site withholds in this way.",
+                    site.degradedBy().contains(way),
+                    "site",
+                    site.site(),
+                    "region",
+                    site.region(),
+                    "by",
+                    way.name().toLowerCase(Locale.ROOT));
         }
     }
 
     private static void report(Hub.Standing query, Metrics metrics) {
-        query.bytesPerMinute().forEach((site, bytes) -> metrics.gauge("skycube_query_bytes_per_minute",
-                "What the query's view has lately cost on the site's link. Queries that share a view each show all of it.",
-                bytes, "query", query.name(), "site", site));
+        query.bytesPerMinute()
+                .forEach((site, bytes) -> metrics.gauge(
+                        "skycube_query_bytes_per_minute",
+                        "What the query's view has lately cost on the site's link. Queries that share a view each show all of it.",
+                        bytes,
+                        "query",
+                        query.name(),
+                        "site",
+                        site));
     }
 
     private static double seconds(long millis) {

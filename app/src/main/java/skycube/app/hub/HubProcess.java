@@ -28,7 +28,11 @@ record HubProcess(HttpServer http) {
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls());
         loop.start(hub);
         var http = node.serve(HubRoutes.of(node, new Desk(loop, hub), new AnswerPages()));
-        LOG.info("Hub {} takes links on {} and serves {}", node.name(), addresses.link(), node.topology().url(addresses.http()));
+        LOG.info(
+                "Hub {} takes links on {} and serves {}",
+                node.name(),
+                addresses.link(),
+                node.topology().url(addresses.http()));
         return new HubProcess(http);
     }
 
@@ -38,7 +42,8 @@ record HubProcess(HttpServer http) {
         try {
             return open(node, loop, folder);
         } catch (CorruptException damage) {
-            LOG.error("The store is damaged. Moving it to {} and catching up from the others", folder.setAside(), damage);
+            LOG.error(
+                    "The store is damaged. Moving it to {} and catching up from the others", folder.setAside(), damage);
             return open(node, loop, folder);
         }
     }
@@ -58,7 +63,15 @@ record HubProcess(HttpServer http) {
         var workers = Executors.newFixedThreadPool(
                 Math.clamp(runtime.availableProcessors() / 2, 2, 16),
                 Thread.ofPlatform().name("answers-", 0).daemon().factory());
-        return new Hub.Parts(node.topology().layout(), node.name(), store, node.dialer(loop), FrameCodec.STANDARD, workers,
-                new SplittableRandom(new SecureRandom().nextLong()), runtime.maxMemory() / 4, node.topology().retention().finalsMillis());
+        return new Hub.Parts(
+                node.topology().layout(),
+                node.name(),
+                store,
+                node.dialer(loop),
+                FrameCodec.STANDARD,
+                workers,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                runtime.maxMemory() / 4,
+                node.topology().retention().finalsMillis());
     }
 }

@@ -40,7 +40,9 @@ final class Mailbox implements Hub.Follower {
     public void onAnswer(Answer answer) {
         long now = elapsed.getAsLong();
         change(() -> {
-            if (open && !waiting.isEmpty() && now - waiting.firstEntry().getValue().since() > MAX_LAG_MILLIS) {
+            if (open
+                    && !waiting.isEmpty()
+                    && now - waiting.firstEntry().getValue().since() > MAX_LAG_MILLIS) {
                 close();
                 disconnect.run();
             } else if (open) {

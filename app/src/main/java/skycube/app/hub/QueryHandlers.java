@@ -26,7 +26,8 @@ record QueryHandlers(Desk desk, Schema schema) {
 
     void put(Call call) throws IOException {
         Setting body = call.json("sql", "window", "slide", "refresh", "live", "since");
-        Hub.Request request = Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
+        Hub.Request request =
+                Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
         Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
         switch (desk.<Hub.Registration>await((hub, now) -> hub.register(request, now))) {
             case Hub.Registered(Hub.Standing query, boolean isNew) -> call.reply(isNew ? 201 : 200, json(query));
@@ -52,9 +53,12 @@ record QueryHandlers(Desk desk, Schema schema) {
         String name = call.segment("name");
         String bearer = call.bearer();
         Hub.Deletion deletion = desk.await((hub, now) -> {
-            String owner = hub.query(name).map(query -> query.definition().owner()).orElse(bearer);
+            String owner =
+                    hub.query(name).map(query -> query.definition().owner()).orElse(bearer);
             if (!bearer.equals(owner) && !bearer.equals(Tokens.ADMINISTRATOR)) {
-                throw new Problem(403, "\"%s\" belongs to %s; only that token or operator.token may delete it".formatted(name, owner));
+                throw new Problem(
+                        403,
+                        "\"%s\" belongs to %s; only that token or operator.token may delete it".formatted(name, owner));
             }
             return hub.delete(name, now);
         });
@@ -71,12 +75,17 @@ record QueryHandlers(Desk desk, Schema schema) {
         Plan plan = Plan.compile(schema, sql);
         call.reply(200, desk.<JsonNode>ask((hub, _) -> {
             Hub.Explanation explanation = hub.explain(sql);
-            Long cost = explanation.sharedWith().stream().findFirst().flatMap(hub::query).map(QueryHandlers::cost).orElse(null);
+            Long cost = explanation.sharedWith().stream()
+                    .findFirst()
+                    .flatMap(hub::query)
+                    .map(QueryHandlers::cost)
+                    .orElse(null);
             return Json.object()
                     .put("view", explanation.view())
                     .put("view_bytes_per_minute", cost)
                     .putPOJO("columns", plan.outputs())
-                    .putPOJO("group_columns", plan.keyOutputs()).putPOJO("sites", explanation.sites())
+                    .putPOJO("group_columns", plan.keyOutputs())
+                    .putPOJO("sites", explanation.sites())
                     .putPOJO("shared_with", explanation.sharedWith());
         }));
     }
@@ -91,17 +100,21 @@ record QueryHandlers(Desk desk, Schema schema) {
 
     private static Hub.Request request(String name, Setting body, String owner) {
         long window = body.get("window").as(Times::duration, Times.duration("1m"));
-        body.get("window").require(isSlices(window) && window <= MAX_WINDOW_MILLIS, "expected a multiple of 5s, up to 24h");
+        body.get("window")
+                .require(isSlices(window) && window <= MAX_WINDOW_MILLIS, "expected a multiple of 5s, up to 24h");
         long slide = body.get("slide").as(Times::duration, window);
-        body.get("slide").require(isSlices(slide) && window % slide == 0 && window / slide <= MAX_SLIDES,
-                "expected a multiple of 5s that divides the window at most 60 times");
+        body.get("slide")
+                .require(
+                        isSlices(slide) && window % slide == 0 && window / slide <= MAX_SLIDES,
+                        "expected a multiple of 5s that divides the window at most 60 times");
         long refresh = body.get("refresh").as(Times::duration, 5_000L);
         body.get("refresh").require(refresh >= 1_000 && refresh <= 10_000, "expected 1s to 10s");
         String live = body.get("live").as(text -> text, "exact");
         body.get("live").require(live.equals("exact") || live.equals("bounded"), "expected \"exact\" or \"bounded\"");
         var since = body.get("since").as(text -> OptionalLong.of(Times.instant(text)), OptionalLong.empty());
         body.get("since").require(since.orElse(0) >= 0, "must not be before 1970");
-        return new Hub.Request(name, body.get("sql").text(), window, slide, refresh, live.equals("bounded"), since, owner);
+        return new Hub.Request(
+                name, body.get("sql").text(), window, slide, refresh, live.equals("bounded"), since, owner);
     }
 
     private static boolean isSlices(long millis) {
@@ -109,7 +122,9 @@ record QueryHandlers(Desk desk, Schema schema) {
     }
 
     private static long cost(Hub.Standing query) {
-        return query.bytesPerMinute().values().stream().mapToLong(Long::longValue).sum();
+        return query.bytesPerMinute().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private static ObjectNode json(Hub.Standing query) {

@@ -175,7 +175,9 @@ final class RocksStore implements Store, AutoCloseable {
 
     /** A full or failing disk is not damage: starting empty would mend nothing. */
     private static RuntimeException failure(StoreFolder folder, RocksDBException cause) {
-        Status.Code code = cause.getStatus() == null ? Status.Code.Undefined : cause.getStatus().getCode();
+        Status.Code code = cause.getStatus() == null
+                ? Status.Code.Undefined
+                : cause.getStatus().getCode();
         String what = folder.store() + ": " + cause.getMessage();
         if (code == Status.Code.IOError && !what.contains("No such file")) {
             return new UncheckedIOException(what, new IOException(cause));

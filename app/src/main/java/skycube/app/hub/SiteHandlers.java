@@ -35,7 +35,8 @@ record SiteHandlers(Desk desk, Node node) {
                 .put("views", status.views())
                 .put("table", schema.table())
                 .putPOJO("columns", schema.columns().stream().map(Column::name).toList());
-        reply.putArray("sites").addAll(status.sites().stream().map(SiteHandlers::json).toList());
+        reply.putArray("sites")
+                .addAll(status.sites().stream().map(SiteHandlers::json).toList());
         call.reply(200, reply);
     }
 
@@ -50,7 +51,8 @@ record SiteHandlers(Desk desk, Node node) {
         Setting body = call.json("from");
         long from = Problem.ifInvalid(() -> body.get("from").as(Times::instant));
         if (!desk.<Boolean>await((hub, now) -> hub.writeOff(site, from, now))) {
-            throw new Problem(503, "no second machine has confirmed it yet. It may still take effect, and asking again is safe");
+            throw new Problem(
+                    503, "no second machine has confirmed it yet. It may still take effect, and asking again is safe");
         }
         call.reply(200, Json.object().put("site", site).put("from", from));
     }
