@@ -61,13 +61,15 @@ record AggregateBinder(Names names, Slots slots) {
     private Quantity percentile(Syntax.Call call, Filter filter) {
         Syntax.Sort within = call.within();
         if (within == null
-                || !(call.argument() instanceof Syntax.Numeral(var _, var fraction, var _))
+                || !(call.argument() instanceof Syntax.Numeral(var _, var fraction, boolean floating))
+                || floating
                 || fraction.signum() < 0
                 || fraction.compareTo(BigDecimal.ONE) > 0
                 || fraction.stripTrailingZeros().scale() > MAX_FRACTION_PLACES) {
             throw call.at()
-                    .refuse("write percentile_disc(p) WITHIN GROUP (ORDER BY column), with p from 0 to 1 in "
-                            + MAX_FRACTION_PLACES + " places at most");
+                    .refuse(
+                            "write percentile_disc(p) WITHIN GROUP (ORDER BY column), with p a plain decimal from 0 to 1, of "
+                                    + MAX_FRACTION_PLACES + " places at most");
         }
         int counter = slots.counter(filter);
         var values = new View.Distribution(column(call, within.value()), filter);

@@ -12,7 +12,7 @@ import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.View;
 
-/** @param where as it was written, so that only its tests of site and region can rule a site out */
+/** @param where with the tests of site and region that the view leaves out */
 record CompiledPlan(
         View view,
         Filter where,

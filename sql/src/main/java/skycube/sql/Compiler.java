@@ -44,7 +44,8 @@ final class Compiler {
     }
 
     private Plan plan() {
-        Filter where = new FilterBinder(names::requireColumn).bind(select.where());
+        Filter written = new FilterBinder(names::requireColumn).bind(select.where());
+        Filter where = NormalForm.of(written);
         List<Column> groupBy = groupBy();
         var binder = new GroupBinder(names, groupBy, slots);
         List<Output> outputs = outputs(binder);
@@ -57,13 +58,14 @@ final class Compiler {
             throw select.items().getFirst().value().at().refuse("a query needs an aggregate or GROUP BY");
         }
         View view = slots.view(withoutPlaces(where), CompiledPlan.viewKeys(groupBy));
-        return new CompiledPlan(view, where, groupBy, slots.percentiles(), outputs, having, orderBy, limit());
+        // A WHERE that no record can pass rules out no site by its name, so answers still say how far each has come.
+        Filter coverage = where.equals(Filter.NONE) ? written : where;
+        return new CompiledPlan(view, coverage, groupBy, slots.percentiles(), outputs, having, orderBy, limit());
     }
 
     /** Leaves out each term that is decided by where a record was saved. */
     private static Filter withoutPlaces(Filter where) {
-        return NormalForm.join(
-                true, NormalForm.conjuncts(NormalForm.of(where)).stream().filter(term -> !picksSites(term)));
+        return NormalForm.join(true, NormalForm.conjuncts(where).stream().filter(term -> !picksSites(term)));
     }
 
     private static boolean picksSites(Filter filter) {

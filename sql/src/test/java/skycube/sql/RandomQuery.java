@@ -1,0 +1,130 @@
+package skycube.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A random query in the dialect, and the same with the contract's order for ties spelled out for DuckDB. */
+record RandomQuery(String sql, String oracleSql, String ungatedSql, int keyCount) {
+    private static final List<String> KEYS =
+            List.of("domain", "path", "status", "site", "region", "parent_domain", "section", "status_class");
+    private static final List<String> COMPARISONS = List.of("=", "<>", "<", "<=", ">", ">=", "!=");
+
+    /** The group columns come first in SELECT, so that a row's key is its first values. */
+    static RandomQuery of(SplittableRandom random) {
+        var draw = new Draw(random);
+        List<String> keys = Stream.generate(() -> draw.one(KEYS))
+                .limit(random.nextInt(4))
+                .distinct()
+                .toList();
+        var items = new ArrayList<>(keys);
+        items.add(draw.aggregate() + " AS v0");
+        IntStream.range(1, 1 + random.nextInt(3)).forEach(i -> items.add(draw.value(2, keys) + " AS v" + i));
+        String groups = "SELECT " + String.join(", ", items) + " FROM requests"
+                + (random.nextBoolean() ? " WHERE " + draw.filter(2) : "")
+                + clause(" GROUP BY ", keys.stream());
+        String gated = groups + (random.nextInt(3) == 0 ? " HAVING " + draw.having(2, keys) : "");
+        List<String> order =
+                Stream.generate(() -> draw.sort(keys)).limit(random.nextInt(3)).toList();
+        String limit = random.nextBoolean() ? " LIMIT " + random.nextInt(6) : "";
+        return new RandomQuery(
+                gated + clause(" ORDER BY ", order.stream()) + limit,
+                gated + clause(" ORDER BY ", Stream.concat(order.stream(), keys.stream())) + limit,
+                groups,
+                keys.size());
+    }
+
+    private static String clause(String keyword, Stream<String> terms) {
+        String text = terms.collect(Collectors.joining(", "));
+        return text.isEmpty() ? "" : keyword + text;
+    }
+
+    private record Draw(SplittableRandom random) {
+        String filter(int depth) {
+            return switch (random.nextInt(depth == 0 ? 3 : 0, 9)) {
+                case 0 -> "(" + filter(depth - 1) + " AND " + filter(depth - 1) + ")";
+                case 1 -> "(" + filter(depth - 1) + " OR " + filter(depth - 1) + ")";
+                case 2 -> "NOT " + filter(depth - 1);
+                case 3, 4, 5 -> textTest(one("domain", "path", "site", "region", "parent_domain", "section"));
+                default -> integerTest(one("status", "status", "status_class", "latency_us"));
+            };
+        }
+
+        String textTest(String column) {
+            return switch (random.nextInt(4)) {
+                case 0 -> column + one(" ", " NOT ") + "IN (" + text(column) + ", " + text(column) + ")";
+                case 1 ->
+                    column + one(" ", " NOT ") + "LIKE "
+                            + one("'%a%'", "'_.%'", "'%.com'", "'/%/_'", "'%'", "'fra'", "'%e%e'");
+                case 2 -> text(column) + " " + one(COMPARISONS) + " " + column;
+                default -> column + " " + one(COMPARISONS) + " " + text(column);
+            };
+        }
+
+        String integerTest(String column) {
+            Supplier<String> number =
+                    () -> one("200", "404", "500", "499.5", "4", "5", "-1", "0", "3e2", "9999999999999");
+            return switch (random.nextInt(4)) {
+                case 0 -> column + one(" ", " NOT ") + "IN (" + number.get() + ", " + number.get() + ")";
+                case 1 -> column + one(" ", " NOT ") + "BETWEEN " + number.get() + " AND " + number.get();
+                default -> column + " " + one(COMPARISONS) + " " + number.get();
+            };
+        }
+
+        String text(String column) {
+            return "'" + String.valueOf(Request.random(random).get(column)).replace("'", "''") + "'";
+        }
+
+        String aggregate() {
+            String column = one("bytes", "latency_us", "status");
+            String call = switch (random.nextInt(5)) {
+                case 0, 1 -> "count(*)";
+                case 2, 3 -> one("sum", "sum", "min", "max", "avg") + "(" + column + ")";
+                default ->
+                    "percentile_disc(" + one("0", "0.07", "0.5", "0.55", "0.99", "1.0") + ") WITHIN GROUP (ORDER BY "
+                            + column + one("", " DESC") + ")";
+            };
+            return call + (random.nextInt(3) == 0 ? " FILTER (WHERE " + filter(1) + ")" : "");
+        }
+
+        String value(int depth, List<String> keys) {
+            return switch (random.nextInt(depth == 0 ? 4 : 0, 9)) {
+                case 0, 1, 2 ->
+                    "(" + value(depth - 1, keys) + one(" + ", " - ", " / ", " / ") + value(depth - 1, keys) + ")";
+                case 3 -> one("100.0 * ", "-", "0.1 * ", "3 * ", "count(*) * ") + "(" + value(depth - 1, keys) + ")";
+                case 4 -> one("2", "0.3", "1.5e0", "0", keys.contains("status") ? "status" : "10");
+                case 5 -> one("", "100.0 * ") + "count(*) FILTER (WHERE status >= 500) / count(*)";
+                default -> aggregate();
+            };
+        }
+
+        String having(int depth, List<String> keys) {
+            String key = keys.isEmpty() ? "status" : one(keys);
+            return switch (random.nextInt(depth == 0 ? 3 : 0, 8)) {
+                case 0, 1 -> "(" + having(depth - 1, keys) + one(" AND ", " OR ") + having(depth - 1, keys) + ")";
+                case 2 -> "NOT " + having(depth - 1, keys);
+                case 3 -> keys.isEmpty() ? "v0 IN (1, 2)" : key.startsWith("status") ? integerTest(key) : textTest(key);
+                case 4 -> "v0 BETWEEN 2 AND 500.5";
+                default -> value(1, keys) + " " + one(COMPARISONS) + " " + one("3", "0.5", "v0", "1000");
+            };
+        }
+
+        String sort(List<String> keys) {
+            String key = keys.isEmpty() ? "1" : one(keys);
+            return one("v0", "v0", "count(*)", key, aggregate() + " - " + value(1, keys))
+                    + one(" DESC", " DESC", "", " ASC NULLS LAST");
+        }
+
+        String one(String... choices) {
+            return one(List.of(choices));
+        }
+
+        String one(List<String> choices) {
+            return choices.get(random.nextInt(choices.size()));
+        }
+    }
+}

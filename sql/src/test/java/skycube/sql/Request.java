@@ -1,0 +1,72 @@
+package skycube.sql;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import skycube.cube.Column;
+import skycube.cube.Filter;
+import skycube.cube.Place;
+
+/** A record of the default schema, with its columns and filters worked out in the plainest way. */
+record Request(String domain, String path, long status, long bytes, long latency, Place place) {
+    /** Some sort differently by UTF-8 bytes than by UTF-16 units. */
+    private static final List<String> DOMAINS =
+            List.of("a.com", "a.b.com", "www.b.com", "b.com", "\uff21.de", "\ud83d\ude00.de", "it's.x.org", "");
+
+    private static final List<String> PATHS = List.of("/", "/a", "/a/b", "/video/1", "/video/\u00e9");
+    private static final List<Place> PLACES =
+            List.of(new Place("fra", "europe"), new Place("ams", "europe"), new Place("gru", "america"));
+
+    static Request random(SplittableRandom random) {
+        return new Request(
+                DOMAINS.get(random.nextInt(1 + random.nextInt(DOMAINS.size()))),
+                PATHS.get(random.nextInt(PATHS.size())),
+                new long[] {200, 200, 200, 204, 404, 500, 503}[random.nextInt(7)],
+                random.nextInt(4) == 0 ? 0 : random.nextLong(1L << random.nextInt(41)),
+                random.nextInt(600),
+                PLACES.get(random.nextInt(PLACES.size())));
+    }
+
+    Object get(String column) {
+        return switch (column) {
+            case "domain" -> domain;
+            case "path" -> path;
+            case "status" -> status;
+            case "bytes" -> bytes;
+            case "latency_us" -> latency;
+            case "site" -> place.site();
+            case "region" -> place.region();
+            case "parent_domain" -> domain.replaceFirst("^[^.]*\\.(?=.*\\.)", "");
+            case "section" -> path.replaceFirst("^([^/]*/[^/]*)/.*", "$1");
+            case "status_class" -> status / 100;
+            default -> throw new IllegalArgumentException(column);
+        };
+    }
+
+    long integer(Column column) {
+        return (Long) get(column.name());
+    }
+
+    String text(Column column) {
+        return (String) get(column.name());
+    }
+
+    boolean passes(Filter filter) {
+        return switch (filter) {
+            case Filter.And(var terms) -> terms.stream().allMatch(this::passes);
+            case Filter.Or(var terms) -> terms.stream().anyMatch(this::passes);
+            case Filter.Not(var term) -> !passes(term);
+            case Filter.Between(var column, long low, long high) -> low <= integer(column) && integer(column) <= high;
+            case Filter.In(var column, var values) -> values.contains(text(column));
+            case Filter.Like(var column, var pattern) ->
+                text(column)
+                        .matches(Pattern.quote(pattern).replace("%", "\\E.*\\Q").replace("_", "\\E.\\Q"));
+            case Filter.Before(var column, var limit, boolean orEqual) ->
+                Arrays.compare(
+                                text(column).codePoints().toArray(),
+                                limit.codePoints().toArray())
+                        < (orEqual ? 1 : 0);
+        };
+    }
+}
