@@ -1,0 +1,99 @@
+package skycube.wire.codec;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.wire.Report;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+import skycube.wire.codec.Fields.Field;
+
+/** One end of a chain: it codes report after report, and learns from each. */
+final class Chain {
+    private static final Report NO_REPORT =
+            new Report(0, new Shape(List.of(), List.of(), 0), 0, List.of(), false, List.of(), List.of());
+    private static final List<Fold> COUNT = List.of(Fold.COUNT);
+
+    private final Fields fields = new Fields();
+    private final Views views = new Views(fields);
+    private final Memory memory;
+    private final Statuses statuses;
+    private long position;
+    private int lastView;
+    private boolean isFrameBegun;
+
+    Chain(long memoryBytes) {
+        memory = new Memory(memoryBytes);
+        statuses = new Statuses(fields, memory);
+    }
+
+    /** Codes whether the frame has another report, and ends the frame if not. */
+    boolean continues(Coder coder, boolean value) {
+        fields.enter(coder, lastView);
+        boolean continues = fields.flag(Field.HAS_REPORT, isFrameBegun ? 1 : 0, value);
+        if (!continues) {
+            coder.seal();
+            memory.endFrame();
+            isFrameBegun = false;
+        }
+        return continues;
+    }
+
+    Report read() {
+        return code(NO_REPORT);
+    }
+
+    Report code(Report report) {
+        fields.coder().spend(256);
+        Views.Known view = views.code(report);
+        position += fields.signed(Field.POSITION, isFrameBegun ? 1 : 0, report.position() - position);
+        lastView = view.number;
+        isFrameBegun = true;
+        boolean slowed = fields.flag(Field.SLOWED, 0, report.slowed());
+        var windows = new Windows(fields, view.calendar, position);
+        var blocks = new ArrayList<Block>();
+        for (long left = windows.size(Field.BLOCKS, report.blocks().size()); left != 0; left--) {
+            Block given =
+                    blocks.size() < report.blocks().size() ? report.blocks().get(blocks.size()) : null;
+            blocks.add(block(view, windows, given, report.statuses()));
+        }
+        return new Report(
+                view.id,
+                view.shape,
+                position,
+                view.series,
+                slowed,
+                blocks,
+                statuses.code(view, position, windows, report.statuses()));
+    }
+
+    private Block block(Views.Known view, Windows windows, @Nullable Block given, List<Status> statuses) {
+        Coder coder = fields.coder();
+        Shape shape = view.shape;
+        coder.spend(512L * (shape.distributions() + 1) + shape.width());
+        Block block = given != null ? given : new Block(List.of(), Partial.empty(shape));
+        List<Span> spans = windows.list(block.windows());
+        Regime wanted = Regime.of(view, block, statuses, memory);
+        int regime = fields.below(
+                Field.REGIME,
+                spans.isEmpty() ? 0 : Odds.of(0, spans.getFirst().length()),
+                Regime.LIMIT,
+                wanted.number());
+        Partial totals = block.totals();
+        memory.lane(coder, new Lane.Id(view.number, regime, Lane.GROUPS), shape.keys(), shape.folds())
+                .code(coder, totals.groups(), wanted.isComplete());
+        for (int table = 0; table < shape.distributions(); table++) {
+            coder.spend(shape.keys().size());
+            var types = new ArrayList<>(shape.keys());
+            types.add(Column.Type.INTEGER);
+            memory.lane(coder, new Lane.Id(view.number, regime, table), types, COUNT)
+                    .code(coder, totals.histograms().get(table), wanted.isComplete());
+        }
+        return new Block(spans, totals);
+    }
+}

@@ -1,0 +1,103 @@
+package skycube.wire.codec;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import skycube.cube.CorruptException;
+import skycube.wire.Frame;
+import skycube.wire.FrameCodec;
+import skycube.wire.Report;
+
+/**
+ * Codes each cell against what both ends have learned to expect of it, and each name once. A frame is
+ *
+ * <pre>
+ * n bytes  the range-coded reports, ending in a digest of their values, then any zeros that pay for its work
+ * 4 bytes  CRC-32C, high byte first, of the previous frame's CRC followed by those n bytes
+ * </pre>
+ *
+ * Before the first frame stands {@link #MAGIC}, which holds the version. So damage, a frame out of turn and another
+ * version all show before anything is decoded. The digest then guards against the two ends having learned differently.
+ */
+public final class LearningCodec implements FrameCodec {
+    /** Keys and names, as {@link Memory} counts them: about 320,000 domains of a view with two measures. */
+    public static final long DEFAULT_MEMORY_BYTES = 26 << 20;
+
+    /** "SKY" and the version, which must change with anything that the models do. */
+    private static final int MAGIC = 0x534b5901;
+
+    private final long memoryBytes;
+
+    public LearningCodec() {
+        this(DEFAULT_MEMORY_BYTES);
+    }
+
+    /** @param memoryBytes part of the format: both ends must have the same */
+    public LearningCodec(long memoryBytes) {
+        this.memoryBytes = memoryBytes;
+    }
+
+    @Override
+    public Encoder encoder() {
+        return new Encoder() {
+            private final Chain chain = new Chain(memoryBytes);
+            private RangeEncoder coder = new RangeEncoder();
+            private int checksum = MAGIC;
+
+            @Override
+            public int add(Report report) {
+                int before = coder.size();
+                chain.continues(coder, true);
+                chain.code(report);
+                return coder.size() - before;
+            }
+
+            @Override
+            public byte[] finish() {
+                chain.continues(coder, false);
+                byte[] body = coder.finish();
+                coder = new RangeEncoder();
+                checksum = checksum(checksum, body);
+                return ByteBuffer.allocate(body.length + 4)
+                        .put(body)
+                        .putInt(checksum)
+                        .array();
+            }
+        };
+    }
+
+    @Override
+    public Decoder decoder() {
+        return new Decoder() {
+            private final Chain chain = new Chain(memoryBytes);
+            private int checksum = MAGIC;
+
+            @Override
+            public Frame decode(byte[] frame) {
+                Coder.require(frame.length > 4, "too few bytes");
+                byte[] body = Arrays.copyOf(frame, frame.length - 4);
+                int expected = checksum(checksum, body);
+                int found = ByteBuffer.wrap(frame).getInt(body.length);
+                if (found != expected) {
+                    throw new CorruptException("the frame is damaged or out of turn: expected checksum %08x, found %08x"
+                            .formatted(expected, found));
+                }
+                checksum = found;
+                var coder = new RangeDecoder(body);
+                var reports = new ArrayList<Report>();
+                while (chain.continues(coder, false)) {
+                    reports.add(chain.read());
+                }
+                return new Frame(reports);
+            }
+        };
+    }
+
+    static int checksum(int previous, byte[] body) {
+        var crc = new CRC32C();
+        crc.update(ByteBuffer.allocate(4).putInt(previous).array());
+        crc.update(body);
+        return (int) crc.getValue();
+    }
+}

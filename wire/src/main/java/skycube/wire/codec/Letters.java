@@ -1,0 +1,91 @@
+package skycube.wire.codec;
+
+import java.util.Arrays;
+
+/**
+ * Predicts the bytes of new names, bit by bit, by mixing what followed in four contexts (logistic mixing, as in
+ * Mahoney's PAQ). Host names and paths are words between punctuation, so the place within a word is one of them.
+ */
+final class Letters {
+    private static final int INPUTS = 4;
+    /** A line is 16 ints: a context, and the 15 choices that spell half a byte in it. 1 MB in all. */
+    private static final int LINES = 1 << 12;
+
+    private static final int SEEN_BITS = 10;
+    private static final int MAX_SEEN = (1 << SEEN_BITS) - 1;
+    private static final int EVEN = 1 << 31;
+    private static final int CONFIDENCES = 8;
+    private static final int SETS = 64;
+    private static final int TABLE = 4096;
+    private static final float MAX_LOGIT = 12;
+    private static final float LEARNING_RATE = 0.015f;
+    private static final float[] LOGITS = new float[TABLE];
+    private static final int[] PROBABILITIES = new int[TABLE];
+    private static final int[] GAINS = new int[MAX_SEEN + 1];
+
+    static {
+        for (int i = 0; i < TABLE; i++) {
+            LOGITS[i] = (float) StrictMath.log((i + 0.5) / (TABLE - i - 0.5));
+            double odds = StrictMath.exp((2 * i + 1 - TABLE) * MAX_LOGIT / TABLE);
+            PROBABILITIES[i] = Math.clamp(Math.round(Coder.CERTAIN * odds / (1 + odds)), 1, Coder.CERTAIN - 1);
+        }
+        Arrays.setAll(GAINS, seen -> (2 << 16) / (2 * seen + 3));
+    }
+
+    private final int[] counters = new int[INPUTS * LINES * 16];
+    private final float[] weights = new float[SETS * INPUTS * CONFIDENCES];
+    private final int[] lines = new int[INPUTS];
+    private final float[] logits = new float[INPUTS];
+    private final int[] chosen = new int[INPUTS];
+
+    Letters() {
+        Arrays.fill(weights, 1.2f / INPUTS);
+    }
+
+    /** @param set below {@value #SETS}: bytes of one set learn together which contexts to believe */
+    int code(Coder coder, int[] contexts, int set, int value) {
+        int high = half(coder, contexts, 16, set, value >> 4);
+        return high << 4 | half(coder, contexts, high, set, value & 15);
+    }
+
+    private int half(Coder coder, int[] contexts, int before, int set, int value) {
+        for (int input = 0; input < INPUTS; input++) {
+            int context = Odds.of(contexts[input], before) | LINES;
+            int line = (input * LINES + (context & (LINES - 1))) * 16;
+            if (counters[line] != context) {
+                counters[line] = context;
+                Arrays.fill(counters, line + 1, line + 16, EVEN);
+            }
+            lines[input] = line;
+        }
+        int path = 1;
+        for (int shift = 3; shift >= 0; shift--) {
+            path = path << 1 | (bit(coder, path, set, (value >> shift & 1) != 0) ? 1 : 0);
+        }
+        return path & 15;
+    }
+
+    private boolean bit(Coder coder, int path, int set, boolean value) {
+        float logit = 0;
+        for (int input = 0; input < INPUTS; input++) {
+            int counter = counters[lines[input] + path];
+            int confidence = Math.min(CONFIDENCES - 1, 32 - Integer.numberOfLeadingZeros(counter & MAX_SEEN));
+            logits[input] = LOGITS[counter >>> 20];
+            chosen[input] = (set * INPUTS + input) * CONFIDENCES + confidence;
+            logit += logits[input] * weights[chosen[input]];
+        }
+        int probability = PROBABILITIES[Math.clamp((int) (logit * (TABLE / 2 / MAX_LOGIT) + TABLE / 2), 0, TABLE - 1)];
+        boolean bit = coder.bit(probability, value);
+        float error = ((bit ? Coder.CERTAIN : 0) - probability) * (LEARNING_RATE / Coder.CERTAIN);
+        long target = bit ? (1 << 32 - SEEN_BITS) - 1 : 0;
+        for (int input = 0; input < INPUTS; input++) {
+            weights[chosen[input]] += error * logits[input];
+            int counter = counters[lines[input] + path];
+            int seen = counter & MAX_SEEN;
+            int share = counter >>> SEEN_BITS;
+            share += (int) ((target - share) * GAINS[seen] >> 16);
+            counters[lines[input] + path] = share << SEEN_BITS | Math.min(MAX_SEEN, seen + 1);
+        }
+        return bit;
+    }
+}

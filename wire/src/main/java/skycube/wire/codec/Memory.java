@@ -1,0 +1,118 @@
+package skycube.wire.codec;
+
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+
+/** All that one end of a chain has learned about cells, and the sweep that keeps it within a budget. */
+final class Memory {
+    /** What an empty lane takes, for each measure. */
+    private static final int MEASURE_BYTES = 384;
+
+    private static final int GRADES = 160;
+    private static final int STALE_AFTER_FRAMES = 64;
+
+    final Names names = new Names();
+    final Odds odds = new Odds(24);
+    final Echoes echoes = new Echoes();
+
+    private final long budgetBytes;
+    private final Map<Lane.Id, Lane> lanes = new LinkedHashMap<>();
+    private long laneBytes;
+    private long frames;
+
+    Memory(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+    }
+
+    long frames() {
+        return frames;
+    }
+
+    long bytes() {
+        return laneBytes + names.memoryBytes();
+    }
+
+    void endFrame() {
+        frames++;
+    }
+
+    @Nullable
+    Lane find(Lane.Id id) {
+        return lanes.get(id);
+    }
+
+    Lane lane(Coder coder, Lane.Id id, List<Column.Type> types, List<Fold> folds) {
+        return lanes.computeIfAbsent(id, unused -> {
+            coder.spend(MEASURE_BYTES * (folds.size() + 1L) + types.size());
+            var lane = new Lane(this, id, types, folds);
+            laneBytes += overhead(lane);
+            return lane;
+        });
+    }
+
+    /** Notes that a lane has grown or shrunk, and forgets the least of all keys if the budget is exceeded. */
+    void account(long moreBytes) {
+        laneBytes += moreBytes;
+        if (bytes() > budgetBytes) {
+            forgetKeys(budgetBytes * 2 / 3);
+            forgetNames();
+        }
+    }
+
+    private void forgetKeys(long keptBytes) {
+        long[] allowances = new long[GRADES];
+        for (Lane lane : lanes.values()) {
+            for (int slot = 0; slot < lane.roster.size(); slot++) {
+                allowances[grade(lane, slot)] += cost(lane, slot, lane.roster.size());
+            }
+        }
+        long left = keptBytes;
+        for (int grade = GRADES - 1; grade >= 0; grade--) {
+            allowances[grade] = Math.min(allowances[grade], left);
+            left -= allowances[grade];
+        }
+        laneBytes = 0;
+        for (Lane lane : lanes.values()) {
+            int size = lane.roster.size();
+            lane.retain(slot -> (allowances[grade(lane, slot)] -= cost(lane, slot, size)) >= 0);
+        }
+        lanes.values().removeIf(lane -> lane.roster.size() == 0);
+        lanes.values().forEach(lane -> laneBytes += overhead(lane) + lane.keyBytes());
+        if (laneBytes > keptBytes) {
+            // Lanes of a few keys each, kept for a fraction of their overhead. Only a hostile stream has so many.
+            lanes.clear();
+            laneBytes = 0;
+        }
+    }
+
+    private void forgetNames() {
+        var used = new BitSet(names.size());
+        lanes.values().forEach(lane -> lane.roster.markNames(used));
+        int[] numbers = names.retain(used);
+        lanes.values().forEach(lane -> lane.roster.renumber(numbers));
+    }
+
+    private int grade(Lane lane, int slot) {
+        float staleness = 1 + (frames - lane.lastFrame()) / STALE_AFTER_FRAMES;
+        return Math.clamp(
+                Forecast.grade(lane.roster.worth(slot) / (staleness * staleness)) + GRADES - 32, 0, GRADES - 1);
+    }
+
+    /** A name is charged to every key that has it, which errs on the safe side. */
+    private long cost(Lane lane, int slot, int keys) {
+        long bytes = lane.roster.bytesPerKey() + overhead(lane) / keys;
+        for (int column = 0; column < lane.roster.columns; column++) {
+            bytes += names.memoryBytes(lane.roster.name(slot, column));
+        }
+        return bytes;
+    }
+
+    private static long overhead(Lane lane) {
+        return MEASURE_BYTES * (lane.width() + 1L);
+    }
+}

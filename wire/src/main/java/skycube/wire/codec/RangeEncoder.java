@@ -1,0 +1,71 @@
+package skycube.wire.codec;
+
+import java.util.Arrays;
+
+/** Narrows an interval for each value, and writes the leading bytes of its low end as they settle. */
+final class RangeEncoder extends Coder {
+    private byte[] bytes = new byte[256];
+    private int size;
+    private long low;
+    private long range = FULL_RANGE;
+    private long work;
+
+    int size() {
+        return size;
+    }
+
+    @Override
+    boolean bit(int probability, boolean bit) {
+        long bound = (range >>> 16) * probability;
+        if (bit) {
+            range = bound;
+        } else {
+            low += bound;
+            range -= bound;
+        }
+        widen();
+        return bit;
+    }
+
+    @Override
+    int digit(int limit, int value) {
+        range /= limit;
+        low += range * value;
+        widen();
+        return value;
+    }
+
+    @Override
+    void spend(long more) {
+        work += more;
+    }
+
+    /** The decoder reads zeros beyond the end, so one more byte names a point inside the interval. */
+    byte[] finish() {
+        low += LEAST_RANGE - 1;
+        shift();
+        long paidFor = Math.ceilDiv(work - FREE_WORK, WORK_PER_BYTE);
+        return Arrays.copyOf(bytes, Math.toIntExact(Math.max(size, paidFor)));
+    }
+
+    private void widen() {
+        while (range < LEAST_RANGE) {
+            shift();
+            range <<= 8;
+        }
+    }
+
+    private void shift() {
+        if (low >= FULL_RANGE) {
+            int at = size - 1;
+            while (++bytes[at] == 0) {
+                at--;
+            }
+        }
+        if (size == bytes.length) {
+            bytes = Arrays.copyOf(bytes, 2 * size);
+        }
+        bytes[size++] = (byte) (low / LEAST_RANGE);
+        low = (low & (LEAST_RANGE - 1)) << 8;
+    }
+}

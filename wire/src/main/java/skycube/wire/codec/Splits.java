@@ -1,0 +1,118 @@
+package skycube.wire.codec;
+
+import java.util.ArrayList;
+import java.util.List;
+import skycube.cube.Buckets;
+import skycube.cube.Column;
+import skycube.cube.Key;
+import skycube.cube.Keys;
+import skycube.cube.Name;
+import skycube.cube.Range;
+import skycube.cube.Split;
+import skycube.cube.Split.Piece;
+import skycube.wire.codec.Fields.Field;
+
+/** Codes splits. Their pieces lie on a grid within the range, and hold about as many values each. */
+final class Splits {
+    private static final Split NO_SPLIT = new Split(new Range(0, new Name(new byte[0]), 0, 0), List.of());
+    private static final Piece NO_PIECE = new Piece(0, 0, 0);
+    private static final int COUNTS = Odds.of(0, 701);
+    private static final int GAPS = Odds.of(0, 702);
+
+    private final Fields fields;
+    private final Memory memory;
+
+    Splits(Fields fields, Memory memory) {
+        this.fields = fields;
+        this.memory = memory;
+    }
+
+    List<Split> code(boolean isOpen, List<Split> splits) {
+        return fields.list(fields.number(Field.SPLITS, isOpen ? 1 : 0, splits.size()), splits, NO_SPLIT, split -> {
+            Range range = range(split.range());
+            return new Split(range, pieces(range, split.pieces()));
+        });
+    }
+
+    private Range range(Range range) {
+        int distribution = (int) fields.number(Field.RANGE, 0, range.distribution());
+        var group = new Name(group(range.group().bytes()));
+        int bucket = range.low() >= 0 && range.low() <= Column.MAX_INTEGER ? Buckets.of(range.low()) : 0;
+        if (fields.flag(Field.RANGE, 0, Buckets.low(bucket) == range.low() && Buckets.high(bucket) == range.high())) {
+            bucket = fields.below(Field.RANGE, 1, Buckets.COUNT, bucket);
+            return new Range(distribution, group, Buckets.low(bucket), Buckets.high(bucket));
+        }
+        long low = fields.number(Field.RANGE, 2, range.low());
+        return new Range(distribution, group, low, low + fields.number(Field.RANGE, 3, range.high() - range.low()));
+    }
+
+    /** A group of one column is a name that has crossed already. */
+    private byte[] group(byte[] group) {
+        Names names = memory.names;
+        int name = names.find(group, 0, group.length);
+        if (fields.flag(Field.RANGE, 1, group.length == 0)) {
+            return new byte[0];
+        }
+        if (fields.flag(Field.RANGE, 2, name != Keys.ABSENT)) {
+            var key = new Key();
+            names.appendTo(key, (int) fields.coder().uniform(names.size(), name));
+            fields.coder().spend(key.length());
+            return key.toArray();
+        }
+        return names.spell(fields.coder(), group);
+    }
+
+    private List<Piece> pieces(Range range, List<Piece> pieces) {
+        long size = fields.number(Field.PIECES, 0, pieces.size());
+        if (fields.flag(Field.PIECES, 0, isOnGrid(range, 1, pieces))) {
+            return onGrid(range, 1, size, pieces);
+        }
+        if (fields.flag(Field.PIECES, 1, isOnGrid(range, Split.pieceWidth(range), pieces))) {
+            return onGrid(range, Split.pieceWidth(range), size, pieces);
+        }
+        return fields.list(
+                size,
+                pieces,
+                NO_PIECE,
+                piece -> new Piece(
+                        fields.number(Field.PIECES, 1, piece.low()),
+                        fields.number(Field.PIECES, 1, piece.high()),
+                        fields.number(Field.PIECES, 2, piece.count())));
+    }
+
+    private static boolean isOnGrid(Range range, long width, List<Piece> pieces) {
+        return width > 0
+                && pieces.stream()
+                        .allMatch(piece -> (piece.low() - range.low()) % width == 0
+                                && piece.high() == Math.min(range.high(), piece.low() + width - 1));
+    }
+
+    private List<Piece> onGrid(Range range, long width, long size, List<Piece> pieces) {
+        Coder coder = fields.coder();
+        Coder.require(width > 0, "pieces without width");
+        long places = (range.high() - range.low()) / width + 1;
+        var result = new ArrayList<Piece>();
+        long next = 0;
+        float total = 0;
+        for (Piece piece : fields.list(size, pieces, NO_PIECE, piece -> piece)) {
+            int done = result.size();
+            float evenGap = Math.max(0, places - next - (size - done)) / (size - done + 1f);
+            long place = (piece.low() - range.low()) / width;
+            next += Forecast.fromZero(coder, memory.odds, GAPS, GAPS + 1, evenGap, 0, place - next);
+            long low = coder.witness(range.low() + next++ * width);
+            long count = coder.witness(count(done, total, piece.count()));
+            total += Math.max(0, count);
+            result.add(new Piece(low, Math.min(range.high(), low + width - 1), count));
+        }
+        return result;
+    }
+
+    private long count(int done, float total, long count) {
+        if (done == 0) {
+            return fields.number(Field.PIECES, 3, count);
+        }
+        float mean = total / done;
+        float deviation = Forecast.root(mean + mean / done);
+        return Forecast.code(fields.coder(), memory.odds, COUNTS, COUNTS + 1, mean, deviation, done < 4 ? 1 : 0, count);
+    }
+}

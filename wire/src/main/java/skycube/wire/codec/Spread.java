@@ -1,0 +1,34 @@
+package skycube.wire.codec;
+
+import org.jspecify.annotations.Nullable;
+
+/** Learns by what factor values stray further from their means than Poisson counts would, for each size of mean. */
+final class Spread {
+    private static final int CLASSES = 12;
+    /** A normal distribution's standard deviation over its mean absolute one. */
+    private static final float STANDARD = 1.25f;
+
+    private final @Nullable Average[] factors = new Average[CLASSES];
+    private float latest = 1;
+
+    float factor(float mean) {
+        return averageFor(mean).get();
+    }
+
+    /** @param miss how far a value was from its mean, in Poisson deviations */
+    void learn(float mean, float miss) {
+        Average factor = averageFor(mean);
+        factor.add(Math.clamp(STANDARD * Math.abs(miss), 0.01f, 6 * factor.get()));
+        latest = mean < 4 ? latest : factor.get();
+    }
+
+    private Average averageFor(float mean) {
+        int size = Math.clamp(Forecast.grade(mean) / 6, 0, CLASSES - 1);
+        Average factor = factors[size];
+        if (factor == null) {
+            factor = new Average(latest, 512);
+            factors[size] = factor;
+        }
+        return factor;
+    }
+}
