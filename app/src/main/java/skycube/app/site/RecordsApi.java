@@ -99,7 +99,7 @@ final class RecordsApi {
         };
     }
 
-    private static Problem noGoodLine(Receipt receipt) {
+    static Problem noGoodLine(Receipt receipt) {
         String detail = receipt.rejected().stream()
                 .findFirst()
                 .map(first -> "no line is good; line %d: %s".formatted(first.line(), first.error()))

@@ -75,6 +75,7 @@ final class SiteNode {
                 .health(this::role)
                 .metrics(node, new SiteMetrics(log, progress, intake, loop, uplink)::report)
                 .add("POST", "/v1/records", Access.INGEST, records::save)
+                .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save)
                 .add("GET", "/v1/records", Access.OPERATOR, export::export)
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
     }

@@ -36,12 +36,15 @@ final class ArrayLines extends BulkStream {
         return next == '\n' ? (byte) '\r' : next; // Just as wrong in a string, but it does not end the line.
     }
 
-    private byte withinArray(byte next) {
+    private byte withinArray(byte next) throws BodyException {
         switch (next) {
             case '"' -> inString = true;
             case '[', '{' -> depth++;
             case ']', '}' -> depth--;
             default -> {}
+        }
+        if (depth == 0 && next != ']') {
+            throw malformed("its brackets do not match");
         }
         if (next == '\n' || depth == 0) {
             return ' ';

@@ -102,11 +102,5 @@ final class DecodedBody extends BulkStream {
             requireAtMost(MAX_ENCODED_BYTES, length);
             return count;
         }
-
-        /** Some JDKs stop after a gzip member unless told that more may follow, which would drop records silently. */
-        @Override
-        public int available() {
-            return 1;
-        }
     }
 }

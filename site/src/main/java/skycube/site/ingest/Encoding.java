@@ -1,10 +1,9 @@
 package skycube.site.ingest;
 
-import com.github.luben.zstd.RecyclingBufferPool;
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** How a body may be compressed. */
 public enum Encoding {
@@ -18,8 +17,13 @@ public enum Encoding {
     InputStream decode(InputStream encoded) throws IOException {
         return switch (this) {
             case IDENTITY -> encoded;
-            case GZIP -> new GZIPInputStream(encoded, GZIP_BUFFER_BYTES);
-            case ZSTD -> new ZstdInputStreamNoFinalizer(encoded, RecyclingBufferPool.INSTANCE);
+            // The JDK's own takes damage between two members for the end, and overflows the stack on many empty ones.
+            case GZIP ->
+                GzipCompressorInputStream.builder()
+                        .setInputStream(new BufferedInputStream(encoded, GZIP_BUFFER_BYTES))
+                        .setDecompressConcatenated(true)
+                        .get();
+            case ZSTD -> new ZstdFrames(encoded);
         };
     }
 }

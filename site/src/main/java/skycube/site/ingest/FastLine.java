@@ -85,7 +85,7 @@ final class FastLine {
         if (bytes[at] == '"') {
             index = names.indexOf(bytes, quote + 1, at++);
         } else {
-            at = Json.skipRestOfString(bytes, at);
+            at = Json.skipRestOfText(bytes, at);
             int length = at == BAD ? BAD : nameBuffer.unescape(bytes, quote + 1, at - 1);
             index = length == BAD ? FieldNames.UNKNOWN : names.indexOf(nameBuffer.utf8, 0, length);
         }
@@ -124,7 +124,7 @@ final class FastLine {
             slot.to = at;
             return slot.to - slot.from <= Rules.MAX_TEXT_BYTES ? at + 1 : BAD;
         }
-        at = Json.skipRestOfString(bytes, at);
+        at = Json.skipRestOfText(bytes, at);
         slot.from = 0;
         slot.to = at == BAD ? BAD : slot.buffer.unescape(bytes, quote + 1, at - 1);
         return slot.to == BAD ? BAD : at;

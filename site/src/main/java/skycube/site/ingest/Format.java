@@ -7,13 +7,17 @@ import skycube.cube.Schema;
 /** What a decoded body may hold. */
 public enum Format {
     NDJSON,
-    JSON_ARRAY;
+    JSON_ARRAY,
+    OTLP_PROTOBUF,
+    OTLP_JSON;
 
     /** The same records, one to a line. */
     InputStream toLines(InputStream body, Schema schema) throws IOException {
         return switch (this) {
             case NDJSON -> body;
             case JSON_ARRAY -> new ArrayLines(body);
+            case OTLP_PROTOBUF -> OtlpLogs.toLines(new OtlpProtobuf(body), schema);
+            case OTLP_JSON -> OtlpLogs.toLines(new OtlpJson(body), schema);
         };
     }
 }

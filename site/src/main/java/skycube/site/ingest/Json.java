@@ -3,7 +3,6 @@ package skycube.site.ingest;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.HexFormat;
 
 /**
  * JSON's grammar (RFC 8259) over the raw bytes of one line. Each method takes a place and returns the place after what
@@ -52,11 +51,15 @@ final class Json {
         }
     }
 
-    /** From inside a string to after its closing quote. */
-    static int skipRestOfString(byte[] bytes, int from) {
+    /** From inside a name, or a string that is kept, to after its closing quote. Surrogates must come in pairs. */
+    static int skipRestOfText(byte[] bytes, int from) {
+        return skipRestOfString(bytes, from, true);
+    }
+
+    private static int skipRestOfString(byte[] bytes, int from, boolean onlyPairs) {
         int at = skipPlainText(bytes, from);
         while (bytes[at] != '"') {
-            at = bytes[at] == '\\' ? skipEscape(bytes, at) : skipUtf8(bytes, at);
+            at = bytes[at] == '\\' ? skipEscape(bytes, at, onlyPairs) : skipUtf8(bytes, at);
             if (at == BAD) {
                 return BAD;
             }
@@ -73,7 +76,7 @@ final class Json {
 
     /** @param depth how many arrays and objects the value lies in */
     static int skipValue(byte[] bytes, int at, int depth) {
-        return bytes[at] == '"' ? skipRestOfString(bytes, at + 1) : skipUnquoted(bytes, at, depth);
+        return bytes[at] == '"' ? skipRestOfString(bytes, at + 1, false) : skipUnquoted(bytes, at, depth);
     }
 
     private static int skipUnquoted(byte[] bytes, int at, int depth) {
@@ -107,7 +110,7 @@ final class Json {
     }
 
     private static int skipName(byte[] bytes, int from) {
-        int at = bytes[from] == '"' ? skipRestOfString(bytes, from + 1) : BAD;
+        int at = bytes[from] == '"' ? skipRestOfText(bytes, from + 1) : BAD;
         return at == BAD ? BAD : skipColon(bytes, at);
     }
 
@@ -141,16 +144,10 @@ final class Json {
         return at == from ? BAD : at;
     }
 
-    private static int skipEscape(byte[] bytes, int at) {
-        if (bytes[at + 1] != 'u') {
-            return Unescaper.meaningOf(bytes[at + 1]) == BAD ? BAD : at + 2;
-        }
-        for (int digit = at + 2; digit < at + 6; digit++) {
-            if (!HexFormat.isHexDigit(bytes[digit])) {
-                return BAD;
-            }
-        }
-        return at + 6;
+    private static int skipEscape(byte[] bytes, int at, boolean onlyPairs) {
+        int character = Unescaper.characterAt(bytes, at);
+        boolean half = character >= Character.MIN_SURROGATE && character <= Character.MAX_SURROGATE;
+        return character == BAD || (half && onlyPairs) ? BAD : at + Unescaper.lengthAt(bytes, at, character);
     }
 
     /** One character of two to four bytes, in its shortest form and no surrogate: table 3-7 of the Unicode Standard. */

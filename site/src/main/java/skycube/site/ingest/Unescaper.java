@@ -9,61 +9,63 @@ final class Unescaper {
     /** With room for the character that crosses the limit, and for reading a word at a time. */
     final byte[] utf8 = new byte[Rules.MAX_TEXT_BYTES + Json.PADDING];
 
-    /** The character that a backslash and this one stand for, or {@link Json#BAD}. */
-    static int meaningOf(byte escaped) {
-        return switch (escaped) {
-            case '"', '\\', '/' -> escaped;
-            case 'b' -> '\b';
-            case 'f' -> '\f';
-            case 'n' -> '\n';
-            case 'r' -> '\r';
-            case 't' -> '\t';
-            default -> Json.BAD;
-        };
-    }
-
     /**
-     * Takes the inside of a string that {@link Json} has passed.
+     * Takes the inside of a string that {@link Json#skipRestOfText} has passed.
      *
-     * @return its length in {@link #utf8}, or {@link Json#BAD} if it is too long or has half of a surrogate pair
+     * @return its length in {@link #utf8}, or {@link Json#BAD} if it is too long
      */
     int unescape(byte[] bytes, int from, int to) {
         int length = 0;
         int at = from;
         while (at < to && length <= Rules.MAX_TEXT_BYTES) {
-            if (bytes[at] != '\\') {
-                utf8[length++] = bytes[at++];
-            } else if (bytes[at + 1] != 'u') {
-                utf8[length++] = (byte) meaningOf(bytes[at + 1]);
-                at += 2;
+            if (bytes[at] == '\\') {
+                int character = characterAt(bytes, at);
+                length = put(character, length);
+                at += lengthAt(bytes, at, character);
             } else {
-                int codePoint = codePointAt(bytes, at);
-                if (codePoint == Json.BAD) {
-                    return Json.BAD;
-                }
-                length = put(codePoint, length);
-                at += UNICODE_ESCAPE_BYTES * Character.charCount(codePoint);
+                utf8[length++] = bytes[at++];
             }
         }
         return length <= Rules.MAX_TEXT_BYTES ? length : Json.BAD;
     }
 
-    private static int codePointAt(byte[] bytes, int at) {
-        char first = charAt(bytes, at);
-        if (!Character.isSurrogate(first)) {
-            return first;
-        }
-        int next = at + UNICODE_ESCAPE_BYTES;
-        char second = bytes[next] == '\\' && bytes[next + 1] == 'u' ? charAt(bytes, next) : 0;
-        return Character.isSurrogatePair(first, second) ? Character.toCodePoint(first, second) : Json.BAD;
+    /** The code point that the escape at this backslash stands for, or {@link Json#BAD}. A surrogate pair is one. */
+    static int characterAt(byte[] bytes, int backslash) {
+        return switch (bytes[backslash + 1]) {
+            case '"', '\\', '/' -> bytes[backslash + 1];
+            case 'b' -> '\b';
+            case 'f' -> '\f';
+            case 'n' -> '\n';
+            case 'r' -> '\r';
+            case 't' -> '\t';
+            case 'u' -> codePointAt(bytes, backslash);
+            default -> Json.BAD;
+        };
     }
 
-    private static char charAt(byte[] bytes, int escape) {
+    static int lengthAt(byte[] bytes, int backslash, int character) {
+        return bytes[backslash + 1] == 'u' ? UNICODE_ESCAPE_BYTES * Character.charCount(character) : 2;
+    }
+
+    private static int codePointAt(byte[] bytes, int backslash) {
+        int first = codeUnitAt(bytes, backslash);
+        int next = backslash + UNICODE_ESCAPE_BYTES;
+        if (!Character.isHighSurrogate((char) first) || bytes[next] != '\\' || bytes[next + 1] != 'u') {
+            return first;
+        }
+        char second = (char) codeUnitAt(bytes, next);
+        return Character.isLowSurrogate(second) ? Character.toCodePoint((char) first, second) : first;
+    }
+
+    private static int codeUnitAt(byte[] bytes, int backslash) {
         int value = 0;
-        for (int at = escape + 2; at < escape + UNICODE_ESCAPE_BYTES; at++) {
+        for (int at = backslash + 2; at < backslash + UNICODE_ESCAPE_BYTES; at++) {
+            if (!HexFormat.isHexDigit(bytes[at] & 0xff)) {
+                return Json.BAD;
+            }
             value = value << 4 | HexFormat.fromHexDigit(bytes[at]);
         }
-        return (char) value;
+        return value;
     }
 
     private int put(int codePoint, int at) {

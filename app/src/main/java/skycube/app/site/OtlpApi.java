@@ -1,0 +1,80 @@
+package skycube.app.site;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import skycube.app.http.Call;
+import skycube.app.http.Json;
+import skycube.app.http.Problem;
+import skycube.cube.ByteWriter;
+import skycube.site.SiteLog;
+import skycube.site.SiteLog.Receipt;
+import skycube.site.ingest.Format;
+
+/** {@code POST /v1/logs}: OpenTelemetry's OTLP/HTTP, in either of its encodings. */
+record OtlpApi(RecordsApi records) {
+    private static final String PROTOBUF = "application/x-protobuf";
+    // Protobuf tags: a field's number times eight, plus 0 for a varint or 2 for bytes that follow their length.
+    private static final int PARTIAL_SUCCESS = 1 << 3 | 2;
+    private static final int REJECTED_LOG_RECORDS = 1 << 3;
+    private static final int ERROR_MESSAGE = 2 << 3 | 2;
+
+    void save(Call call) throws IOException {
+        Receipt receipt = take(call);
+        if (receipt.saved() == 0 && receipt.rejectedCount() > 0) {
+            throw RecordsApi.noGoodLine(receipt);
+        }
+        if (RecordsApi.mediaType(call).equals(PROTOBUF)) {
+            call.reply(200, PROTOBUF, protobufReply(receipt));
+        } else {
+            call.reply(200, jsonReply(receipt));
+        }
+    }
+
+    private Receipt take(Call call) throws IOException {
+        try {
+            return records.take(call, OtlpApi::formatOf);
+        } catch (Problem problem) {
+            // OTLP's clients would drop a batch on these two, which are worth another try.
+            boolean retry = problem.status() == 507 || problem.status() == 408;
+            throw retry ? new Problem(503, String.valueOf(problem.getMessage())) : problem;
+        }
+    }
+
+    private static Format formatOf(String mediaType) {
+        return switch (mediaType) {
+            case PROTOBUF -> Format.OTLP_PROTOBUF;
+            case "application/json" -> Format.OTLP_JSON;
+            default ->
+                throw new Problem(
+                        415,
+                        "Content-Type: expected %s or application/json, found \"%s\"".formatted(PROTOBUF, mediaType));
+        };
+    }
+
+    private static byte[] protobufReply(Receipt receipt) {
+        if (receipt.rejectedCount() == 0) {
+            return new byte[0];
+        }
+        var partial = new ByteWriter().oneByte(REJECTED_LOG_RECORDS).varint(receipt.rejectedCount());
+        partial.oneByte(ERROR_MESSAGE).text(firstError(receipt));
+        return new ByteWriter()
+                .oneByte(PARTIAL_SUCCESS)
+                .bytes(partial.toArray())
+                .toArray();
+    }
+
+    private static ObjectNode jsonReply(Receipt receipt) {
+        ObjectNode reply = Json.object();
+        if (receipt.rejectedCount() > 0) {
+            reply.putObject("partialSuccess")
+                    .put("rejectedLogRecords", Integer.toString(receipt.rejectedCount()))
+                    .put("errorMessage", firstError(receipt));
+        }
+        return reply;
+    }
+
+    private static String firstError(Receipt receipt) {
+        SiteLog.Rejection first = receipt.rejected().getFirst();
+        return "log record " + first.line() + ": " + first.error();
+    }
+}

@@ -1,0 +1,93 @@
+package skycube.site.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+
+/** OTLP's JSON encoding, in which a 64-bit integer may be a number or a string. */
+final class OtlpJson implements OtlpSyntax {
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+            .build();
+    private static final byte[] NOT_UTF_8 = {(byte) 0xff};
+
+    private final JsonParser json;
+
+    OtlpJson(InputStream body) throws IOException {
+        json = JSON.createParser(new InputStreamReader(body, UTF_8.newDecoder()));
+    }
+
+    @Override
+    public void request(Member member) throws IOException {
+        try (json) {
+            json.nextToken();
+            message(member);
+            json.nextToken();
+            require(!json.hasCurrentToken(), "nothing after the request");
+        }
+    }
+
+    @Override
+    public void message(Member... members) throws IOException {
+        require(json.hasToken(JsonToken.START_OBJECT), "an object");
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            Action action = actionFor(name, members);
+            if (json.nextToken() == JsonToken.START_ARRAY) {
+                while (json.nextToken() != JsonToken.END_ARRAY) {
+                    action.run();
+                }
+            } else if (!json.hasToken(JsonToken.VALUE_NULL)) {
+                action.run();
+            }
+        }
+    }
+
+    @Override
+    public byte[] text() throws IOException {
+        require(json.hasToken(JsonToken.VALUE_STRING), "a string");
+        return UTF_8.newEncoder().canEncode(json.getText()) ? json.getText().getBytes(UTF_8) : NOT_UTF_8;
+    }
+
+    @Override
+    public long integer() throws IOException {
+        try {
+            return Long.parseLong(json.getText());
+        } catch (NumberFormatException _) {
+            throw new JsonParseException(json, "expected an integer");
+        }
+    }
+
+    @Override
+    public long fixedInteger() throws IOException {
+        return integer();
+    }
+
+    @Override
+    public double real() throws IOException {
+        require(json.currentToken().isScalarValue(), "a number");
+        return json.getValueAsDouble(Double.NaN);
+    }
+
+    private Action actionFor(String name, Member... members) {
+        for (Member member : members) {
+            if (member.name().equals(name)) {
+                return member.action();
+            }
+        }
+        return json::skipChildren;
+    }
+
+    private void require(boolean condition, String expected) throws JsonParseException {
+        if (!condition) {
+            throw new JsonParseException(json, "expected " + expected);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package skycube.site.ingest;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** OTLP's binary encoding. Generated classes would build the whole request in memory, at many times its size. */
+final class OtlpProtobuf implements OtlpSyntax {
+    private final CodedInputStream in;
+    private int tag;
+
+    OtlpProtobuf(InputStream body) {
+        in = CodedInputStream.newInstance(body);
+    }
+
+    @Override
+    public void request(Member member) throws IOException {
+        members(member);
+    }
+
+    @Override
+    public void message(Member... members) throws IOException {
+        expect(WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        int outerLimit = in.pushLimit(in.readRawVarint32());
+        members(members);
+        if (in.getBytesUntilLimit() != 0) {
+            throw new InvalidProtocolBufferException("it ends in the middle of a message");
+        }
+        in.popLimit(outerLimit);
+    }
+
+    @Override
+    public byte[] text() throws IOException {
+        expect(WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        return in.readByteArray();
+    }
+
+    @Override
+    public long integer() throws IOException {
+        expect(WireFormat.WIRETYPE_VARINT);
+        return in.readInt64();
+    }
+
+    @Override
+    public long fixedInteger() throws IOException {
+        expect(WireFormat.WIRETYPE_FIXED64);
+        return in.readFixed64();
+    }
+
+    @Override
+    public double real() throws IOException {
+        return Double.longBitsToDouble(fixedInteger());
+    }
+
+    private void members(Member... members) throws IOException {
+        for (tag = in.readTag(); tag != 0; tag = in.readTag()) {
+            actionFor(members).run();
+        }
+    }
+
+    private Action actionFor(Member... members) {
+        for (Member member : members) {
+            if (member.number() == WireFormat.getTagFieldNumber(tag)) {
+                return member.action();
+            }
+        }
+        return () -> in.skipField(tag);
+    }
+
+    private void expect(int wireType) throws InvalidProtocolBufferException {
+        if (WireFormat.getTagWireType(tag) != wireType) {
+            throw new InvalidProtocolBufferException("field %d: expected wire type %d, found %d"
+                    .formatted(WireFormat.getTagFieldNumber(tag), wireType, WireFormat.getTagWireType(tag)));
+        }
+    }
+}
