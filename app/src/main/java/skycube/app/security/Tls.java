@@ -25,10 +25,19 @@ public record Tls(X509ExtendedKeyManager keys, X509ExtendedTrustManager trust) {
                 new TrustByName(Credential.readCertificate(secrets.authorityCertificate()), trusted));
     }
 
+    /** For an HTTPS client: it trusts the cluster's authority, and checks host names as usual. */
+    public static SSLContext forClients(Path authorityCertificate) {
+        return context(new KeyManager[0], TrustByName.anchoredAt(Credential.readCertificate(authorityCertificate)));
+    }
+
     public SSLContext context() {
+        return context(new KeyManager[] {keys}, trust);
+    }
+
+    private static SSLContext context(KeyManager[] keys, TrustManager trust) {
         try {
             var context = SSLContext.getInstance("TLS");
-            context.init(new KeyManager[] {keys}, new TrustManager[] {trust}, null);
+            context.init(keys, new TrustManager[] {trust}, null);
             return context;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);

@@ -19,13 +19,17 @@ final class TrustByName extends X509ExtendedTrustManager {
 
     TrustByName(X509Certificate authority, Predicate<Identity> expected) {
         this.expected = expected;
+        this.signedAndInDate = anchoredAt(authority);
+    }
+
+    static X509TrustManager anchoredAt(X509Certificate authority) {
         try {
             var anchors = KeyStore.getInstance(KeyStore.getDefaultType());
             anchors.load(null, null);
             anchors.setCertificateEntry("authority", authority);
             var factory = TrustManagerFactory.getInstance("PKIX");
             factory.init(anchors);
-            this.signedAndInDate = (X509TrustManager) factory.getTrustManagers()[0];
+            return (X509TrustManager) factory.getTrustManagers()[0];
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException(e);
         }

@@ -1,0 +1,145 @@
+package skycube.app.answers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.app.Web;
+import skycube.app.http.Problem;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.sql.Row;
+
+class AnswerPagesTest {
+    private static final long BUDGET_BYTES = 10_000_000;
+
+    private final AtomicLong elapsed = new AtomicLong();
+    private final AnswerPages pages = new AnswerPages(BUDGET_BYTES, elapsed::get);
+
+    @Test
+    void aDegradedAnswerHasTheFormOfTheContract() throws IOException {
+        var exact = new Row(
+                List.of(new Row.Exact("a\"\n\u2028é"), new Row.Exact(BigInteger.TWO.pow(70)), new Row.Exact(null)),
+                false);
+        var bounded =
+                new Row(List.of(new Row.Exact("b"), new Row.Bounded(130L, 120L, null), new Row.Exact(0.25)), true);
+        var answer = new Answer(
+                new Span(0, 60_000),
+                "r1",
+                false,
+                false,
+                List.of(
+                        new Answer.Coverage("fra", 1042, true, 3, Set.of()),
+                        new Answer.Coverage(
+                                "gru", 877, false, 0, Set.of(Answer.Degradation.SKETCH, Answer.Degradation.TIME))),
+                List.of("syd"),
+                List.of("lax"),
+                List.of("domain", "requests", "rate"),
+                Answers.listing(exact, bounded),
+                Map.of("requests", new Row.Bounded(1L, 1L, 20L)),
+                List.of("parent_domain", "requests", "rate"),
+                List.of(bounded));
+
+        String text = text(pages.first("errors", answer, 10).orElseThrow());
+
+        assertThat(text).doesNotContain("\n");
+        assertThat(Web.json(text)).isEqualTo(Web.json("""
+                {"query": "errors", "window": {"start": 0, "end": 60000}, "revision": "r1", "final": false, "exact": false,
+                 "columns": ["domain", "requests", "rate"],
+                 "sites": {"fra": {"through": 1042, "complete": true, "late": 3},
+                           "gru": {"through": 877, "complete": false, "degraded_by": ["time", "sketch"]}},
+                 "missing": ["syd"], "written_off": ["lax"],
+                 "rows": [{"domain": "a\\"\\n\\u2028é", "requests": 1180591620717411303424, "rate": null},
+                          {"domain": "b", "requests": 130, "rate": 0.25, "_bounds": {"requests": [120, null]}, "_maybe": true}],
+                 "row_count": 2, "cursor": null, "unlisted": {"requests": [1, 20]},
+                 "rollups": [{"parent_domain": "b", "requests": 130, "rate": 0.25, "_bounds": {"requests": [120, null]}, "_maybe": true}]}
+                """));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {999, 1_000, 1_001, 10_000, 10_001, 25_000, 100_000})
+    void thePagesHoldEveryRowOnceAndInOrder(int limit) throws IOException {
+        var seen = new ArrayList<Integer>();
+        JsonNode page = json(pages.first("q", Answers.of(25_000), 0).orElseThrow());
+        assertThat(page.get("rows")).isEmpty();
+
+        while (page.hasNonNull("cursor")) {
+            page = json(pages.next("q", page.get("cursor").asText(), limit));
+            assertThat(page.get("rows").size()).isEqualTo(Math.min(limit, 25_000 - seen.size()));
+            page.get("rows").forEach(row -> seen.add(row.get("n").asInt()));
+        }
+
+        assertThat(seen).isEqualTo(IntStream.range(0, 25_000).boxed().toList());
+    }
+
+    @Test
+    void readersOfTheSameRowsShareOneRendering() throws IOException {
+        var rows = new Answers.Counting(5_000);
+
+        for (int limit : new int[] {1_000, 30, 1_000, 1}) {
+            JsonNode page = json(pages.first("q" + limit, Answers.of(0, "r" + limit, false, rows), limit)
+                    .orElseThrow());
+            assertThat(page.get("rows")).hasSize(limit);
+        }
+
+        assertThat(rows.pagesTaken).hasValue(1);
+    }
+
+    @Test
+    void aCursorLastsThirtySecondsFromEachPageAndIsThenGone() throws IOException {
+        String cursor = json(pages.first("q", Answers.of(10), 1).orElseThrow())
+                .get("cursor")
+                .asText();
+        for (int page = 0; page < 3; page++) {
+            elapsed.addAndGet(30_000);
+            cursor = json(pages.next("q", cursor, 1)).get("cursor").asText();
+        }
+        String last = cursor;
+        assertThatThrownBy(() -> pages.next("other", last, 1)).hasMessageContaining("another answer");
+
+        elapsed.addAndGet(Pins.HOLD_MILLIS + 1);
+
+        assertThatThrownBy(() -> pages.next("q", last, 1))
+                .isInstanceOfSatisfying(
+                        Problem.class, gone -> assertThat(gone.status()).isEqualTo(410));
+    }
+
+    @Test
+    void whenMemoryIsShortNewLargeAnswersWaitButNoCursorBreaksAndSmallAnswersPass() throws IOException {
+        var cursors = new ArrayList<String>();
+        for (Optional<Page> page; (page = pages.first("big", Answers.of(50_000), 1)).isPresent(); ) {
+            cursors.add(json(page.get()).get("cursor").asText());
+        }
+
+        assertThat(cursors.size() * Pins.rowBytes(Answers.of(50_000))).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES);
+        assertThat(pages.first("small", Answers.of(100), 1)).isPresent();
+        assertThat(cursors).allMatch(cursor -> pages.next("big", cursor, 1).hasCursor());
+        elapsed.addAndGet(Pins.HOLD_MILLIS + 1);
+        assertThat(pages.first("giant", Answers.of(100_000_000), 1)).isPresent();
+        assertThat(pages.first("giant", Answers.of(100_000_000), 1)).isEmpty();
+    }
+
+    private static JsonNode json(Page page) throws IOException {
+        return Web.json(text(page));
+    }
+
+    private static String text(Page page) throws IOException {
+        var out = new ByteArrayOutputStream();
+        page.writeTo(out);
+        return out.toString(UTF_8);
+    }
+}

@@ -1,0 +1,103 @@
+package skycube.app.hub;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.app.SmallCluster;
+import skycube.app.Web;
+import skycube.app.answers.AnswerPages;
+import skycube.app.answers.Answers;
+import skycube.app.http.HttpServer;
+import skycube.app.http.Routes;
+
+@Timeout(60)
+class EventStreamTest {
+    private final AtomicLong elapsed = new AtomicLong();
+    private final CompletableFuture<Mailbox> following = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> handlerEnded = new CompletableFuture<>();
+    private HttpServer server;
+    private BufferedReader reader;
+    private Mailbox mailbox;
+
+    @BeforeEach
+    void follow(@TempDir Path folder) throws Exception {
+        var cluster = SmallCluster.in(folder, false);
+        server = cluster.open("east").serve(new Routes().add("GET", "/stream", Routes.Access.OPERATOR, call -> {
+                    following.complete(new Mailbox(elapsed::get, call::disconnect));
+                    try {
+                        new EventStream(call, "q", 100_000, new AnswerPages(), following.join()).run();
+                    } finally {
+                        handlerEnded.complete(true);
+                    }
+                }));
+        Web web = Web.of(cluster, "east");
+        var body = web.client()
+                .send(web.request("/stream").build(), HttpResponse.BodyHandlers.ofInputStream())
+                .body();
+        reader = new BufferedReader(new InputStreamReader(body, UTF_8));
+        mailbox = following.get();
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    @Test
+    void aSlowReaderSkipsRevisionsButGetsEveryFinalOneAndThenTheDeletion() throws IOException {
+        var rows = new Answers.Counting(100_000);
+        for (int window = 0; window < 20; window++) {
+            for (int revision = 0; revision < 100; revision++) {
+                mailbox.onAnswer(Answers.of(5_000L * window, Integer.toString(revision), revision == 99, rows));
+            }
+        }
+        mailbox.onEnd();
+
+        var lines = reader.lines()
+                .filter(line -> !line.isEmpty() && !line.equals(":"))
+                .map(line -> line.replaceFirst(",\"exact.*", "}"))
+                .toList();
+
+        var finals = lines.stream()
+                .filter(line -> line.contains("\"final\":true"))
+                .map(line -> Web.json(line.substring(5)).at("/window/start").asLong());
+        assertThat(finals)
+                .containsExactlyElementsOf(LongStream.range(0, 20)
+                        .mapToObj(window -> 5_000 * window)
+                        .toList());
+        assertThat(lines).hasSizeLessThan(2_000).startsWith("event: answer").endsWith("event: deleted", "data: {}");
+    }
+
+    @Test
+    void aReaderThatFallsAMinuteBehindIsDisconnected() throws Exception {
+        for (int window = 0; window < 200; window++) {
+            mailbox.onAnswer(Answers.of(5_000L * window, "r", true, new Answers.Counting(100_000)));
+        }
+        elapsed.addAndGet(Mailbox.MAX_LAG_MILLIS + 1);
+
+        mailbox.onAnswer(Answers.of(0));
+
+        assertThat(mailbox.isOpen()).isFalse();
+        handlerEnded.get();
+        assertThatThrownBy(() -> reader.transferTo(java.io.Writer.nullWriter())).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void anIdleStreamHasHeartbeats() throws IOException {
+        assertThat(reader.lines().limit(3)).containsExactly(":", "", ":");
+    }
+}

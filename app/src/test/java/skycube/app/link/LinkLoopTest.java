@@ -1,0 +1,180 @@
+package skycube.app.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.app.Clock;
+import skycube.app.SmallCluster;
+import skycube.app.security.Tls;
+import skycube.cube.ByteWriter;
+import skycube.cube.Now;
+import skycube.wire.Connection;
+
+@Timeout(60)
+class LinkLoopTest {
+    private static final byte[] HELLO = {1, 2, 3};
+
+    private SmallCluster cluster;
+    private Peer hub;
+    private Peer site;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        cluster = SmallCluster.in(folder, false);
+        hub = new Peer(cluster.open("east"));
+        site = new Peer(cluster.open("fra-2"));
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        hub.close();
+        site.close();
+    }
+
+    @Test
+    void messagesOfEverySizeArriveWholeAndInOrderBothWays() throws Exception {
+        var random = new SplittableRandom(1);
+        byte[][] messages = IntStream.of(
+                        0, 1, 127, 128, 16_383, 16_384, 16_385, 3_000_000, TlsConnection.MAX_MESSAGE_BYTES, 5)
+                .mapToObj(byte[]::new)
+                .peek(random::nextBytes)
+                .toArray(byte[][]::new);
+
+        Connection dialed = site.dial("east", messages);
+
+        for (byte[] message : messages) {
+            Peer.Heard heard = hub.heard.take();
+            assertThat(heard.connection().peer()).isEqualTo("fra");
+            hub.send(heard.connection(), heard.message());
+            assertThat(Arrays.mismatch(site.heard.take().message(), message)).isEqualTo(-1);
+        }
+        assertThat(dialed.heardAt()).isBetween(0L, Clock.elapsed());
+    }
+
+    @Test
+    void allThatOneTurnSendsIsOneWrite() throws Exception {
+        site.dial("east", HELLO, HELLO, HELLO);
+        for (int i = 0; i < 3; i++) {
+            hub.heard.take();
+        }
+        while (site.loop.counters().writes.sum() == 0) {
+            Thread.sleep(1);
+        }
+
+        assertThat(site.loop.counters().bytesSent.sum()).isEqualTo(3 * (1 + HELLO.length));
+    }
+
+    @Test
+    void onlyTheOtherEndHearsOfAClose() throws Exception {
+        Connection dialed = site.dial("east", HELLO);
+        Connection accepted = hub.heard.take().connection();
+
+        site.onLoop(dialed::close);
+
+        assertThat(hub.heard.take()).isEqualTo(new Peer.Heard(accepted, null));
+        site.onLoop(() -> {});
+        assertThat(site.heard).isEmpty();
+    }
+
+    @Test
+    void aHubThatIsDownShowsAsAClose() throws Exception {
+        Connection dialed = site.dial("west", HELLO);
+
+        assertThat(site.heard.take()).isEqualTo(new Peer.Heard(dialed, null));
+        assertThat(dialed.heardAt()).isEqualTo(Now.LONG_AGO);
+    }
+
+    @Test
+    void aSilentAddressHarmsNoOtherLinkAndTimesOut() throws Exception {
+        try (var _ =
+                new ServerSocket(cluster.topology().hub("west").link().port(), 1, InetAddress.getLoopbackAddress())) {
+            Connection stuck = site.dial("west", HELLO);
+            site.dial("east", HELLO);
+
+            assertThat(hub.heard.take().message()).isEqualTo(HELLO);
+            assertThat(site.heard.take()).isEqualTo(new Peer.Heard(stuck, null));
+        }
+    }
+
+    @Test
+    void aPeerThatStopsReadingNeverBlocksTheLoopAndIsDroppedInTheEnd() throws Exception {
+        try (SSLSocket deaf = connectByHand()) {
+            deaf.getOutputStream().write(new byte[] {1, 42});
+            Connection accepted = hub.heard.take().connection();
+
+            while (hub.heard.isEmpty()) {
+                hub.send(accepted, new byte[4 << 20]);
+            }
+
+            assertThat(hub.heard.take()).isEqualTo(new Peer.Heard(accepted, null));
+        }
+    }
+
+    @Test
+    void aMessageOverTheLimitEndsItsConnectionAlone() throws Exception {
+        try (SSLSocket greedy = connectByHand()) {
+            greedy.getOutputStream()
+                    .write(new ByteWriter()
+                            .bytes(HELLO)
+                            .varint(TlsConnection.MAX_MESSAGE_BYTES + 1)
+                            .toArray());
+
+            assertThat(hub.heard.take().message()).isEqualTo(HELLO);
+            assertThat(hub.heard.take().message()).isNull();
+        }
+        site.dial("east", HELLO);
+        assertThat(hub.heard.take().message()).isEqualTo(HELLO);
+    }
+
+    @Test
+    void theBytesOfAnUnfinishedMessageCountAsHearing() throws Exception {
+        try (SSLSocket slow = connectByHand()) {
+            slow.getOutputStream().write(new byte[] {1, 42});
+            Connection accepted = hub.heard.take().connection();
+            long before = accepted.heardAt();
+            Thread.sleep(5);
+
+            slow.getOutputStream().write(new byte[] {100, 42});
+
+            while (accepted.heardAt() == before) {
+                Thread.sleep(1);
+            }
+            assertThat(hub.heard).isEmpty();
+        }
+    }
+
+    @Test
+    void anIdleLoopStillPollsAndAnExceptionEndsIt() throws Exception {
+        while (hub.polls.get() < 3) {
+            Thread.sleep(10);
+        }
+        var broken = new IllegalStateException("an invariant");
+
+        hub.loop.submit(_ -> {
+            throw broken;
+        });
+
+        assertThat(hub.failure.get()).isSameAs(broken);
+    }
+
+    private SSLSocket connectByHand() throws IOException {
+        var tls = new Tls(cluster.secrets(), cluster.secrets().credential("gru-1"), _ -> true);
+        return Handshake.perform(
+                tls.context(),
+                new Socket("127.0.0.1", cluster.topology().hub("east").link().port()),
+                true);
+    }
+}

@@ -1,0 +1,198 @@
+package skycube.app.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.app.Node;
+import skycube.app.SmallCluster;
+import skycube.app.security.Authority;
+import skycube.app.security.Credential;
+import skycube.app.security.Identity;
+import skycube.app.security.Provisioning;
+import skycube.app.security.Secrets;
+import skycube.app.security.Tls;
+import skycube.app.topology.Address;
+import skycube.app.topology.Topology;
+import skycube.cube.ByteWriter;
+import skycube.wire.Connection;
+
+@Timeout(60)
+class LinkSecurityTest {
+    private static final Identity FRA_1 = new Identity(Identity.Role.SITE, "fra", "fra-1");
+    private static final Duration A_DAY = Duration.ofDays(1);
+
+    private SmallCluster cluster;
+    private Peer hub;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        cluster = SmallCluster.in(folder, false);
+        hub = new Peer(cluster.open("east"));
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        hub.close();
+    }
+
+    @Test
+    void aNodeSpeaksForTheSiteInItsCertificateAndAHubForItself() throws Exception {
+        for (var expected :
+                Map.of("fra-3", "fra", "gru-1", "gru", "west", "west").entrySet()) {
+            try (var peer = new Peer(cluster.open(expected.getKey()))) {
+                peer.dial("east", new byte[1]);
+                Peer.Heard heard = hub.heard.take();
+                assertThat(heard.connection().peer()).isEqualTo(expected.getValue());
+                hub.onLoop(heard.connection()::close);
+            }
+        }
+    }
+
+    @Test
+    void aClientWithoutACertificateIsRefused() throws Exception {
+        var context = SSLContext.getInstance("TLS");
+        context.init(
+                new KeyManager[0], new TrustManager[] {showing(valid(FRA_1)).trust()}, null);
+
+        assertRefused(context);
+    }
+
+    @Test
+    void aCertificateFromAnotherAuthorityIsRefused() {
+        assertRefused(showing(Authority.create(Instant.now()).issue(FRA_1, Instant.now(), A_DAY))
+                .context());
+    }
+
+    @Test
+    void anExpiredCertificateIsRefused() {
+        assertRefused(showing(cluster.authority().issue(FRA_1, Instant.now().minus(A_DAY.multipliedBy(2)), A_DAY))
+                .context());
+    }
+
+    @Test
+    void aCertificateThatANodeSignedIsRefused() {
+        assertRefused(showing(new Authority(valid(FRA_1))
+                        .issue(new Identity(Identity.Role.SITE, "gru", "gru-1"), Instant.now(), A_DAY))
+                .context());
+    }
+
+    @Test
+    void namesOutsideTheTopologyAreRefused() {
+        assertRefused(
+                showing(valid(new Identity(Identity.Role.SITE, "gru", "fra-1"))).context());
+        assertRefused(
+                showing(valid(new Identity(Identity.Role.SITE, "syd", "syd-1"))).context());
+        assertRefused(
+                showing(valid(new Identity(Identity.Role.SITE, "west", "west"))).context());
+        assertRefused(showing(valid(Identity.hub("east"))).context());
+        assertRefused(showing(Credential.read(cluster.secrets().httpsCredential("west")))
+                .context());
+    }
+
+    @Test
+    void plainTextIsRefused() throws IOException {
+        try (Socket socket = connect()) {
+            socket.getOutputStream().write(new ByteWriter().bytes(new byte[100]).toArray());
+            assertThatThrownBy(() -> socket.getInputStream().readNBytes(1_000)).isInstanceOf(IOException.class);
+        }
+        assertThat(hub.heard).isEmpty();
+    }
+
+    @Test
+    void aDialerSendsNothingToTheWrongHub() throws Exception {
+        Node node = cluster.open("fra-1");
+        var westAtEast = new Topology.Hub(
+                "west",
+                new Address("127.0.0.1", 1),
+                cluster.topology().hub("east").link(),
+                Map.of());
+        Topology real = cluster.topology();
+        var misled =
+                new Topology(real.secrets(), false, real.schema(), real.retention(), List.of(westAtEast), real.sites());
+
+        try (var site = new Peer(new Node(misled, node.identity(), node.data(), null))) {
+            Connection dialed = site.dial("west", new byte[1]);
+
+            assertThat(site.heard.take()).isEqualTo(new Peer.Heard(dialed, null));
+            assertThat(hub.heard).isEmpty();
+        }
+    }
+
+    @Test
+    void aRenewedCertificateIsShownWithoutARestart() throws Exception {
+        Tls client = showing(valid(FRA_1));
+        var before = Handshake.perform(client.context(), connect(), true)
+                .getSession()
+                .getPeerCertificates()[0];
+
+        Provisioning.fill(cluster.topology(), A_DAY, true);
+
+        var after = Handshake.perform(client.context(), connect(), true)
+                .getSession()
+                .getPeerCertificates();
+        assertThat(after)
+                .containsExactly(Credential.readCertificate(cluster.secrets().credential("east")))
+                .doesNotContain(before);
+    }
+
+    @Test
+    void strangersWhoHoldSocketsOpenDoNotKeepASiteOut() throws Exception {
+        var strangers = new ArrayList<Socket>();
+        try (var site = new Peer(cluster.open("fra-1"))) {
+            for (int i = 0; i < 1_200; i++) {
+                strangers.add(connect());
+            }
+            site.dial("east", new byte[1]);
+
+            assertThat(hub.heard.take().connection().peer()).isEqualTo("fra");
+        } finally {
+            strangers.forEach(Handshake::drop);
+        }
+    }
+
+    private void assertRefused(SSLContext client) {
+        assertThatThrownBy(() -> {
+                    try (SSLSocket socket = Handshake.perform(client, connect(), true)) {
+                        socket.getOutputStream().write(new byte[] {1, 42});
+                        if (socket.getInputStream().read() < 0) {
+                            throw new EOFException();
+                        }
+                    }
+                })
+                .isInstanceOf(IOException.class);
+        hub.onLoop(() -> {});
+        assertThat(hub.heard).isEmpty();
+    }
+
+    private Credential valid(Identity identity) {
+        return cluster.authority().issue(identity, Instant.now(), A_DAY);
+    }
+
+    private Tls showing(Credential credential) {
+        Path file = cluster.folder().resolve("shown.pem");
+        Secrets.write(file, credential.pem());
+        return new Tls(cluster.secrets(), file, _ -> true);
+    }
+
+    private Socket connect() throws IOException {
+        return new Socket("127.0.0.1", cluster.topology().hub("east").link().port());
+    }
+}

@@ -1,0 +1,68 @@
+package skycube.app.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.app.Failure;
+import skycube.app.SmallCluster;
+
+class ProvisioningTest {
+    private SmallCluster cluster;
+
+    @BeforeEach
+    void provision(@TempDir Path folder) throws IOException {
+        cluster = SmallCluster.in(folder, true);
+    }
+
+    @Test
+    void onlyTheOwnerCanReadAnySecret() throws IOException {
+        try (Stream<Path> paths = Files.walk(cluster.secrets().folder())) {
+            for (Path path : paths.toList()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                        .as("%s", path)
+                        .endsWith("------");
+            }
+        }
+    }
+
+    @Test
+    void aSecondRunAddsOnlyWhatIsMissing() throws IOException {
+        Path lost = cluster.secrets().credential("gru-2");
+        Files.delete(lost);
+
+        assertThat(Provisioning.fill(cluster.topology())).containsExactly(lost);
+    }
+
+    @Test
+    void renewalKeepsTheAuthorityAndTheTokens() {
+        assertThat(Provisioning.fill(cluster.topology(), Duration.ofDays(1), true))
+                .hasSize(16)
+                .allMatch(file -> !file.getParent().equals(cluster.secrets().folder()));
+    }
+
+    @Test
+    void aFolderWithoutTheAuthoritysKeyGetsNoSecondAuthority() throws IOException {
+        Files.delete(cluster.secrets().authorityKey());
+        assertThat(Provisioning.fill(cluster.topology())).isEmpty();
+
+        Files.delete(cluster.secrets().credential("east"));
+
+        assertThatThrownBy(() -> Provisioning.fill(cluster.topology()))
+                .isInstanceOf(Failure.class)
+                .hasMessageContaining("ca.key is missing");
+    }
+
+    @Test
+    void aCredentialNeverPrintsItsKey() {
+        assertThat(cluster.authority()).hasToString("Authority[credential=CN=skycube]");
+    }
+}
