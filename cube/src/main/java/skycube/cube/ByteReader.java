@@ -74,6 +74,13 @@ public final class ByteReader {
         return Arrays.copyOfRange(bytes, at - length, at);
     }
 
+    /** Passes over some bytes, and returns where in the array they begin. */
+    public int skip(int length) {
+        require(length);
+        at += length;
+        return at - length;
+    }
+
     public byte[] bytes() {
         return raw(count());
     }

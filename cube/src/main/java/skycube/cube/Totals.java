@@ -42,6 +42,23 @@ public sealed class Totals permits Cells {
         }
     }
 
+    /** Counts each of the first {@code count} records in its row. The rows are by record. */
+    public final void countEach(int measure, int[] records, int count, int[] rows) {
+        for (int i = 0; i < count; i++) {
+            int row = rows[records[i]];
+            set(row, measure, get(row, measure) + 1);
+        }
+    }
+
+    /** Merges the value of each of the first {@code count} records into its row. Rows and values are by record. */
+    public final void mergeEach(int measure, int[] records, int count, int[] rows, long[] values) {
+        Fold fold = folds[measure];
+        for (int i = 0; i < count; i++) {
+            int row = rows[records[i]];
+            set(row, measure, fold.merge(get(row, measure), values[records[i]]));
+        }
+    }
+
     public final void clear(int row) {
         for (int measure = 0; measure < folds.length; measure++) {
             set(row, measure, folds[measure].identity());

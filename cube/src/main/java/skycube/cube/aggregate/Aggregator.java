@@ -1,0 +1,99 @@
+package skycube.cube.aggregate;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Booked;
+import skycube.cube.Span;
+import skycube.cube.View;
+
+/**
+ * Totals batches for a fixed list of views, slice by slice. It allocates nothing for a record but room in a tally. Only
+ * one thread at a time may use it.
+ */
+public final class Aggregator {
+    /** Every time that a record can have. */
+    public static final Span ALL_TIME = new Span(0, Span.sliceOf(Long.MAX_VALUE / 2));
+
+    /** @param byView by the view's place in the list; null where it has no record */
+    public record Tallies(long slice, @Nullable Tally[] byView) {}
+
+    private final Columns columns = new Columns();
+    private final Grouper grouper = new Grouper();
+    private final Selection left = new Selection();
+    private final Selection inSlice = new Selection();
+    private final Selection scratch = new Selection();
+    private final TreeMap<Long, Tallies> slices = new TreeMap<>();
+    private final Router router;
+    private final CompiledView[] views;
+    private long[] times = {};
+    private long memoryBytes;
+
+    /** @param views bound by {@link Binding} */
+    public Aggregator(List<View> views) {
+        var conditions = new Conditions(columns);
+        this.router = new Router(views, columns, conditions);
+        this.views = views.stream()
+                .map(view -> new CompiledView(view, columns, conditions))
+                .toArray(CompiledView[]::new);
+    }
+
+    /** What the tallies hold. */
+    public long memoryBytes() {
+        return memoryBytes;
+    }
+
+    /** Adds those of the batch's records that are booked in the span. */
+    public void add(Booked booked, Span span) {
+        book(booked);
+        left.keepBetween(times, span.start(), span.end() - 1);
+        if (left.size > 0) {
+            columns.turnTo(booked.batch());
+            router.prepare();
+        }
+        while (left.size > 0) {
+            long slice = Span.sliceOf(times[left.records[0]]);
+            inSlice.copyOf(left).keepBetween(times, slice, slice + Span.SLICE_MILLIS - 1);
+            left.remove(inSlice);
+            Tallies tallies = slices.computeIfAbsent(slice, _ -> new Tallies(slice, new Tally[views.length]));
+            router.route(inSlice, (view, selection) -> add(view, selection, tallies));
+        }
+    }
+
+    /** Gives up the slices that start before that time and have had records since they were last drained, in order. */
+    public List<Tallies> drainBefore(long millis) {
+        SortedMap<Long, Tallies> early = slices.headMap(millis);
+        List<Tallies> drained = List.copyOf(early.values());
+        early.clear();
+        for (Tallies tallies : drained) {
+            for (Tally tally : tallies.byView) {
+                memoryBytes -= tally == null ? 0 : tally.memoryBytes();
+            }
+        }
+        return drained;
+    }
+
+    public List<Tallies> drain() {
+        return drainBefore(Long.MAX_VALUE);
+    }
+
+    private void book(Booked booked) {
+        int size = booked.batch().size();
+        times = times.length >= size ? times : new long[size];
+        for (int record = 0; record < size; record++) {
+            times[record] = booked.time(record);
+        }
+        left.selectAll(size);
+    }
+
+    private void add(int view, Selection selection, Tallies tallies) {
+        Tally tally = tallies.byView[view];
+        if (tally == null) {
+            tally = new Tally(views[view].shape());
+            tallies.byView[view] = tally;
+        }
+        views[view].add(selection, tally, grouper, scratch);
+        memoryBytes += tally.measureGrowth();
+    }
+}

@@ -1,0 +1,106 @@
+package skycube.cube.aggregate;
+
+import com.github.luben.zstd.Zstd;
+import java.util.List;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Cells;
+import skycube.cube.Key;
+import skycube.cube.Partial;
+
+/**
+ * One view's totals over some records, as bytes. The two parts are apart because a load reads only the first and a split
+ * only the second. Whoever stores them adds the checksums and the version.
+ *
+ * <pre>
+ * totals  varint, the size when unpacked; then, packed by zstd if that is 256 or more, a table of the groups and one of
+ *         each histogram. A table is a count of rows, each row's key with its length, then each column as varints.
+ * values  for each distribution a count of cells, then each cell's key and its {@link Runs}, both with their lengths
+ * </pre>
+ */
+public record Chunk(byte[] totals, byte[] values) {
+    private static final int MIN_PACKED_BYTES = 256;
+    private static final int ZSTD_LEVEL = 1;
+
+    /** Hears of one cell of a distribution. */
+    interface CellReader {
+        void accept(int distribution, byte[] key, byte[] runs);
+    }
+
+    /** @param runs by distribution, then by the row of its histogram */
+    static Chunk of(Partial partial, List<List<byte[]>> runs) {
+        var totals = new ByteWriter();
+        var values = new ByteWriter();
+        write(partial.groups(), totals);
+        for (int distribution = 0; distribution < runs.size(); distribution++) {
+            Cells histogram = partial.histograms().get(distribution);
+            write(histogram, totals);
+            values.varint(histogram.size());
+            for (int cell = 0; cell < histogram.size(); cell++) {
+                values.bytes(histogram.keys().get(cell))
+                        .bytes(runs.get(distribution).get(cell));
+            }
+        }
+        return new Chunk(pack(totals.toArray()), values.toArray());
+    }
+
+    public long size() {
+        return (long) totals.length + values.length;
+    }
+
+    /** Merges a chunk's first part into totals of the same shape. */
+    public static void addTotals(byte[] totals, Partial into) {
+        byte[] unpacked = unpack(totals);
+        var in = new ByteReader(unpacked);
+        read(unpacked, in, into.groups());
+        into.histograms().forEach(histogram -> read(unpacked, in, histogram));
+    }
+
+    static void readValues(byte[] values, CellReader reader) {
+        var in = new ByteReader(values);
+        for (int distribution = 0; in.remaining() > 0; distribution++) {
+            for (int left = in.count(); left > 0; left--) {
+                reader.accept(distribution, in.bytes(), in.bytes());
+            }
+        }
+    }
+
+    private static void write(Cells cells, ByteWriter out) {
+        var key = new Key();
+        out.varint(cells.size());
+        for (int row = 0; row < cells.size(); row++) {
+            key.clear().encoded(cells.keys(), row);
+            out.varint(key.length()).raw(key.bytes(), 0, key.length());
+        }
+        for (int measure = 0; measure < cells.width(); measure++) {
+            for (int row = 0; row < cells.size(); row++) {
+                out.varint(cells.get(row, measure));
+            }
+        }
+    }
+
+    private static void read(byte[] bytes, ByteReader in, Cells into) {
+        int[] rows = new int[in.count()];
+        for (int i = 0; i < rows.length; i++) {
+            int length = in.count();
+            rows[i] = into.row(bytes, in.skip(length), length);
+        }
+        for (int measure = 0; measure < into.width(); measure++) {
+            for (int row : rows) {
+                into.merge(row, measure, in.varint());
+            }
+        }
+    }
+
+    private static byte[] pack(byte[] plain) {
+        byte[] body = plain.length < MIN_PACKED_BYTES ? plain : Zstd.compress(plain, ZSTD_LEVEL);
+        return new ByteWriter().varint(plain.length).raw(body, 0, body.length).toArray();
+    }
+
+    private static byte[] unpack(byte[] packed) {
+        var in = new ByteReader(packed);
+        int size = in.below(Integer.MAX_VALUE);
+        byte[] body = in.raw(in.remaining());
+        return size < MIN_PACKED_BYTES ? body : Zstd.decompress(body, size);
+    }
+}

@@ -1,0 +1,74 @@
+package skycube.cube.aggregate;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Cells;
+import skycube.cube.Column;
+import skycube.cube.Filter;
+import skycube.cube.Fold;
+import skycube.cube.Shape;
+import skycube.cube.View;
+
+/** One view, ready to add its records to a tally, one measure after another. */
+final class CompiledView {
+    /** What a measure or distribution reads. A count has no column, and most have no filter of their own. */
+    private record Input(@Nullable IntegerColumn column, Conditions.@Nullable Condition condition) {
+        Selection select(Selection all, Selection scratch) {
+            if (condition == null) {
+                return all;
+            }
+            condition.narrow(scratch.copyOf(all));
+            return scratch;
+        }
+    }
+
+    private final Shape shape;
+    private final CodedColumn[] keys;
+    private final Input[] measures;
+    private final Input[] distributions;
+
+    CompiledView(View view, Columns columns, Conditions conditions) {
+        shape = view.shape();
+        keys = view.keys().stream().map(columns::coded).toArray(CodedColumn[]::new);
+        measures = view.measures().stream()
+                .map(measure -> input(
+                        measure.fold() == Fold.COUNT ? null : measure.column(), measure.filter(), columns, conditions))
+                .toArray(Input[]::new);
+        distributions = view.distributions().stream()
+                .map(values -> input(values.column(), values.filter(), columns, conditions))
+                .toArray(Input[]::new);
+    }
+
+    Shape shape() {
+        return shape;
+    }
+
+    void add(Selection selection, Tally tally, Grouper grouper, Selection scratch) {
+        Cells groups = tally.partial().groups();
+        int[] rows = grouper.rowsOf(selection, keys, groups);
+        for (int measure = 0; measure < measures.length; measure++) {
+            Selection counted = measures[measure].select(selection, scratch);
+            IntegerColumn column = measures[measure].column;
+            if (column == null) {
+                groups.countEach(measure, counted.records, counted.size, rows);
+            } else {
+                groups.mergeEach(measure, counted.records, counted.size, rows, column.values());
+            }
+        }
+        for (int distribution = 0; distribution < distributions.length; distribution++) {
+            Input input = distributions[distribution];
+            tally.samples(distribution)
+                    .add(
+                            input.select(selection, scratch),
+                            rows,
+                            requireNonNull(input.column).values());
+        }
+    }
+
+    private static Input input(@Nullable Column column, Filter filter, Columns columns, Conditions conditions) {
+        return new Input(
+                column == null ? null : columns.integer(column),
+                filter.equals(Filter.ALL) ? null : conditions.of(filter));
+    }
+}

@@ -1,0 +1,108 @@
+package skycube.cube.aggregate;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import skycube.cube.Column;
+import skycube.cube.Filter;
+
+/** Compiles filters to loops over a {@link Selection}. Equal filters and equal parts of filters are compiled once. */
+final class Conditions {
+    interface Condition {
+        /** Removes the records that fail. */
+        void narrow(Selection selection);
+    }
+
+    private final Columns columns;
+    private final Map<Filter, Condition> compiled = new HashMap<>();
+
+    Conditions(Columns columns) {
+        this.columns = columns;
+    }
+
+    Condition of(Filter filter) {
+        Condition condition = compiled.get(filter);
+        if (condition == null) {
+            condition = compile(filter);
+            compiled.put(filter, condition);
+        }
+        return condition;
+    }
+
+    private Condition compile(Filter filter) {
+        return switch (filter) {
+            case Filter.And(var terms) -> all(terms.stream().map(this::of));
+            case Filter.Or(var terms) -> not(all(terms.stream().map(term -> of(new Filter.Not(term)))));
+            case Filter.Not(var term) -> not(of(term));
+            case Filter.Between(var column, long low, long high) -> between(columns.integer(column), low, high);
+            case Filter.In _, Filter.Before _, Filter.Like _ -> new OnText(TextMatcher.of(filter), columns);
+        };
+    }
+
+    private static Condition all(Stream<Condition> conditions) {
+        Condition[] terms = conditions.toArray(Condition[]::new);
+        return selection -> {
+            for (int term = 0; term < terms.length && selection.size > 0; term++) {
+                terms[term].narrow(selection);
+            }
+        };
+    }
+
+    private static Condition not(Condition term) {
+        var passing = new Selection();
+        return selection -> {
+            term.narrow(passing.copyOf(selection));
+            selection.remove(passing);
+        };
+    }
+
+    private static Condition between(IntegerColumn column, long low, long high) {
+        // Just outside what a record can hold, the ends mean the same and their differences cannot overflow.
+        long from = Math.clamp(low, -1, Column.MAX_INTEGER + 1);
+        long to = Math.clamp(high, -1, Column.MAX_INTEGER + 1);
+        return selection -> selection.keepBetween(column.values(), from, to);
+    }
+
+    /** Tests each entry of the column's dictionary at most once for each batch, and only if a selected record has it. */
+    private static final class OnText implements Condition {
+        private static final byte UNTESTED = -1;
+
+        private final TextMatcher test;
+        private final Columns columns;
+        private final TextColumn column;
+        private byte[] verdicts = {};
+        private long verdictsTurn;
+
+        OnText(TextMatcher test, Columns columns) {
+            this.test = test;
+            this.columns = columns;
+            this.column = columns.text(test.column());
+        }
+
+        @Override
+        public void narrow(Selection selection) {
+            prepare();
+            int[] records = selection.records;
+            int kept = 0;
+            for (int i = 0; i < selection.size; i++) {
+                int entry = column.codes[records[i]];
+                if (verdicts[entry] == UNTESTED) {
+                    verdicts[entry] = (byte) (column.passes(test, entry) ? 1 : 0);
+                }
+                records[kept] = records[i];
+                kept += verdicts[entry];
+            }
+            selection.size = kept;
+        }
+
+        private void prepare() {
+            if (verdictsTurn != columns.turn()) {
+                verdictsTurn = columns.turn();
+                column.prepare();
+                verdicts = verdicts.length >= column.entries ? verdicts : new byte[column.entries];
+                Arrays.fill(verdicts, 0, column.entries, UNTESTED);
+            }
+        }
+    }
+}

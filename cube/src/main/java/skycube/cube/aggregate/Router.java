@@ -1,0 +1,82 @@
+package skycube.cube.aggregate;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
+import skycube.cube.Filter;
+import skycube.cube.View;
+
+/** Finds each view's records. Views with equal filters share one selection. */
+final class Router {
+    interface Receiver {
+        /** The selection is not empty, and is only lent. */
+        void accept(int view, Selection selection);
+    }
+
+    /** @param indexed the records that an index handed out, or null if the filter has to look at all of them */
+    private record Route(@Nullable Selection indexed, Conditions.Condition rest, int[] views) {}
+
+    private final Map<Column, FilterIndex> indexes = new LinkedHashMap<>();
+    private final List<Route> routes = new ArrayList<>();
+    private final Selection scratch = new Selection();
+
+    Router(List<View> views, Columns columns, Conditions conditions) {
+        var viewsByFilter = new LinkedHashMap<Filter, IntArrayList>();
+        for (int view = 0; view < views.size(); view++) {
+            viewsByFilter
+                    .computeIfAbsent(views.get(view).filter(), _ -> new IntArrayList())
+                    .add(view);
+        }
+        viewsByFilter.remove(Filter.NONE);
+        viewsByFilter.forEach((filter, sharing) -> {
+            var terms = new ArrayList<>(terms(filter).toList());
+            Selection indexed = indexOneOf(terms, columns);
+            routes.add(new Route(indexed, conditions.of(new Filter.And(terms)), sharing.toIntArray()));
+        });
+    }
+
+    /** Must come first for each batch. */
+    void prepare() {
+        indexes.values().forEach(FilterIndex::prepare);
+    }
+
+    void route(Selection offered, Receiver receiver) {
+        indexes.values().forEach(index -> index.handOut(offered));
+        for (Route route : routes) {
+            Selection selection = route.indexed != null ? route.indexed : scratch.copyOf(offered);
+            if (selection.size > 0) {
+                route.rest.narrow(selection);
+            }
+            for (int i = 0; i < route.views.length && selection.size > 0; i++) {
+                receiver.accept(route.views[i], selection);
+            }
+            selection.size = 0;
+        }
+    }
+
+    private static Stream<Filter> terms(Filter filter) {
+        return filter instanceof Filter.And(var terms) ? terms.stream().flatMap(Router::terms) : Stream.of(filter);
+    }
+
+    /** Moves one term to an index, if any fits. Text goes first: it has more values, so each has fewer records. */
+    private @Nullable Selection indexOneOf(List<Filter> terms, Columns columns) {
+        for (Column.Type type : List.of(Column.Type.TEXT, Column.Type.INTEGER)) {
+            for (int term = 0; term < terms.size(); term++) {
+                var equality = FilterIndex.Equality.of(terms.get(term)).orElse(null);
+                if (equality != null && equality.column().type() == type) {
+                    var selection = new Selection();
+                    indexes.computeIfAbsent(equality.column(), column -> new FilterIndex(columns.coded(column)))
+                            .subscribe(equality.values(), selection);
+                    terms.remove(term);
+                    return selection;
+                }
+            }
+        }
+        return null;
+    }
+}
