@@ -27,11 +27,16 @@ public final class Aggregator {
     private final TreeMap<Long, Tallies> slices = new TreeMap<>();
     private final Router router;
     private final CompiledView[] views;
+    private final long sliceMillis;
     private long[] times = {};
     private long memoryBytes;
 
-    /** @param views bound by {@link Binding} */
-    public Aggregator(List<View> views) {
+    /**
+     * @param views bound by {@link Binding}
+     * @param sliceMillis how much time shares a tally: a slice or a multiple of it
+     */
+    public Aggregator(List<View> views, long sliceMillis) {
+        this.sliceMillis = sliceMillis;
         var conditions = new Conditions(columns);
         this.router = new Router(views, columns, conditions);
         this.views = views.stream()
@@ -44,6 +49,11 @@ public final class Aggregator {
         return memoryBytes;
     }
 
+    /** The starts of the slices that have had records since they were last drained. */
+    public List<Long> slices() {
+        return List.copyOf(slices.keySet());
+    }
+
     /** Adds those of the batch's records that are booked in the span. */
     public void add(Booked booked, Span span) {
         book(booked);
@@ -53,8 +63,8 @@ public final class Aggregator {
             router.prepare();
         }
         while (left.size > 0) {
-            long slice = Span.sliceOf(times[left.records[0]]);
-            inSlice.copyOf(left).keepBetween(times, slice, slice + Span.SLICE_MILLIS - 1);
+            long slice = times[left.records[0]] / sliceMillis * sliceMillis;
+            inSlice.copyOf(left).keepBetween(times, slice, slice + sliceMillis - 1);
             left.remove(inSlice);
             Tallies tallies = slices.computeIfAbsent(slice, _ -> new Tallies(slice, new Tally[views.length]));
             router.route(inSlice, (view, selection) -> add(view, selection, tallies));

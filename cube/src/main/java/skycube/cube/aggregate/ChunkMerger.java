@@ -9,11 +9,13 @@ import skycube.cube.Shape;
 public final class ChunkMerger {
     private static final byte[] NO_RUNS = {};
 
-    private final Partial partial;
+    private final Shape shape;
     private final List<List<byte[]>> runs = new ArrayList<>();
+    private Partial partial;
     private long runsBytes;
 
     public ChunkMerger(Shape shape) {
+        this.shape = shape;
         partial = Partial.empty(shape);
         partial.histograms().forEach(_ -> runs.add(new ArrayList<>()));
     }
@@ -31,8 +33,13 @@ public final class ChunkMerger {
         Chunk.readValues(chunk.values(), this::addRuns);
     }
 
-    public Chunk toChunk() {
-        return Chunk.of(partial, runs);
+    /** What was added, after which the merger is empty. */
+    public Chunk drain() {
+        Chunk chunk = Chunk.of(partial, runs);
+        partial = Partial.empty(shape);
+        runs.forEach(List::clear);
+        runsBytes = 0;
+        return chunk;
     }
 
     private void addRuns(int distribution, byte[] key, byte[] more) {

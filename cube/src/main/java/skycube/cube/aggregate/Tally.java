@@ -7,7 +7,7 @@ import skycube.cube.Shape;
 /** One view's totals over some records of one slice, with the very values that its histograms count. */
 public final class Tally {
     /** About what the objects around the arrays take, which is most of a small tally. */
-    private static final long OVERHEAD_BYTES = 600;
+    public static final long OVERHEAD_BYTES = 600;
 
     private final Partial partial;
     private final Samples[] samples;

@@ -3,9 +3,12 @@ package skycube.site.views;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import skycube.cube.Batch;
 import skycube.cube.Booked;
 import skycube.cube.Partial;
 import skycube.cube.Place;
@@ -14,11 +17,15 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.Split;
 import skycube.cube.View;
+import skycube.cube.aggregate.Aggregator;
 import skycube.site.Cube;
 import skycube.site.Records;
 import skycube.site.SiteLog;
 
-/** A node's {@link Cube}, fed by its log. */
+/**
+ * A node's {@link Cube}, fed by its log. Followers keep it too, so that any node can take over at once. {@link #keep},
+ * {@link #look}, {@link #neededFrom} and {@link #stats} are safe for any thread.
+ */
 public final class SiteCube implements Cube, SiteLog.Listener {
     /**
      * @param records asked for only after the first {@link #onReset}, so that the log can be made after its listener
@@ -33,50 +40,168 @@ public final class SiteCube implements Cube, SiteLog.Listener {
             Executor executor,
             CubeSettings settings) {}
 
-    public SiteCube(Parts parts) {}
+    /**
+     * For metrics.
+     *
+     * @param views those that differ at this site
+     * @param panesLost found missing or damaged, since the start
+     * @param scannedMillis how much event time has been totalled from stored records, since the start
+     */
+    public record Stats(
+            int views, long queuedBytes, long memoryBytes, long paneBytes, long panesLost, long scannedMillis) {}
 
-    @Override
-    public void onReset(long position, long sealedBefore) {}
+    private final Parts parts;
+    private final Scanner scanner;
+    private final ViewPanes panes;
+    private final StandingRollUp standing;
+    private final Backstage backstage;
+    private final Inbox inbox;
+    private final Loads loads;
+    private final Look.Desk desk;
+    private final AtomicLong feedSerials = new AtomicLong();
+    private volatile KeptViews kept = KeptViews.NONE;
 
-    @Override
-    public void onBatch(Booked batch) {}
+    // Only the inbox's turn touches these two.
+    private final Increments increments;
+    private LiveTotals live;
 
-    @Override
-    public void onSeal(long position, long sealedBefore) {}
+    // Only the uplink's thread touches these two.
+    private Snapshot latestCut = Snapshot.NOTHING;
+    private boolean isCutting;
 
-    @Override
-    public void keep(Set<View> views) {}
-
-    @Override
-    public Cut cut() {
-        return new Cut(0, 0, Map.of());
+    public SiteCube(Parts parts) {
+        this.parts = parts;
+        scanner = new Scanner(parts.records, parts.settings);
+        panes = new ViewPanes(parts, scanner, () -> kept.distinct());
+        standing = new StandingRollUp(parts, scanner);
+        backstage = new Backstage(parts, scanner, panes, standing);
+        inbox = backstage.inbox();
+        var reader = new Reader(parts.records, panes, standing, scanner);
+        loads = new Loads(reader, panes, parts.executor, parts.settings.threads());
+        desk = new Look.Desk(reader, parts.records, new Lane(parts.executor, 1), parts.settings.lookBytes());
+        increments = new Increments(parts.settings.incrementBytes());
+        live = new LiveTotals(Snapshot.NOTHING, parts.settings, backstage, increments, feedSerials::getAndIncrement);
     }
 
     @Override
-    public void stopCutting() {}
+    public void onReset(long position, long sealedBefore) {
+        var open = new TreeMap<Long, HeldSlice>();
+        for (long slice : parts.records.get().slices(new Span(sealedBefore, Aggregator.ALL_TIME.end()))) {
+            open.put(slice, HeldSlice.EMPTY);
+        }
+        var start = new Snapshot(position, sealedBefore, Map.of(), open);
+        inbox.post(() -> {
+            live.abandon();
+            live = new LiveTotals(start, parts.settings, backstage, increments, feedSerials::getAndIncrement);
+            live.keep(kept.distinct());
+        });
+    }
+
+    @Override
+    public void onBatch(Booked batch) {
+        inbox.put(() -> live.add(batch), memoryBytes(batch.batch()));
+    }
+
+    @Override
+    public void onSeal(long position, long sealedBefore) {
+        inbox.post(() -> live.seal(position, sealedBefore));
+    }
+
+    @Override
+    public void keep(Set<View> views) {
+        if (replaceKept(views)) {
+            inbox.post(() -> live.keep(kept.distinct()));
+        }
+    }
+
+    /** The first cut waits for all that the log has told, so that a new leader never reports less than the old one. */
+    @Override
+    public Cut cut() {
+        if (!isCutting) {
+            inbox.catchUp();
+            isCutting = true;
+        }
+        var cut = inbox.inTurn(() -> {
+            latestCut = live.drain();
+            return increments.cut(kept.readyIn(latestCut));
+        });
+        inbox.wake();
+        return new Cut(latestCut.position(), latestCut.sealedBefore(), cut.get());
+    }
+
+    @Override
+    public void stopCutting() {
+        if (isCutting) {
+            isCutting = false;
+            latestCut = latestCut.withoutTotals();
+            inbox.post(increments::stop);
+        }
+    }
 
     @Override
     public CompletableFuture<Partial> load(View view, Span span) {
-        return new CompletableFuture<>();
+        return loads.load(bind(view), span, latestCut);
     }
 
     @Override
     public CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges) {
-        return new CompletableFuture<>();
+        return loads.split(bind(view), span, latestCut, List.copyOf(ranges));
     }
 
     @Override
     public long[] openSlices() {
-        return new long[0];
+        return latestCut.slices().tailMap(latestCut.sealedBefore()).keySet().stream()
+                .mapToLong(Long::longValue)
+                .toArray();
     }
 
     @Override
     public long sealPosition(long millis) {
-        return 0;
+        return parts.records.get().sealPosition(millis);
     }
 
     @Override
     public long late(Span span) {
-        return 0;
+        return parts.records.get().late(span, latestCut.position());
+    }
+
+    /** Any view over any span, as of all that the log has told so far. It works at followers too, after a reset. */
+    public Look look(View view, Span span) {
+        inbox.catchUp();
+        return new Look(bind(view), span, inbox.inTurn(() -> live.outline()), desk);
+    }
+
+    /** Records from this time on must not expire, because the standing roll-up does not have them yet. */
+    public long neededFrom() {
+        return standing.neededFrom();
+    }
+
+    public Stats stats() {
+        return new Stats(
+                kept.distinct().size(),
+                inbox.bytes(),
+                inbox.inTurn(() -> live.memoryBytes()),
+                panes.files().bytes() + standing.files().bytes(),
+                panes.files().lost() + standing.files().lost(),
+                scanner.scannedMillis());
+    }
+
+    private synchronized boolean replaceKept(Set<View> views) {
+        List<BoundView> before = kept.distinct();
+        kept = kept.replacedBy(views, parts.place);
+        return !before.equals(kept.distinct());
+    }
+
+    private BoundView bind(View view) {
+        KeptViews.Kept known = kept.byView().get(view);
+        return known != null ? known.bound() : BoundView.of(view, parts.place);
+    }
+
+    private static long memoryBytes(Batch batch) {
+        long bytes = 256 + 8L * batch.size() * (1 + batch.columns().size());
+        for (Batch.Values column : batch.columns()) {
+            bytes += column instanceof Batch.Texts texts ? texts.bytes().length : 0;
+        }
+        return bytes;
     }
 }

@@ -1,0 +1,163 @@
+package skycube.cube.aggregate;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import skycube.cube.Batch;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Booked;
+import skycube.cube.Cells;
+import skycube.cube.Column;
+import skycube.cube.Column.Field;
+import skycube.cube.Filter;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Partial;
+import skycube.cube.Schema;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.cube.View.Measure;
+
+/**
+ * Computes a view from the totals of a finer one. The finer view's cells are taken for records, with its keys and its
+ * measures as their fields, and go through the same {@link Aggregator} as any others.
+ */
+public final class Derivation {
+    private final View source;
+    private final Shape shape;
+    private final Schema cellSchema;
+    private final View overCells;
+
+    /**
+     * @param source a view of all records
+     * @param wanted bound by {@link Binding}
+     */
+    public static Optional<Derivation> of(View source, View wanted) {
+        boolean possible = wanted.distributions().isEmpty()
+                && wanted.measures().stream()
+                        .allMatch(measure -> source.measures().contains(unfiltered(measure)))
+                && Stream.of(
+                                wanted.keys().stream(),
+                                columnsOf(wanted.filter()),
+                                wanted.measures().stream().flatMap(measure -> columnsOf(measure.filter())))
+                        .flatMap(columns -> columns)
+                        .allMatch(column ->
+                                source.keys().contains(column) || source.keys().contains(Columns.source(column)));
+        return possible ? Optional.of(new Derivation(source, wanted)) : Optional.empty();
+    }
+
+    private Derivation(View source, View wanted) {
+        this.source = source;
+        this.shape = wanted.shape();
+        this.cellSchema =
+                new Schema("cells", source.keys().stream().map(this::keyField).toList(), List.of());
+        this.overCells = new View(
+                translate(wanted.filter()),
+                wanted.keys().stream().map(this::translate).toList(),
+                Stream.concat(
+                                Stream.of(Measure.RECORDS),
+                                wanted.measures().stream().map(this::translate))
+                        .toList(),
+                List.of());
+    }
+
+    /** The wanted view's chunk for the records that a chunk of the source is about. */
+    public Chunk apply(Chunk chunk) {
+        Partial cells = Partial.empty(source.shape());
+        Chunk.addTotals(chunk.totals(), cells);
+        var aggregator = new Aggregator(List.of(overCells), Span.SLICE_MILLIS);
+        aggregator.add(new Booked(0, 0, asRecords(cells.groups())), Aggregator.ALL_TIME);
+        Partial derived = Partial.empty(shape);
+        for (Aggregator.Tallies tallies : aggregator.drain()) {
+            Tally tally = tallies.byView()[0];
+            if (tally != null) {
+                copyWithoutCountOfCells(tally.partial().groups(), derived.groups());
+            }
+        }
+        return Chunk.of(derived, List.of());
+    }
+
+    private static void copyWithoutCountOfCells(Cells from, Cells to) {
+        for (int row = 0; row < from.size(); row++) {
+            int target = to.row(from.keys(), row);
+            for (int measure = 0; measure < to.width(); measure++) {
+                to.set(target, measure, from.get(row, measure + 1));
+            }
+        }
+    }
+
+    private Batch asRecords(Cells cells) {
+        var builder = new BatchBuilder(cellSchema);
+        for (int row = 0; row < cells.size(); row++) {
+            byte[] key = cells.keys().get(row);
+            int at = 0;
+            for (Field field : cellSchema.fields()) {
+                switch (field.type()) {
+                    case TEXT -> builder.text(field, Key.textAt(key, at));
+                    case INTEGER -> builder.integer(field, Key.integerAt(key, at));
+                }
+                at = Key.skip(field.type(), key, at);
+            }
+            builder.end(0);
+        }
+        // Totals may exceed what a builder admits for a record.
+        Batch keys = builder.build();
+        var columns = new ArrayList<>(keys.columns());
+        IntStream.range(0, cells.width())
+                .mapToObj(measure -> IntStream.range(0, cells.size()).mapToLong(row -> cells.get(row, measure)))
+                .forEach(totals -> columns.add(new Batch.Integers(totals.toArray())));
+        return new Batch(keys.size(), keys.times(), columns);
+    }
+
+    private Field keyField(Column key) {
+        return new Field(key.name(), key.type(), source.keys().indexOf(key), false);
+    }
+
+    private Column translate(Column column) {
+        return column instanceof Column.Level level && !source.keys().contains(level)
+                ? new Column.Level(level.name(), keyField(level.source()), level.rule())
+                : keyField(column);
+    }
+
+    private Measure translate(Measure measure) {
+        int index = source.keys().size() + source.measures().indexOf(unfiltered(measure));
+        return new Measure(
+                measure.fold() == Fold.COUNT ? Fold.SUM : measure.fold(),
+                new Field("total", Column.Type.INTEGER, index, true),
+                translate(measure.filter()));
+    }
+
+    private Filter translate(Filter filter) {
+        return switch (filter) {
+            case Filter.And(var terms) ->
+                new Filter.And(terms.stream().map(this::translate).toList());
+            case Filter.Or(var terms) ->
+                new Filter.Or(terms.stream().map(this::translate).toList());
+            case Filter.Not(var term) -> new Filter.Not(translate(term));
+            case Filter.Between(var column, long low, long high) -> new Filter.Between(translate(column), low, high);
+            case Filter.In(var column, var values) -> new Filter.In(translate(column), values);
+            case Filter.Before(var column, var limit, boolean orEqual) ->
+                new Filter.Before(translate(column), limit, orEqual);
+            case Filter.Like(var column, var pattern) -> new Filter.Like(translate(column), pattern);
+        };
+    }
+
+    private static Stream<Column> columnsOf(Filter filter) {
+        return switch (filter) {
+            case Filter.And(var terms) -> terms.stream().flatMap(Derivation::columnsOf);
+            case Filter.Or(var terms) -> terms.stream().flatMap(Derivation::columnsOf);
+            case Filter.Not(var term) -> columnsOf(term);
+            case Filter.Between between -> Stream.of(between.column());
+            case Filter.In in -> Stream.of(in.column());
+            case Filter.Before before -> Stream.of(before.column());
+            case Filter.Like like -> Stream.of(like.column());
+        };
+    }
+
+    private static Measure unfiltered(Measure measure) {
+        return new Measure(measure.fold(), measure.column(), Filter.ALL);
+    }
+}

@@ -1,0 +1,112 @@
+package skycube.site.views;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+
+/** The slow work that {@link LiveTotals} hands off, each kind in a lane of its own. */
+final class Backstage implements LiveTotals.Helpers {
+    private final Queue<Layer> uncoded = new ConcurrentLinkedQueue<>();
+    private final Inbox inbox;
+    private final Scanner scanner;
+    private final ViewPanes panes;
+    private final Lane catchUps;
+    private final Lane writes;
+    private final List<Consumer<Snapshot>> upkeep;
+
+    Backstage(SiteCube.Parts parts, Scanner scanner, ViewPanes panes, StandingRollUp standing) {
+        this.scanner = scanner;
+        this.panes = panes;
+        // Coding between events keeps tallies from piling up faster than they shrink.
+        inbox = new Inbox(parts.executor(), parts.settings().queueBytes(), this::codeLayers);
+        catchUps = new Lane(parts.executor(), parts.settings().threads());
+        writes = new Lane(parts.executor(), parts.settings().threads());
+        upkeep = List.of(
+                latestOnly(parts.executor(), panes::rollUp),
+                eachMinute(latestOnly(parts.executor(), standing::advance)),
+                eachMinute(latestOnly(parts.executor(), snapshot -> {
+                    panes.expire(snapshot.sealedBefore());
+                    standing.expire(snapshot.sealedBefore());
+                })));
+    }
+
+    Inbox inbox() {
+        return inbox;
+    }
+
+    @Override
+    public void code(Layer layer) {
+        uncoded.add(layer);
+    }
+
+    @Override
+    public void catchUp(long slice, long position, List<Feed> feeds, Consumer<Optional<List<Layer>>> done) {
+        catchUps.execute(() -> {
+            var layers = new ArrayList<Layer>();
+            try {
+                scanner.tallies(
+                        new Scanner.Scan(Grain.SLICE.around(slice), position),
+                        feeds.stream().map(Feed::view).toList(),
+                        tallies -> {
+                            layers.add(new Layer(feeds, tallies));
+                            layers.getLast().code();
+                        });
+            } catch (RuntimeException e) {
+                inbox.post(() -> done.accept(Optional.empty()));
+                throw e;
+            }
+            inbox.post(() -> done.accept(Optional.of(layers)));
+        });
+    }
+
+    @Override
+    public void writePane(long slice, Snapshot snapshot, Runnable done) {
+        writes.execute(() -> {
+            try {
+                panes.write(slice, snapshot);
+            } finally {
+                inbox.post(done);
+            }
+        });
+    }
+
+    @Override
+    public void tidy(Snapshot snapshot) {
+        upkeep.forEach(job -> job.accept(snapshot));
+    }
+
+    private void codeLayers() {
+        for (Layer layer = uncoded.poll(); layer != null; layer = uncoded.poll()) {
+            layer.code();
+        }
+    }
+
+    /** Runs the job in the background, and skips the snapshots that a newer one overtakes meanwhile. */
+    private static Consumer<Snapshot> latestOnly(Executor executor, Consumer<Snapshot> job) {
+        var lane = new Lane(executor, 1);
+        var latest = new AtomicReference<Snapshot>();
+        return snapshot -> {
+            if (latest.getAndSet(snapshot) == null) {
+                lane.execute(() -> job.accept(requireNonNull(latest.getAndSet(null))));
+            }
+        };
+    }
+
+    private static Consumer<Snapshot> eachMinute(Consumer<Snapshot> job) {
+        var last = new AtomicLong(-1);
+        return snapshot -> {
+            long minute = Grain.MINUTE.around(snapshot.sealedBefore()).start();
+            if (last.getAndSet(minute) != minute) {
+                job.accept(snapshot);
+            }
+        };
+    }
+}

@@ -1,0 +1,120 @@
+package skycube.site.views;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way to the live totals: events from any thread run in order, one at a time, on the executor. When too much waits,
+ * the sender runs events itself instead of blocking. That slows the log just as well, and works on a single thread too.
+ */
+final class Inbox {
+    private record Event(Runnable action, long bytes) {}
+
+    private final Executor executor;
+    private final long maxBytes;
+    private final Runnable betweenEvents;
+    private final Queue<Event> events = new ConcurrentLinkedQueue<>();
+    private final AtomicLong bytes = new AtomicLong();
+    private final AtomicBoolean isScheduled = new AtomicBoolean();
+
+    /** Fair, so that a cut waits for one event at most. */
+    private final ReentrantLock turn = new ReentrantLock(true);
+
+    private volatile @Nullable Throwable failure;
+
+    /** @param betweenEvents slow work that needs no turn. It holds up further events, but not {@link #inTurn}. */
+    Inbox(Executor executor, long maxBytes, Runnable betweenEvents) {
+        this.executor = executor;
+        this.maxBytes = maxBytes;
+        this.betweenEvents = betweenEvents;
+    }
+
+    long bytes() {
+        return bytes.get();
+    }
+
+    /** Never waits, so events and the tasks that they start may call it. */
+    void post(Runnable action) {
+        events.add(new Event(action, 0));
+        schedule();
+    }
+
+    /** Has the work between events done, though no event may be due. */
+    void wake() {
+        post(() -> {});
+    }
+
+    /** Returns once there is room. */
+    void put(Runnable action, long size) {
+        requireIntact();
+        bytes.addAndGet(size);
+        events.add(new Event(action, size));
+        schedule();
+        while (bytes.get() > maxBytes) {
+            runNext();
+        }
+    }
+
+    /** Runs on the caller's thread, between two events. The action may not post. */
+    <T> T inTurn(Supplier<T> action) {
+        turn.lock();
+        try {
+            requireIntact();
+            return action.get();
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    /** Returns once the events that wait now have run. */
+    void catchUp() {
+        var reached = new AtomicBoolean();
+        post(() -> reached.set(true));
+        while (!reached.get()) {
+            runNext();
+        }
+    }
+
+    private void schedule() {
+        if (!events.isEmpty() && isScheduled.compareAndSet(false, true)) {
+            executor.execute(() -> {
+                while (!events.isEmpty()) {
+                    runNext();
+                }
+                isScheduled.set(false);
+                schedule();
+            });
+        }
+    }
+
+    private void runNext() {
+        turn.lock();
+        try {
+            requireIntact();
+            Event event = events.poll();
+            if (event != null) {
+                event.action.run();
+                bytes.addAndGet(-event.bytes);
+            }
+        } catch (RuntimeException | Error e) {
+            failure = failure == null ? e : failure;
+            throw e;
+        } finally {
+            turn.unlock();
+        }
+        betweenEvents.run();
+    }
+
+    /** After a failed event the totals may be half changed, so whoever touches them fails too, which stops the node. */
+    private void requireIntact() {
+        if (failure != null) {
+            throw new IllegalStateException("the cube has failed", failure);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package skycube.site.views;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import skycube.cube.Place;
+import skycube.cube.View;
+
+/**
+ * The views that standing queries need.
+ *
+ * @param distinct what is left to compute once they are bound to the site, by rising id
+ */
+record KeptViews(Map<View, Kept> byView, List<BoundView> distinct) {
+    static final KeptViews NONE = new KeptViews(Map.of(), List.of());
+
+    record Kept(long id, BoundView bound) {}
+
+    /** Ids are digests, so those of the views that stay are not worked out again. */
+    KeptViews replacedBy(Set<View> views, Place place) {
+        var next = new HashMap<View, Kept>();
+        var bound = new TreeMap<Long, BoundView>();
+        for (View view : views) {
+            Kept known = byView.get(view);
+            Kept kept = known != null ? known : new Kept(view.id(), BoundView.of(view, place));
+            next.put(view, kept);
+            bound.put(kept.bound.id(), kept.bound);
+        }
+        return new KeptViews(next, List.copyOf(bound.values()));
+    }
+
+    /** The feeds of those that are ready, by the {@link View#id} that the uplink knows them by. */
+    SortedMap<Long, Feed> readyIn(Snapshot snapshot) {
+        var ready = new TreeMap<Long, Feed>();
+        for (Kept kept : byView.values()) {
+            Feed feed = snapshot.feeds().get(kept.bound.id());
+            if (feed != null) {
+                ready.put(kept.id, feed);
+            }
+        }
+        return ready;
+    }
+}

@@ -1,0 +1,201 @@
+package skycube.site.views;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import skycube.cube.Booked;
+import skycube.cube.Span;
+import skycube.cube.aggregate.Aggregator;
+import skycube.cube.aggregate.Aggregator.Tallies;
+
+/**
+ * The totals of the slices that have no panes yet. Only the {@link Inbox}'s turn touches it.
+ *
+ * <p>Batches go into the aggregator's tallies. A cut, a seal or a lack of memory turns those into layers. A sealed slice's
+ * layers are handed over to be written, and held until they are. New views are totalled live at once, while the records
+ * that they missed are scanned beside; views that come during such a catch-up wait, and share the next.
+ */
+final class LiveTotals {
+    /** Slow work, done elsewhere. Each job reports back, through the inbox, whether or not it succeeded. */
+    interface Helpers {
+        void code(Layer layer);
+
+        /** Totals a slice's records through a position. It reports no layers at all if it could not. */
+        void catchUp(long slice, long position, List<Feed> feeds, Consumer<Optional<List<Layer>>> done);
+
+        void writePane(long slice, Snapshot snapshot, Runnable done);
+
+        void tidy(Snapshot snapshot);
+    }
+
+    private final CubeSettings settings;
+    private final Helpers helpers;
+    private final Increments increments;
+    private final LongSupplier serials;
+    private final TreeMap<Long, HeldSlice> slices = new TreeMap<>();
+    private List<BoundView> wanted = List.of();
+    private boolean isWantedChanged;
+    private List<Feed> feeds = List.of();
+    private Map<Long, Feed> ready = Map.of();
+    private Aggregator aggregator = new Aggregator(List.of(), Span.SLICE_MILLIS);
+    private int slicesCatchingUp;
+    private boolean isAbandoned;
+    private long position;
+    private long sealedBefore;
+    private long handedOverBefore;
+
+    /** @param from where the log stands, and which of its open slices hold records */
+    LiveTotals(Snapshot from, CubeSettings settings, Helpers helpers, Increments increments, LongSupplier serials) {
+        this.settings = settings;
+        this.helpers = helpers;
+        this.increments = increments;
+        this.serials = serials;
+        position = from.position();
+        sealedBefore = from.sealedBefore();
+        handedOverBefore = sealedBefore;
+        slices.putAll(from.slices());
+    }
+
+    void keep(List<BoundView> views) {
+        wanted = views;
+        isWantedChanged = true;
+        advance();
+    }
+
+    void add(Booked batch) {
+        position = batch.position();
+        aggregator.add(batch, Aggregator.ALL_TIME);
+        if (aggregator.memoryBytes() > settings.tallyBytes()) {
+            drainBefore(Long.MAX_VALUE);
+        }
+    }
+
+    void seal(long sealPosition, long before) {
+        position = sealPosition;
+        sealedBefore = before;
+        drainBefore(before);
+        advance();
+        helpers.tidy(outline());
+    }
+
+    /** A snapshot whose layers hold everything up to its position. */
+    Snapshot drain() {
+        drainBefore(Long.MAX_VALUE);
+        return snapshot();
+    }
+
+    /** Where the log stands and which slices hold records. It costs no drain, and has no totals. */
+    Snapshot outline() {
+        var all = new TreeMap<>(slices);
+        aggregator.slices().forEach(slice -> all.put(slice, HeldSlice.GIVEN_UP));
+        return new Snapshot(position, sealedBefore, ready, all).withoutTotals();
+    }
+
+    /** After a reset, jobs that are still out report to this object, which must then start no more. */
+    void abandon() {
+        isAbandoned = true;
+    }
+
+    long memoryBytes() {
+        return aggregator.memoryBytes() + heldBytes();
+    }
+
+    /** Without a drain, it is complete for sealed slices only. */
+    private Snapshot snapshot() {
+        return new Snapshot(position, sealedBefore, ready, new TreeMap<>(slices));
+    }
+
+    private void drainBefore(long millis) {
+        for (Tallies tallies : aggregator.drainBefore(millis)) {
+            increments.add(feeds, tallies);
+            var layer = new Layer(feeds, tallies);
+            if (hold(tallies.slice(), layer)) {
+                helpers.code(layer);
+            }
+        }
+        giveUpExcess();
+    }
+
+    private boolean hold(long slice, Layer layer) {
+        HeldSlice held = slices.getOrDefault(slice, HeldSlice.EMPTY).with(layer);
+        slices.put(slice, held);
+        return held.isWhole();
+    }
+
+    private long heldBytes() {
+        return slices.values().stream().mapToLong(HeldSlice::codedBytes).sum();
+    }
+
+    /** The latest go first: they would be held longest. */
+    private void giveUpExcess() {
+        long excess = heldBytes() - settings.heldBytes();
+        for (var slice : slices.descendingMap().entrySet()) {
+            if (excess <= 0) {
+                return;
+            }
+            excess -= slice.setValue(HeldSlice.GIVEN_UP).codedBytes();
+        }
+    }
+
+    /** Sealed slices wait for a running catch-up, so that their panes have the new views too. */
+    private void advance() {
+        if (slicesCatchingUp > 0 || isAbandoned) {
+            return;
+        }
+        List<Long> sealed =
+                List.copyOf(slices.subMap(handedOverBefore, sealedBefore).keySet());
+        handedOverBefore = sealedBefore;
+        for (long slice : sealed) {
+            helpers.writePane(slice, snapshot(), () -> onWritten(slice));
+        }
+        if (isWantedChanged) {
+            isWantedChanged = false;
+            changeFeeds();
+        }
+    }
+
+    private void changeFeeds() {
+        drainBefore(Long.MAX_VALUE);
+        feeds = wanted.stream()
+                .map(view -> ready.getOrDefault(view.id(), new Feed(serials.getAsLong(), view, sealedBefore)))
+                .toList();
+        aggregator = new Aggregator(wanted.stream().map(BoundView::view).toList(), Span.SLICE_MILLIS);
+        Predicate<Feed> isOld = feed -> ready.containsKey(feed.view().id());
+        List<Feed> fresh = feeds.stream().filter(isOld.negate()).toList();
+        ready = byView(feeds.stream().filter(isOld));
+        slices.tailMap(sealedBefore).forEach((slice, held) -> {
+            if (held.isWhole() && !fresh.isEmpty()) {
+                slicesCatchingUp++;
+                helpers.catchUp(slice, position, fresh, layers -> onCaughtUp(slice, layers));
+            }
+        });
+        if (slicesCatchingUp == 0) {
+            ready = byView(feeds.stream());
+        }
+    }
+
+    private void onCaughtUp(long slice, Optional<List<Layer>> layers) {
+        layers.ifPresentOrElse(
+                all -> all.forEach(layer -> hold(slice, layer)), () -> slices.put(slice, HeldSlice.GIVEN_UP));
+        giveUpExcess();
+        if (--slicesCatchingUp == 0) {
+            ready = byView(feeds.stream());
+            advance();
+        }
+    }
+
+    private void onWritten(long slice) {
+        slices.remove(slice);
+        helpers.tidy(outline());
+    }
+
+    private static Map<Long, Feed> byView(Stream<Feed> feeds) {
+        return feeds.collect(Collectors.toUnmodifiableMap(feed -> feed.view().id(), feed -> feed));
+    }
+}

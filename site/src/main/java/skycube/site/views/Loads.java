@@ -1,0 +1,113 @@
+package skycube.site.views;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Partial;
+import skycube.cube.Range;
+import skycube.cube.Span;
+import skycube.cube.Split;
+
+/**
+ * Runs the uplink's loads and splits. Each kind has its own lane, so that neither an open window nor a percentile waits
+ * behind a backlog. Slices that lack panes are first repaired, side by side, for all the views that will want them.
+ */
+final class Loads {
+    private static final Logger LOG = LoggerFactory.getLogger(Loads.class);
+
+    /** @param repairs apart from the reads, which would otherwise each take a turn before any repair ends */
+    private record Lanes(Lane reads, Lane repairs) {}
+
+    private final Reader reader;
+    private final ViewPanes panes;
+    private final int threads;
+    private final Lanes open;
+    private final Lanes sealed;
+    private final Lanes splits;
+
+    Loads(Reader reader, ViewPanes panes, Executor executor, int threads) {
+        this.reader = reader;
+        this.panes = panes;
+        this.threads = threads;
+        open = new Lanes(new Lane(executor, threads), new Lane(executor, threads));
+        sealed = new Lanes(new Lane(executor, threads), new Lane(executor, threads));
+        splits = new Lanes(new Lane(executor, threads), sealed.repairs);
+    }
+
+    CompletableFuture<Partial> load(BoundView view, Span span, Snapshot snapshot) {
+        var result = new CompletableFuture<Partial>();
+        var ask = new Reader.Ask(view, span, snapshot, result::isDone);
+        if (reader.isEmpty(ask)) {
+            result.complete(Partial.empty(view.view().shape()));
+        } else {
+            start(
+                    ask,
+                    span.end() > snapshot.sealedBefore() ? open : sealed,
+                    result,
+                    () -> reader.totals(ask, Long.MAX_VALUE));
+        }
+        return result;
+    }
+
+    CompletableFuture<List<Split>> split(BoundView view, Span span, Snapshot snapshot, List<Range> ranges) {
+        var result = new CompletableFuture<List<Split>>();
+        var ask = new Reader.Ask(view, span, snapshot, result::isDone);
+        start(ask, splits, result, () -> reader.splits(ask, ranges));
+        return result;
+    }
+
+    /** Runs a step towards a result, unless that is no longer wanted, and fails it if the step does. */
+    static void step(Lane lane, CompletableFuture<?> result, Runnable step) {
+        lane.execute(() -> {
+            try {
+                if (!result.isDone()) {
+                    step.run();
+                }
+            } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+            }
+        });
+    }
+
+    private <T> void start(Reader.Ask ask, Lanes lanes, CompletableFuture<T> result, Supplier<T> read) {
+        step(lanes.reads, result, () -> {
+            List<Long> gaps = reader.sealedGaps(ask);
+            if (gaps.isEmpty()) {
+                result.complete(read.get());
+            } else {
+                repair(ask, gaps, lanes.repairs, () -> step(lanes.reads, result, () -> result.complete(read.get())));
+            }
+        });
+    }
+
+    /** A few slices at a time, so that a day of them takes turns with other loads. */
+    private void repair(Reader.Ask ask, List<Long> gaps, Lane lane, Runnable then) {
+        if (gaps.isEmpty() || ask.isAbandoned().getAsBoolean()) {
+            then.run();
+            return;
+        }
+        int count = Math.min(threads, gaps.size());
+        CompletableFuture.allOf(gaps.subList(0, count).stream()
+                        .map(slice ->
+                                CompletableFuture.runAsync(() -> panes.repair(ask.view(), slice, ask.snapshot()), lane))
+                        .toArray(CompletableFuture[]::new))
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            if (failure != null) {
+                                LOG.warn(
+                                        "Reading {} from the records, without panes: {}",
+                                        ask.span(),
+                                        failure.toString());
+                            }
+                            repair(
+                                    ask,
+                                    failure == null ? gaps.subList(count, gaps.size()) : List.of(),
+                                    lane,
+                                    then);
+                        },
+                        lane);
+    }
+}

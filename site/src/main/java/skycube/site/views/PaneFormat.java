@@ -1,0 +1,136 @@
+package skycube.site.views;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.zip.CRC32C;
+import skycube.cube.CorruptException;
+import skycube.cube.Span;
+
+/**
+ * A pane file: the {@link Chunk}s of some views for one sealed span. A view is in it whole or not at all, and its totals
+ * are the merge of its chunks. Numbers are big-endian, and checksums are CRC-32C.
+ *
+ * <pre>
+ * chunks     each its totals, then its values
+ * directory  a row for each chunk, by rising view id. A view without records has one row of two empty parts.
+ *              8 view id    8 offset    4 length of totals    4 their checksum    4 length of values    4 their checksum
+ * footer     8 start    8 end    8 position of the span's seal, or -1 if it had expired    4 rows    4 version, 1
+ *            4 "SKYP"    4 checksum of the directory and of the footer before it
+ * </pre>
+ *
+ * Each part has its own checksum, so that reading one view of thousands costs that view's bytes only.
+ */
+final class PaneFormat {
+    static final int FOOTER_BYTES = 40;
+    static final long NO_SEAL = -1;
+
+    private static final int ROW_BYTES = 32;
+    private static final int ROWS_AT = 24;
+    private static final int VERSION = 1;
+    private static final int MAGIC = 0x534b5950;
+
+    private PaneFormat() {}
+
+    record Extent(long offset, int length, int checksum) {
+        static Extent of(long offset, byte[] bytes) {
+            return new Extent(offset, bytes.length, crc(bytes, bytes.length));
+        }
+
+        byte[] verify(byte[] bytes) {
+            expect("the checksum of the part at byte " + offset, checksum, crc(bytes, bytes.length));
+            return bytes;
+        }
+    }
+
+    record Row(long view, Extent totals, Extent values) {}
+
+    /** The directory and the footer. */
+    static byte[] tail(List<Row> rows, Span span, long sealPosition) {
+        var out = ByteBuffer.allocate(rows.size() * ROW_BYTES + FOOTER_BYTES);
+        rows.stream()
+                .sorted(Comparator.comparingLong(Row::view))
+                .forEach(row -> out.putLong(row.view)
+                        .putLong(row.totals.offset)
+                        .putInt(row.totals.length)
+                        .putInt(row.totals.checksum)
+                        .putInt(row.values.length)
+                        .putInt(row.values.checksum));
+        out.putLong(span.start()).putLong(span.end()).putLong(sealPosition);
+        out.putInt(rows.size()).putInt(VERSION).putInt(MAGIC);
+        return out.putInt(crc(out.array(), out.position())).array();
+    }
+
+    /** How many bytes the directory and the footer take, by the word of a footer that is not checked yet. */
+    static int tailBytes(byte[] footer, long fileBytes) {
+        var in = ByteBuffer.wrap(footer);
+        expect("the magic number", MAGIC, in.getInt(ROWS_AT + 8));
+        expect("the version", VERSION, in.getInt(ROWS_AT + 4));
+        long bytes = Integer.toUnsignedLong(in.getInt(ROWS_AT)) * ROW_BYTES + FOOTER_BYTES;
+        if (bytes > Math.min(fileBytes, Integer.MAX_VALUE)) {
+            throw new CorruptException("a directory of " + bytes + " bytes does not fit a file of " + fileBytes);
+        }
+        return (int) bytes;
+    }
+
+    /** A directory as it was read. Safe for any thread. */
+    static final class Directory {
+        private final ByteBuffer tail;
+        private final int rows;
+
+        /** @param sealPosition what the log says now; a pane that says otherwise was made from another log */
+        Directory(byte[] bytes, Span span, long sealPosition) {
+            tail = ByteBuffer.wrap(bytes);
+            int footer = bytes.length - FOOTER_BYTES;
+            rows = footer / ROW_BYTES;
+            expect("the checksum of the directory", tail.getInt(bytes.length - 4), crc(bytes, bytes.length - 4));
+            expect("the start", span.start(), tail.getLong(footer));
+            expect("the end", span.end(), tail.getLong(footer + 8));
+            if (sealPosition != NO_SEAL && tail.getLong(footer + 16) != NO_SEAL) {
+                expect("the position of the seal", sealPosition, tail.getLong(footer + 16));
+            }
+        }
+
+        int memoryBytes() {
+            return 128 + tail.capacity();
+        }
+
+        /** None if the view is not in the pane. */
+        List<Row> rowsOf(long view) {
+            var found = new ArrayList<Row>();
+            for (int row = firstFrom(view); row < rows && tail.getLong(row * ROW_BYTES) == view; row++) {
+                int at = row * ROW_BYTES;
+                var totals = new Extent(tail.getLong(at + 8), tail.getInt(at + 16), tail.getInt(at + 20));
+                var values = new Extent(totals.offset + totals.length, tail.getInt(at + 24), tail.getInt(at + 28));
+                found.add(new Row(view, totals, values));
+            }
+            return found;
+        }
+
+        private int firstFrom(long view) {
+            int low = 0;
+            for (int high = rows; low < high; ) {
+                int middle = (low + high) >>> 1;
+                if (tail.getLong(middle * ROW_BYTES) < view) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            return low;
+        }
+    }
+
+    private static int crc(byte[] bytes, int length) {
+        var crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+
+    private static void expect(String what, long expected, long found) {
+        if (expected != found) {
+            throw new CorruptException(what + ": expected " + expected + ", found " + found);
+        }
+    }
+}

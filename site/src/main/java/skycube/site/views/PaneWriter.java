@@ -1,0 +1,86 @@
+package skycube.site.views;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import skycube.cube.ByteWriter;
+import skycube.cube.Span;
+import skycube.cube.aggregate.Chunk;
+import skycube.cube.aggregate.ChunkMerger;
+import skycube.site.views.PaneFormat.Extent;
+import skycube.site.views.PaneFormat.Row;
+
+/** Writes the chunks of one pane as they come, of any views in any order, and then its directory. */
+final class PaneWriter {
+    /** Most chunks are tiny, and are not worth a write each. */
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    private final PaneStore.Draft draft;
+    private final List<Row> rows = new ArrayList<>();
+    private ByteWriter buffer = new ByteWriter();
+    private long size;
+
+    PaneWriter(PaneStore.Draft draft) {
+        this.draft = draft;
+    }
+
+    void add(BoundView view, Chunk chunk) {
+        rows.add(new Row(view.id(), append(chunk.totals()), append(chunk.values())));
+    }
+
+    /** Merges the chunks of the sources into one, or into several if that would take more memory than allowed. */
+    void addMerged(BoundView view, List<Source> sources, long maxBytes) {
+        var merger = new ChunkMerger(view.view().shape());
+        for (Source source : sources) {
+            source.read(Part.BOTH, chunk -> {
+                merger.add(chunk);
+                if (merger.memoryBytes() > maxBytes) {
+                    add(view, merger.drain());
+                }
+            });
+        }
+        if (!merger.isEmpty()) {
+            add(view, merger.drain());
+        }
+    }
+
+    /** Declares those views whole, also if they had no chunk, and returns the size of the file. */
+    long finish(List<BoundView> views, Span span, long sealPosition) {
+        Set<Long> present = rows.stream().map(Row::view).collect(Collectors.toSet());
+        for (BoundView view : views) {
+            if (!present.contains(view.id())) {
+                add(view, new Chunk(new byte[0], new byte[0]));
+            }
+        }
+        append(PaneFormat.tail(rows, span, sealPosition));
+        flush();
+        return size;
+    }
+
+    private Extent append(byte[] bytes) {
+        if (buffer.size() + bytes.length > BUFFER_BYTES) {
+            flush();
+            write(bytes);
+        } else {
+            buffer.raw(bytes, 0, bytes.length);
+        }
+        size += bytes.length;
+        return Extent.of(size - bytes.length, bytes);
+    }
+
+    private void flush() {
+        write(buffer.toArray());
+        buffer = new ByteWriter();
+    }
+
+    private void write(byte[] bytes) {
+        try {
+            draft.append(bytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package skycube.site.views;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.CorruptException;
+import skycube.cube.Span;
+import skycube.cube.aggregate.Chunk;
+import skycube.site.Records;
+import skycube.site.views.PaneFormat.Directory;
+import skycube.site.views.PaneFormat.Extent;
+import skycube.site.views.PaneFormat.Row;
+
+/**
+ * One family of pane files, named {@code FAMILY-START-LENGTH-SERIAL.pane}. A file never changes: views that come later go
+ * into another for the same span. Ask only about spans that are sealed. Safe for any thread.
+ *
+ * <p>A sealed span's totals follow from the committed log alone, so a pane that is intact is right, however old the disk
+ * that it lies on.
+ */
+final class Panes {
+    private static final Logger LOG = LoggerFactory.getLogger(Panes.class);
+
+    /** @param writtenAt the time that was sealed when it was written, or 0 if that was before this process began */
+    record Pane(String name, Span span, long bytes, long writtenAt) {}
+
+    private final PaneStore store;
+    private final String family;
+    private final boolean isDurable;
+    private final Supplier<Records> records;
+    private final DirectoryCache directories;
+    private final TreeMap<Span, List<Pane>> bySpan = new TreeMap<>();
+    private final AtomicLong nextSerial = new AtomicLong();
+    private final LongAdder lost = new LongAdder();
+
+    Panes(SiteCube.Parts parts, String family, boolean isDurable) {
+        this.store = parts.panes();
+        this.records = parts.records();
+        this.family = family;
+        this.isDurable = isDurable;
+        this.directories = new DirectoryCache(parts.settings().directoryBytes());
+        try {
+            store.list().forEach(this::adopt);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list the panes", e);
+        }
+    }
+
+    synchronized long bytes() {
+        return all().stream().mapToLong(Pane::bytes).sum();
+    }
+
+    long lost() {
+        return lost.sum();
+    }
+
+    /** Whether the span has any file, which is not looked into. */
+    synchronized boolean hasFile(Span span) {
+        return bySpan.containsKey(span);
+    }
+
+    Optional<Source> find(BoundView view, Span span) {
+        for (Pane pane : filesOf(span)) {
+            List<Row> rows = directory(pane)
+                    .map(directory -> directory.rowsOf(view.id()))
+                    .orElse(List.of());
+            if (!rows.isEmpty()) {
+                return Optional.of((part, reader) -> rows.stream()
+                        .filter(row -> row.totals().length() > 0)
+                        .forEach(row -> reader.accept(read(pane, row, part))));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Writes a pane that is whole for those views. If that fails, or the filling throws, nothing is left of it. */
+    void write(Span span, List<BoundView> views, long sealedBefore, Consumer<PaneWriter> filling) {
+        String name = family + "-" + span.start() + "-" + span.length() + "-" + nextSerial.getAndIncrement() + ".pane";
+        try (PaneStore.Draft draft = store.create(name)) {
+            var writer = new PaneWriter(draft);
+            filling.accept(writer);
+            long bytes = writer.finish(views, span, sealPosition(span));
+            draft.publish(isDurable);
+            add(new Pane(name, span, bytes, sealedBefore));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + name, e);
+        }
+    }
+
+    void deleteIf(Predicate<Pane> isExpired) {
+        all().stream().filter(isExpired).filter(this::forget).forEach(this::delete);
+    }
+
+    private void adopt(String name, long bytes) {
+        var parts = Pattern.compile(family + "-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.pane")
+                .matcher(name);
+        if (parts.matches()) {
+            long start = Long.parseLong(parts.group(1));
+            add(new Pane(name, new Span(start, start + Long.parseLong(parts.group(2))), bytes, 0));
+            nextSerial.accumulateAndGet(Long.parseLong(parts.group(3)) + 1, Math::max);
+        }
+    }
+
+    private Optional<Directory> directory(Pane pane) {
+        try {
+            return Optional.of(directories.get(pane.name, () -> readDirectory(pane)));
+        } catch (LostPaneException _) {
+            return Optional.empty();
+        }
+    }
+
+    private Directory readDirectory(Pane pane) {
+        try {
+            byte[] footer =
+                    store.read(pane.name, Math.max(0, pane.bytes - PaneFormat.FOOTER_BYTES), PaneFormat.FOOTER_BYTES);
+            int length = PaneFormat.tailBytes(footer, pane.bytes);
+            return new Directory(
+                    store.read(pane.name, pane.bytes - length, length), pane.span, sealPosition(pane.span));
+        } catch (IOException | CorruptException e) {
+            throw lose(pane, e);
+        }
+    }
+
+    private Chunk read(Pane pane, Row row, Part part) {
+        try {
+            return new Chunk(
+                    part == Part.VALUES ? new byte[0] : read(pane, row.totals()),
+                    part == Part.TOTALS ? new byte[0] : read(pane, row.values()));
+        } catch (IOException | CorruptException e) {
+            throw lose(pane, e);
+        }
+    }
+
+    private byte[] read(Pane pane, Extent extent) throws IOException {
+        return extent.length() == 0
+                ? new byte[0]
+                : extent.verify(store.read(pane.name, extent.offset(), extent.length()));
+    }
+
+    private long sealPosition(Span span) {
+        long position = records.get().sealPosition(span.end());
+        return span.end() > records.get().keptFrom() ? position : PaneFormat.NO_SEAL;
+    }
+
+    /** A durable pane may be the last word on its span, so one that merely could not be read stays for the next start. */
+    private LostPaneException lose(Pane pane, Exception cause) {
+        if (forget(pane)) {
+            lost.increment();
+            LOG.warn("Going on without the pane {}: {}", pane.name, cause.toString());
+            if (!isDurable || cause instanceof CorruptException || cause instanceof EOFException) {
+                delete(pane);
+            }
+        }
+        return new LostPaneException(pane.name, cause);
+    }
+
+    private void delete(Pane pane) {
+        try {
+            store.delete(pane.name);
+        } catch (IOException e) {
+            LOG.warn("Cannot delete the pane {}: {}", pane.name, e.toString());
+        }
+    }
+
+    private synchronized List<Pane> all() {
+        return bySpan.values().stream().flatMap(List::stream).toList();
+    }
+
+    private synchronized List<Pane> filesOf(Span span) {
+        return List.copyOf(bySpan.getOrDefault(span, List.of()));
+    }
+
+    private synchronized void add(Pane pane) {
+        bySpan.computeIfAbsent(pane.span, _ -> new ArrayList<>(1)).add(pane);
+    }
+
+    private synchronized boolean forget(Pane pane) {
+        List<Pane> files = bySpan.get(pane.span);
+        boolean wasKnown = files != null && files.remove(pane);
+        bySpan.remove(pane.span, List.<Pane>of());
+        return wasKnown;
+    }
+}

@@ -1,0 +1,101 @@
+package skycube.site.views;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import skycube.cube.Filter;
+import skycube.cube.Partial;
+import skycube.cube.Range;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.cube.aggregate.Chunk;
+import skycube.cube.aggregate.Splitter;
+import skycube.site.Records;
+
+/** Reads one view over one span, as of a snapshot, from wherever its totals are. Safe for any thread. */
+final class Reader {
+    /** @param isAbandoned lets the work stop early, by throwing */
+    record Ask(BoundView view, Span span, Snapshot snapshot, BooleanSupplier isAbandoned) {}
+
+    private final Supplier<Records> records;
+    private final ViewPanes panes;
+    private final StandingRollUp standing;
+    private final Scanner scanner;
+
+    Reader(Supplier<Records> records, ViewPanes panes, StandingRollUp standing, Scanner scanner) {
+        this.records = records;
+        this.panes = panes;
+        this.standing = standing;
+        this.scanner = scanner;
+    }
+
+    /** Whether the answer is known to be empty without reading anything. */
+    boolean isEmpty(Ask ask) {
+        return ask.view.view().filter().equals(Filter.NONE) || extent(ask).isEmpty();
+    }
+
+    /** The sealed slices that reading would have to scan the records for. */
+    List<Long> sealedGaps(Ask ask) {
+        return cover(ask).gaps().stream()
+                .filter(slice -> slice < ask.snapshot.sealedBefore())
+                .toList();
+    }
+
+    /** @throws TooCostlyException if they outgrow {@code maxBytes} */
+    Partial totals(Ask ask, long maxBytes) {
+        return gather(ask, Part.TOTALS, () -> Partial.empty(ask.view.view().shape()), (partial, chunk) -> {
+            Chunk.addTotals(chunk.totals(), partial);
+            if (partial.memoryBytes() > maxBytes) {
+                throw new TooCostlyException(partial.size());
+            }
+        });
+    }
+
+    List<Split> splits(Ask ask, List<Range> ranges) {
+        return gather(ask, Part.VALUES, () -> new Splitter(ranges), (splitter, chunk) -> splitter.add(chunk.values()))
+                .splits();
+    }
+
+    /** Each failed attempt rules out a pane, so the attempts end, at worst with a scan of the records. */
+    private <T> T gather(Ask ask, Part part, Supplier<T> empty, BiConsumer<T, Chunk> add) {
+        while (true) {
+            T gathered = empty.get();
+            try {
+                read(ask, part, chunk -> add.accept(gathered, chunk));
+                return gathered;
+            } catch (LostPaneException _) {
+                // Part of the pane may have been counted, so start from nothing.
+            }
+        }
+    }
+
+    private void read(Ask ask, Part part, Consumer<Chunk> reader) {
+        Cover cover = cover(ask);
+        for (Source source : cover.sources()) {
+            Scanner.requireWanted(ask.isAbandoned);
+            source.read(part, reader);
+        }
+        for (Span gap : cover.gapSpans()) {
+            var scan = new Scanner.Scan(gap, ask.snapshot.position(), ask.isAbandoned);
+            scanner.chunks(scan, List.of(ask.view), (_, chunk) -> reader.accept(chunk));
+        }
+    }
+
+    private Cover cover(Ask ask) {
+        Cover.Shelf memory = span -> span.length() == Span.SLICE_MILLIS
+                ? ask.snapshot
+                        .held(ask.view, span.start())
+                        .map(chunks -> (_, reader) -> chunks.get().forEach(reader))
+                : Optional.empty();
+        return Cover.of(
+                extent(ask),
+                List.of(panes.shelf(ask.view, ask.snapshot), memory, standing.shelf(ask.view, ask.snapshot)));
+    }
+
+    private Cover.Extent extent(Ask ask) {
+        return Cover.Extent.of(ask.span, ask.snapshot, records.get());
+    }
+}

@@ -1,0 +1,169 @@
+package skycube.site.views;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import skycube.cube.Span;
+import skycube.site.Records;
+
+/**
+ * The panes of the views that are kept: written for each sealed slice, computed again where they lack, rolled up to
+ * minutes and hours, and deleted when no window is likely to need them. Safe for any thread.
+ */
+final class ViewPanes {
+    /** Slices outlast an outage of four times the promised one. Minutes and hours outlast the longest window. */
+    private static final Map<Grain, Duration> RETENTION = Map.of(
+            Grain.SLICE, Duration.ofHours(2), Grain.MINUTE, Duration.ofHours(26), Grain.HOUR, Duration.ofHours(50));
+
+    /** An old span's pane was computed again because somebody is about to read it. */
+    private static final Duration LEAST_LIFE = Duration.ofMinutes(10);
+
+    private final Panes panes;
+    private final Scanner scanner;
+    private final Supplier<Records> records;
+    private final Supplier<List<BoundView>> kept;
+    private final long scratchBytes;
+
+    /** Whoever computes a slice holds its lock, so that others wait for the result instead of scanning too. */
+    private final List<Object> sliceLocks =
+            Stream.generate(Object::new).limit(64).toList();
+
+    /** Minutes with a slice, and hours with a minute, that was written since they were last rolled up. */
+    private final NavigableSet<Span> staleMinutes = new ConcurrentSkipListSet<>();
+
+    private final NavigableSet<Span> staleHours = new ConcurrentSkipListSet<>();
+
+    ViewPanes(SiteCube.Parts parts, Scanner scanner, Supplier<List<BoundView>> kept) {
+        this.panes = new Panes(parts, "views", false);
+        this.scanner = scanner;
+        this.records = parts.records();
+        this.kept = kept;
+        this.scratchBytes = parts.settings().scratchBytes();
+    }
+
+    Panes files() {
+        return panes;
+    }
+
+    Cover.Shelf shelf(BoundView view, Snapshot snapshot) {
+        return span -> span.end() <= snapshot.sealedBefore() ? panes.find(view, span) : Optional.empty();
+    }
+
+    /** Writes what memory holds of a slice that has just been sealed. After a restart, the pane may be there already. */
+    void write(long slice, Snapshot snapshot) {
+        Span span = Grain.SLICE.around(slice);
+        synchronized (lockOf(slice)) {
+            List<BoundView> views = lacking(kept.get(), span);
+            if (!requireNonNull(snapshot.slices().get(slice)).isWhole()) {
+                compute(span, views, snapshot);
+                return;
+            }
+            List<BoundView> held = views.stream()
+                    .filter(view -> snapshot.held(view, slice).isPresent())
+                    .toList();
+            write(
+                    span,
+                    held,
+                    snapshot,
+                    writer -> held.forEach(view ->
+                            snapshot.held(view, slice).orElseThrow().get().forEach(chunk -> writer.add(view, chunk))));
+        }
+    }
+
+    /**
+     * Computes a sealed slice that a view lacks, and in the same scan every kept view that is about to miss it too. Those
+     * that have it within a longer pane are spared, unless the asker does as well: then short windows are being read.
+     */
+    void repair(BoundView asker, long slice, Snapshot snapshot) {
+        Span span = Grain.SLICE.around(slice);
+        synchronized (lockOf(slice)) {
+            if (panes.find(asker, span).isEmpty()) {
+                boolean sparesNone = isInLongerPane(asker, slice, snapshot);
+                Stream<BoundView> others = lacking(kept.get(), span).stream()
+                        .filter(view ->
+                                view.id() != asker.id() && (sparesNone || !isInLongerPane(view, slice, snapshot)));
+                compute(span, Stream.concat(Stream.of(asker), others).toList(), snapshot);
+            }
+        }
+    }
+
+    /** One thread at a time may call this. */
+    void rollUp(Snapshot snapshot) {
+        for (var stale : List.of(staleMinutes, staleHours)) {
+            while (!stale.isEmpty() && stale.first().end() <= snapshot.settledBefore()) {
+                rollUp(stale.removeFirst(), snapshot);
+            }
+        }
+    }
+
+    void expire(long sealedBefore) {
+        panes.deleteIf(pane -> pane.writtenAt() + LEAST_LIFE.toMillis() <= sealedBefore
+                && pane.span().end()
+                                + requireNonNull(RETENTION.get(Grain.of(pane.span())))
+                                        .toMillis()
+                        <= sealedBefore);
+    }
+
+    /** Takes the views whose shorter panes cover the span. The others are left to be repaired if anybody asks. */
+    private void rollUp(Span span, Snapshot snapshot) {
+        var extent = Cover.Extent.of(span, snapshot, records.get());
+        var sources = new HashMap<Long, List<Source>>();
+        var views = new ArrayList<BoundView>();
+        for (BoundView view : lacking(kept.get(), span)) {
+            Cover.whole(extent, shelf(view, snapshot)).ifPresent(found -> {
+                views.add(view);
+                sources.put(view.id(), found);
+            });
+        }
+        write(
+                span,
+                views,
+                snapshot,
+                writer -> views.forEach(
+                        view -> writer.addMerged(view, requireNonNull(sources.get(view.id())), scratchBytes)));
+    }
+
+    private void compute(Span slice, List<BoundView> views, Snapshot snapshot) {
+        write(
+                slice,
+                views,
+                snapshot,
+                writer -> scanner.chunks(new Scanner.Scan(slice, snapshot.position()), views, writer::add));
+    }
+
+    private void write(Span span, List<BoundView> views, Snapshot snapshot, Consumer<PaneWriter> filling) {
+        if (views.isEmpty()) {
+            return;
+        }
+        panes.write(span, views, snapshot.sealedBefore(), filling);
+        switch (Grain.of(span)) {
+            case SLICE -> staleMinutes.add(Grain.MINUTE.around(span.start()));
+            case MINUTE -> staleHours.add(Grain.HOUR.around(span.start()));
+            case HOUR -> {}
+        }
+    }
+
+    private List<BoundView> lacking(List<BoundView> views, Span span) {
+        return views.stream().filter(view -> panes.find(view, span).isEmpty()).toList();
+    }
+
+    private boolean isInLongerPane(BoundView view, long slice, Snapshot snapshot) {
+        return Stream.of(Grain.MINUTE, Grain.HOUR)
+                .anyMatch(
+                        grain -> shelf(view, snapshot).find(grain.around(slice)).isPresent());
+    }
+
+    private Object lockOf(long slice) {
+        return sliceLocks.get(Math.floorMod(slice / Span.SLICE_MILLIS, sliceLocks.size()));
+    }
+}

@@ -1,0 +1,103 @@
+package skycube.site.views;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import skycube.cube.Batch;
+import skycube.cube.Booked;
+import skycube.cube.Partial;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.site.log.state.MemoryRecords;
+
+/** A cube with a log in memory and an oracle beside it. Its tasks wait until the test lets them run. */
+final class Rig {
+    static final long START = 1_799_002_800_000L;
+
+    final MemoryRecords records = new MemoryRecords();
+    final Oracle oracle = new Oracle();
+    final MemoryPaneStore panes = new MemoryPaneStore();
+    final List<Runnable> tasks = new ArrayList<>();
+    SiteCube cube;
+    long position = 1;
+    long sealedBefore = START;
+
+    private final CubeSettings settings;
+    private Executor executor = tasks::add;
+    private PaneStore store = panes;
+
+    Rig(CubeSettings settings) {
+        this.settings = settings;
+        records.seal(position, sealedBefore, 0);
+        restart();
+    }
+
+    /** Roomy, and without a standing roll-up, so that a test can count the scans. */
+    static CubeSettings plain() {
+        return CubeSettings.defaults().withLimits(1 << 28, 3).withRetention(Duration.ZERO, Duration.ZERO);
+    }
+
+    Rig on(Executor executor, PaneStore store) {
+        this.executor = executor;
+        this.store = store;
+        restart();
+        return this;
+    }
+
+    void restart() {
+        tasks.clear();
+        cube = new SiteCube(new SiteCube.Parts(Schema.CDN, Oracle.PLACE, () -> records, store, executor, settings));
+        cube.onReset(position, sealedBefore);
+    }
+
+    void add(Batch batch) {
+        cube.onBatch(addUnheard(batch));
+    }
+
+    Booked addUnheard(Batch batch) {
+        var booked = new Booked(++position, sealedBefore, batch);
+        records.add(booked);
+        oracle.add(booked);
+        return booked;
+    }
+
+    void seal(long before, long keptFrom) {
+        sealUnheard(before, keptFrom);
+        cube.onSeal(position, before);
+    }
+
+    void sealUnheard(long before, long keptFrom) {
+        sealedBefore = before;
+        records.seal(++position, before, keptFrom);
+    }
+
+    void runTasks() {
+        while (!tasks.isEmpty()) {
+            tasks.removeFirst().run();
+        }
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        runTasks();
+        return future.orTimeout(1, TimeUnit.MINUTES).join();
+    }
+
+    void assertTotals(Partial partial, View view, Span span, long through) {
+        assertThat(Oracle.tables(partial))
+                .as("%s over %s through %d", view.canonical(), span, through)
+                .isEqualTo(Oracle.tables(view, oracle.records(span, 0, through)));
+    }
+
+    /** Cuts first, so that the load is as of now. */
+    void assertLoads(View view, Span span) {
+        runTasks();
+        long through = cube.cut().position();
+        assertTotals(await(cube.load(view, span)), view, span, through);
+    }
+}
