@@ -1,14 +1,14 @@
 package skycube.site.views;
 
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.cube.Booked;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Aggregator;

@@ -102,11 +102,7 @@ final class Loads {
                                         ask.span(),
                                         failure.toString());
                             }
-                            repair(
-                                    ask,
-                                    failure == null ? gaps.subList(count, gaps.size()) : List.of(),
-                                    lane,
-                                    then);
+                            repair(ask, failure == null ? gaps.subList(count, gaps.size()) : List.of(), lane, then);
                         },
                         lane);
     }

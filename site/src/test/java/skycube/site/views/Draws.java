@@ -15,8 +15,8 @@ import skycube.cube.Fold;
 import skycube.cube.Name;
 import skycube.cube.Range;
 import skycube.cube.Schema;
-import skycube.cube.View.Measure;
 import skycube.cube.View;
+import skycube.cube.View.Measure;
 
 /** Random records and views over few values, chosen to be awkward, so that they often meet. */
 final class Draws {
@@ -24,8 +24,10 @@ final class Draws {
             List.of("a.b.com", "c.b.com", "b.com", "", "é.b.de", "x\0y.\1.z", "😀.a.a.a", "\uffff", "api.c.de");
     private static final List<String> PATHS = List.of("/", "/a/b.ts", "/a/c.ts", "/é/😀", "/a", "", "b/a/b/a", "/%/_");
     private static final List<String> OTHER_TEXTS = List.of("fra", "europe", "asia", "b.de", "/é");
-    private static final List<String> PATTERN_PARTS = List.of("%", "%", "%", "_", "a", "b", ".", "/", "é", "😀", "com", ".ts", "e");
-    private static final List<Long> STATUSES = List.of(200L, 200L, 206L, 404L, 500L, 503L, 0L, 70_000L, Column.MAX_INTEGER);
+    private static final List<String> PATTERN_PARTS =
+            List.of("%", "%", "%", "_", "a", "b", ".", "/", "é", "😀", "com", ".ts", "e");
+    private static final List<Long> STATUSES =
+            List.of(200L, 200L, 206L, 404L, 500L, 503L, 0L, 70_000L, Column.MAX_INTEGER);
 
     private final RandomGenerator random;
 
@@ -48,9 +50,12 @@ final class Draws {
     View view() {
         return new View(
                 maybeFilter(),
-                some(3, () -> anyColumn("domain path status parent_domain section status_class")).distinct().toList(),
+                some(3, () -> anyColumn("domain path status parent_domain section status_class"))
+                        .distinct()
+                        .toList(),
                 Stream.concat(Stream.of(Measure.RECORDS), some(3, this::total)).toList(),
-                some(2, () -> new View.Distribution(anyColumn("latency_us latency_us bytes status"), maybeFilter())).toList());
+                some(2, () -> new View.Distribution(anyColumn("latency_us latency_us bytes status"), maybeFilter()))
+                        .toList());
     }
 
     /** Around a value that is likely to occur: its bucket, part of that, or far more. */
@@ -76,7 +81,8 @@ final class Draws {
 
     private Measure total() {
         Fold fold = pick(List.of(Fold.values()));
-        return new Measure(fold, fold == Fold.COUNT ? null : anyColumn("bytes bytes latency_us status_class"), maybeFilter());
+        return new Measure(
+                fold, fold == Fold.COUNT ? null : anyColumn("bytes bytes latency_us status_class"), maybeFilter());
     }
 
     private Filter maybeFilter() {

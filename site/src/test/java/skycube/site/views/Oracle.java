@@ -39,7 +39,8 @@ final class Oracle {
                 case "status" -> status;
                 case "bytes" -> bytes;
                 case "latency_us" -> latency;
-                case "parent_domain" -> domain.indexOf('.') == domain.lastIndexOf('.') ? domain : domain.substring(domain.indexOf('.') + 1);
+                case "parent_domain" ->
+                    domain.indexOf('.') == domain.lastIndexOf('.') ? domain : domain.substring(domain.indexOf('.') + 1);
                 case "section" -> secondSlash < 0 ? path : path.substring(0, secondSlash);
                 case "status_class" -> status / 100;
                 case "site" -> PLACE.site();
@@ -76,14 +77,24 @@ final class Oracle {
     /** The groups, then each histogram, in the form of {@link #tables(Partial)}. */
     static List<Map<Name, List<Long>>> tables(View view, List<Saved> records) {
         var tables = new ArrayList<Map<Name, List<Long>>>(List.of(new TreeMap<>()));
-        groups(view, records).forEach((group, members) -> tables.getFirst()
-                .put(group, view.measures().stream().map(measure -> total(measure, members)).toList()));
+        groups(view, records)
+                .forEach((group, members) -> tables.getFirst()
+                        .put(
+                                group,
+                                view.measures().stream()
+                                        .map(measure -> total(measure, members))
+                                        .toList()));
         for (View.Distribution distribution : view.distributions()) {
             var histogram = new TreeMap<Name, List<Long>>();
-            groups(view, records).forEach((group, members) -> values(distribution, members).forEach(value -> histogram.merge(
-                    new Name(new Key().encoded(group.bytes(), 0, group.bytes().length).integer(Buckets.of(value)).toArray()),
-                    List.of(1L),
-                    (count, _) -> List.of(count.getFirst() + 1))));
+            groups(view, records)
+                    .forEach((group, members) -> values(distribution, members)
+                            .forEach(value -> histogram.merge(
+                                    new Name(new Key()
+                                            .encoded(group.bytes(), 0, group.bytes().length)
+                                            .integer(Buckets.of(value))
+                                            .toArray()),
+                                    List.of(1L),
+                                    (count, _) -> List.of(count.getFirst() + 1))));
             tables.add(histogram);
         }
         return tables;
@@ -93,9 +104,12 @@ final class Oracle {
         return Stream.concat(Stream.of(partial.groups()), partial.histograms().stream())
                 .map(cells -> {
                     Map<Name, List<Long>> table = new TreeMap<>();
-                    IntStream.range(0, cells.size()).forEach(row -> table.put(
-                            new Name(cells.keys().get(row)),
-                            IntStream.range(0, cells.width()).mapToObj(measure -> cells.get(row, measure)).toList()));
+                    IntStream.range(0, cells.size())
+                            .forEach(row -> table.put(
+                                    new Name(cells.keys().get(row)),
+                                    IntStream.range(0, cells.width())
+                                            .mapToObj(measure -> cells.get(row, measure))
+                                            .toList()));
                     return table;
                 })
                 .toList();
@@ -103,7 +117,9 @@ final class Oracle {
 
     static Split split(View view, List<Saved> records, Range range) {
         var counts = new TreeMap<Long, Long>();
-        values(view.distributions().get(range.distribution()), groups(view, records).getOrDefault(range.group(), List.of()))
+        values(
+                        view.distributions().get(range.distribution()),
+                        groups(view, records).getOrDefault(range.group(), List.of()))
                 .filter(value -> range.low() <= value && value <= range.high())
                 .forEach(value -> counts.merge(value, 1L, Long::sum));
         return Split.of(range, counts);
@@ -145,11 +161,16 @@ final class Oracle {
             case Filter.And(var terms) -> terms.stream().allMatch(term -> passes(term, record));
             case Filter.Or(var terms) -> terms.stream().anyMatch(term -> passes(term, record));
             case Filter.Not(var term) -> !passes(term, record);
-            case Filter.Between(var column, long low, long high) -> low <= (Long) record.get(column) && (Long) record.get(column) <= high;
+            case Filter.Between(var column, long low, long high) ->
+                low <= (Long) record.get(column) && (Long) record.get(column) <= high;
             case Filter.In(var column, var values) -> values.contains(record.get(column));
             case Filter.Before(var column, var limit, boolean orEqual) ->
-                Arrays.compare(((String) record.get(column)).codePoints().toArray(), limit.codePoints().toArray()) < (orEqual ? 1 : 0);
-            case Filter.Like(var column, var pattern) -> like(pattern).matcher((String) record.get(column)).matches();
+                Arrays.compare(
+                                ((String) record.get(column)).codePoints().toArray(),
+                                limit.codePoints().toArray())
+                        < (orEqual ? 1 : 0);
+            case Filter.Like(var column, var pattern) ->
+                like(pattern).matcher((String) record.get(column)).matches();
         };
     }
 

@@ -49,7 +49,8 @@ class RandomHistoryTest {
     void everyCutLoadSplitAndLookAgreesWithTheRecords(long seed) {
         var random = new SplittableRandom(seed);
         long memoryBytes = new Draws(random).pick(List.of(20_000L, 400_000L, 1L << 28));
-        var history = new History(new Rig(CubeSettings.defaults().withLimits(memoryBytes, 1 + random.nextInt(3))), random);
+        var history =
+                new History(new Rig(CubeSettings.defaults().withLimits(memoryBytes, 1 + random.nextInt(3))), random);
         IntStream.range(0, STEPS).forEach(_ -> history.step(true));
         history.finish();
     }
@@ -202,16 +203,18 @@ class RandomHistoryTest {
             continuous = cut.increments().keySet();
             var open = new Span(cut.sealedBefore(), Long.MAX_VALUE);
             assertThat(Arrays.stream(rig.cube.openSlices()).boxed())
-                    .containsExactlyElementsOf(bySlice(rig.oracle.records(open, 0, cut.position())).keySet());
+                    .containsExactlyElementsOf(
+                            bySlice(rig.oracle.records(open, 0, cut.position())).keySet());
         }
 
         private void assertIncrements(View view, long after) {
             var expected = new TreeMap<Long, Object>();
-            bySlice(rig.oracle.records(Aggregator.ALL_TIME, after, cut.position())).forEach((slice, records) -> {
-                if (!Oracle.groups(view, records).isEmpty()) {
-                    expected.put(slice, Oracle.tables(view, records));
-                }
-            });
+            bySlice(rig.oracle.records(Aggregator.ALL_TIME, after, cut.position()))
+                    .forEach((slice, records) -> {
+                        if (!Oracle.groups(view, records).isEmpty()) {
+                            expected.put(slice, Oracle.tables(view, records));
+                        }
+                    });
             var found = new TreeMap<Long, Object>();
             cut.increments().get(view.id()).forEach((slice, partial) -> found.put(slice, Oracle.tables(partial)));
             assertThat(found).as(view.canonical()).isEqualTo(expected);
@@ -230,7 +233,8 @@ class RandomHistoryTest {
             Span span = span();
             Look look = rig.cube.look(view, span);
             assertThat(look.isComplete()).isEqualTo(span.end() <= rig.sealedBefore);
-            assertThat(look.through()).isEqualTo(look.isComplete() ? rig.records.sealPosition(span.end()) : rig.position);
+            assertThat(look.through())
+                    .isEqualTo(look.isComplete() ? rig.records.sealPosition(span.end()) : rig.position);
             rig.runTasks();
             expect(look.load(), view, span, look.through());
             expectSplits(look::split, view, span, look.through());
@@ -243,14 +247,19 @@ class RandomHistoryTest {
             checks.add(() -> rig.assertTotals(rig.await(load), view, span, through));
         }
 
-        private void expectSplits(Function<List<Range>, CompletableFuture<List<Split>>> split, View view, Span span, long through) {
+        private void expectSplits(
+                Function<List<Range>, CompletableFuture<List<Split>>> split, View view, Span span, long through) {
             List<Oracle.Saved> records = rig.oracle.records(span, 0, through);
             List<Name> groups = List.copyOf(Oracle.groups(view, records).keySet());
             if (!groups.isEmpty() && !view.distributions().isEmpty()) {
-                List<Range> ranges = Stream.generate(() -> draws.range(view, groups)).limit(4).toList();
+                List<Range> ranges = Stream.generate(() -> draws.range(view, groups))
+                        .limit(4)
+                        .toList();
                 var splits = split.apply(ranges);
                 checks.add(() -> assertThat(rig.await(splits))
-                        .isEqualTo(ranges.stream().map(range -> Oracle.split(view, records, range)).toList()));
+                        .isEqualTo(ranges.stream()
+                                .map(range -> Oracle.split(view, records, range))
+                                .toList()));
             }
         }
 
@@ -263,7 +272,8 @@ class RandomHistoryTest {
 
         private static SortedMap<Long, List<Oracle.Saved>> bySlice(List<Oracle.Saved> records) {
             return records.stream()
-                    .collect(Collectors.groupingBy(record -> Span.sliceOf(record.time()), TreeMap::new, Collectors.toList()));
+                    .collect(Collectors.groupingBy(
+                            record -> Span.sliceOf(record.time()), TreeMap::new, Collectors.toList()));
         }
     }
 }

@@ -3,11 +3,11 @@ package skycube.site.views;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import skycube.cube.Batch;
 import skycube.cube.Booked;
 import skycube.cube.Partial;
