@@ -1,6 +1,10 @@
 package skycube.lab.traffic;
 
+import java.util.List;
 import skycube.cube.Batch;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Column;
+import skycube.cube.Schema;
 
 /** An endless run of requests. One thread at a time may use it. */
 public interface Source {
@@ -9,10 +13,17 @@ public interface Source {
 
     /** That many records of {@link Schema#CDN}, with times spread evenly from {@code fromMillis} to before the end. */
     default Batch batch(int count, long fromMillis, long toMillis) {
-        var batch = new BatchBuilder(count);
+        var batch = new BatchBuilder(Schema.CDN);
+        List<Column.Field> fields = Schema.CDN.fields();
         for (int index = 0; index < count; index++) {
             long time = fromMillis + (toMillis - fromMillis) * index / count;
-            batch.add(time, next(time));
+            Request request = next(time);
+            batch.text(fields.get(0), request.domain(), 0, request.domain().length)
+                    .text(fields.get(1), request.path(), 0, request.path().length)
+                    .integer(fields.get(2), request.status())
+                    .integer(fields.get(3), request.bytes())
+                    .integer(fields.get(4), request.latencyMicros())
+                    .end(time);
         }
         return batch.build();
     }

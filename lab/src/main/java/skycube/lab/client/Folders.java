@@ -1,0 +1,75 @@
+package skycube.lab.client;
+
+import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.app.Failure;
+
+/** The folders that runs leave their files in. */
+public final class Folders {
+    public static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
+
+    private Folders() {}
+
+    /** The named folder, which must be new or empty, or else a temporary one. */
+    public static Path fresh(@Nullable Path named, String prefix) throws IOException {
+        if (named == null) {
+            return Files.createTempDirectory(prefix);
+        }
+        if (!find(named, "").isEmpty()) {
+            throw new Failure(named + " is not empty; name a new folder");
+        }
+        return Files.createDirectories(named);
+    }
+
+    /** The files anywhere under the folder whose names end so. */
+    public static List<Path> find(Path folder, String suffix) throws IOException {
+        if (Files.notExists(folder)) {
+            return List.of();
+        }
+        var found = new ArrayList<Path>();
+        Files.walkFileTree(folder, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                if (file.toString().endsWith(suffix)) {
+                    found.add(file);
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            /** A running node's files come and go. */
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException gone) {
+                return FileVisitResult.CONTINUE;
+            }
+        });
+        return found.stream().sorted().toList();
+    }
+
+    public static Path findOne(Path folder, String name) throws IOException {
+        List<Path> found = find(folder, name);
+        if (found.size() != 1) {
+            throw new Failure("expected one " + name + " under " + folder + ", found " + found);
+        }
+        return found.getFirst();
+    }
+
+    /** Deletes the folder with all that is in it, if it exists. */
+    public static void delete(Path folder) throws IOException {
+        if (Files.exists(folder)) {
+            try (Stream<Path> files = Files.walk(folder)) {
+                for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(file);
+                }
+            }
+        }
+    }
+}
