@@ -1,0 +1,133 @@
+package skycube.lab.audit;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.lab.client.Api;
+import skycube.lab.client.Clients;
+import skycube.lab.client.Folders;
+import skycube.lab.client.Standing;
+import skycube.lab.load.Receipt;
+import skycube.lab.load.ReceiptFile;
+import skycube.wire.Layout;
+
+/**
+ * Audits the final answers of some queries for the windows inside one span.
+ *
+ * @param patience how long each step waits for them to become final
+ * @param scratch where DuckDB may keep about 20 bytes a record meanwhile
+ */
+public record Audit(
+        Clients clients, List<Standing> queries, Span span, Duration patience, Path scratch, Findings findings) {
+    /**
+     * In one step, with the records of all sites brought here.
+     *
+     * @param folder if it holds receipts or a recording, the records and the sampled answers are checked too
+     */
+    public void whole(Path folder) throws IOException, SQLException, InterruptedException {
+        Finals finals = finals(clients.hubs());
+        finals.await(queries, span);
+        SortedMap<String, List<Receipt>> receipts = ReceiptFile.readAll(folder);
+        try (var truth = new Truth(clients.topology().schema(), scratch)) {
+            for (String site : clients.siteNames()) {
+                fetch(truth, site, Optional.ofNullable(receipts.get(site)));
+            }
+            var answers = new Answers(truth, findings);
+            finals.read(queries, span, answers::checkFinal);
+            if (Files.exists(folder.resolve(Event.FILE_NAME))) {
+                checkSamples(answers, folder.resolve(Event.FILE_NAME), receipts.values());
+            }
+        }
+        requireSome(findings.counted(Answers.FINALS_CHECKED));
+    }
+
+    /** The first of two steps, at a site. It checks the receipts, if the folder has them, and leaves a {@link Reduction}. */
+    public void reduce(String site, Path folder) throws IOException, SQLException, InterruptedException {
+        Finals finals = finals(
+                List.of(clients.node(clients.topology().site(site).layout().home())));
+        finals.await(queries, span);
+        Path receipts = folder.resolve(site + ReceiptFile.SUFFIX);
+        try (var truth = new Truth(clients.topology().schema(), scratch)) {
+            fetch(truth, site, Files.exists(receipts) ? Optional.of(ReceiptFile.read(receipts)) : Optional.empty());
+            var reduction = new Reduction(truth, site);
+            finals.readFirstPages(queries, span, reduction::add);
+            reduction.write(Files.createDirectories(folder).resolve(site + Reduction.SUFFIX));
+        }
+    }
+
+    /** The hubs' side of the first step. It compares their answers whole, and leaves a {@link ClaimFile}. */
+    public void claims(Path folder) throws IOException, SQLException, InterruptedException {
+        try (var file = new ClaimFile(folder.resolve(ClaimFile.NAME))) {
+            finals(clients.hubs()).read(queries, span, file::add);
+        }
+    }
+
+    /** The second step, which needs only the files that the first left, anywhere under the folder. */
+    public static void merge(Schema schema, Path folder, Path scratch, Findings findings)
+            throws IOException, SQLException {
+        List<Claim> claims = ClaimFile.read(Folders.findOne(folder, ClaimFile.NAME));
+        try (var merger = new Merger(schema, folder, scratch, findings)) {
+            for (Claim claim : claims) {
+                merger.check(claim);
+            }
+        }
+        if (claims.isEmpty()) {
+            findings.violation("nothing-checked", "no final answer was claimed");
+        }
+    }
+
+    private Finals finals(List<Api> hubs) {
+        return new Finals(hubs, patience, findings);
+    }
+
+    private void fetch(Truth truth, String site, Optional<List<Receipt>> receipts)
+            throws IOException, SQLException, InterruptedException {
+        Layout.Site layout = clients.topology().site(site).layout();
+        if (layout.existsIn(span)) {
+            var existing = new Span(Math.max(span.start(), layout.since()), Math.min(span.end(), layout.until()));
+            truth.fetch(layout.place(), clients.nodesOf(site), existing);
+            if (receipts.isPresent()) {
+                truth.checkReceipts(site, receipts.get(), existing, findings);
+            }
+        }
+    }
+
+    /** A sample can be checked if all of its window that had any traffic lies in the span. */
+    private void checkSamples(Answers answers, Path recording, Collection<List<Receipt>> receipts)
+            throws IOException, SQLException {
+        var samples = new ArrayList<Event.Sample>();
+        var followed = new ArrayList<Standing>();
+        Event.read(recording, event -> {
+            if (event instanceof Event.Begun begun) {
+                followed.addAll(begun.queries());
+            } else if (event instanceof Event.Sample sample) {
+                samples.add(sample);
+            }
+        });
+        List<Receipt> all = receipts.stream().flatMap(List::stream).toList();
+        long first = all.stream().mapToLong(Receipt::firstBookedMillis).min().orElse(Long.MIN_VALUE);
+        long last = all.stream().mapToLong(Receipt::lastBookedMillis).max().orElse(Long.MAX_VALUE);
+        for (Event.Sample sample : samples) {
+            Standing query = followed.get(sample.query());
+            Span window = query.window(sample.answer().at("/window/start").asLong());
+            if (span.contains(Math.max(window.start(), first)) && span.contains(Math.min(window.end() - 1, last))) {
+                answers.checkOpen(query, sample.answer());
+            }
+        }
+    }
+
+    private void requireSome(long checked) {
+        if (checked == 0) {
+            findings.violation("nothing-checked", "no final answer lies inside " + span);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package skycube.lab.audit;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import skycube.lab.client.Api;
+import skycube.lab.client.LineFile;
+import skycube.lab.client.Standing;
+
+/** One line of a recording, which is a {@link LineFile} of JSON. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+@JsonSubTypes({
+    @Type(Event.Begun.class),
+    @Type(Event.Seen.class),
+    @Type(Event.Sample.class),
+    @Type(Event.Broken.class),
+    @Type(Event.Ended.class)
+})
+public sealed interface Event {
+    String FILE_NAME = "recording.ndjson.zst";
+
+    /** The first line. The others name hubs, queries and sites by their places in these lists. */
+    record Begun(List<String> hubs, List<Standing> queries, List<String> sites) implements Event {}
+
+    /**
+     * An answer came.
+     *
+     * @param width the widest bounds of a whole number on the first page, in ten-thousandths of the upper bound
+     * @param through for each site, the position covered, or {@link #MISSING} or {@link #RULED_OUT}
+     */
+    record Seen(long millis, int hub, int query, long start, State state, int width, long[] through) implements Event {
+        static final long MISSING = -1;
+        static final long RULED_OUT = -2;
+    }
+
+    enum State {
+        DEGRADED,
+        EXACT,
+        FINAL
+    }
+
+    /** An open answer, kept to be compared with the truth. */
+    record Sample(int query, JsonNode answer) implements Event {}
+
+    /** A violation that the recorder found by itself. */
+    record Broken(String kind, String evidence) implements Event {}
+
+    /** The last line. Until then, silence means that the hubs sent nothing. */
+    record Ended(long millis) implements Event {}
+
+    static void read(Path file, Consumer<Event> reader) throws IOException {
+        LineFile.read(file, line -> reader.accept(Api.JSON.readValue(line, Event.class)));
+    }
+}

@@ -1,0 +1,115 @@
+package skycube.lab.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import skycube.cube.Span;
+import skycube.lab.client.Api;
+import skycube.lab.client.Standing;
+import skycube.lab.client.Wait;
+
+/** Reads final answers from the hubs, waiting for them if it must, and checks that the hubs agree. */
+public final class Finals {
+    private static final int PAGE_ROWS = 100_000;
+
+    private final List<Api> hubs;
+    private final long deadlineMillis;
+    private final Findings findings;
+
+    public interface Reader {
+        void accept(Claim claim) throws IOException, SQLException;
+    }
+
+    public Finals(List<Api> hubs, Duration patience, Findings findings) {
+        this.hubs = hubs;
+        this.findings = findings;
+        deadlineMillis = System.currentTimeMillis() + patience.toMillis();
+    }
+
+    /** Waits until every window inside the span is final at every hub, and returns those for which its patience ended. */
+    public List<String> await(List<Standing> queries, Span span) throws InterruptedException {
+        var failures = new ArrayList<String>();
+        for (Standing query : queries) {
+            for (Span window : query.windowsWithin(span)) {
+                for (Api hub : hubs) {
+                    awaitFinal(hub, query, window).ifPresent(failures::add);
+                }
+            }
+        }
+        return failures;
+    }
+
+    /** The same, where each of those is a violation. */
+    public void require(List<Standing> queries, Span span) throws InterruptedException {
+        await(queries, span).forEach(why -> findings.violation("never-final", why));
+    }
+
+    /** Hands over each final answer inside the span, whole. */
+    public void read(List<Standing> queries, Span span, Reader reader)
+            throws IOException, SQLException, InterruptedException {
+        for (Standing query : queries) {
+            for (Span window : query.windowsWithin(span)) {
+                var claims = new ArrayList<Claim>();
+                for (Api hub : hubs) {
+                    Optional<String> failure = awaitFinal(hub, query, window);
+                    failure.ifPresent(why -> findings.violation("never-final", why));
+                    if (failure.isEmpty()) {
+                        claims.add(whole(hub, query, window));
+                    }
+                }
+                if (!claims.isEmpty()) {
+                    if (!claims.getFirst().equals(claims.getLast())) {
+                        findings.violation("hubs-differ", claims.getFirst().label());
+                    }
+                    reader.accept(claims.getFirst());
+                }
+            }
+        }
+    }
+
+    /** Hands over only the first page of each, from the first hub, and passes over those that are not final. */
+    public void readFirstPages(List<Standing> queries, Span span, Reader reader)
+            throws IOException, SQLException, InterruptedException {
+        Api hub = hubs.getFirst();
+        for (Standing query : queries) {
+            for (Span window : query.windowsWithin(span)) {
+                if (awaitFinal(hub, query, window).isEmpty()) {
+                    JsonNode page = hub.read(query.path(window.start(), Thinning.pageRows(Select.parse(query.sql()))));
+                    reader.accept(Claim.of(
+                            query, window, page, page.path("rows").valueStream().toList()));
+                }
+            }
+        }
+    }
+
+    private Optional<String> awaitFinal(Api hub, Standing query, Span window) throws InterruptedException {
+        try {
+            Wait.until(
+                    "%s@%d to be final at %s".formatted(query.name(), window.start(), hub.name()),
+                    Duration.ofMillis(Math.max(0, deadlineMillis - System.currentTimeMillis())),
+                    () -> hub.read(query.path(window.start(), 0)).path("final").asBoolean());
+            return Optional.empty();
+        } catch (IOException inVain) {
+            return Optional.of(String.valueOf(inVain.getMessage()));
+        }
+    }
+
+    private static Claim whole(Api hub, Standing query, Span window) throws IOException, InterruptedException {
+        String path = query.path(window.start(), PAGE_ROWS);
+        JsonNode page = hub.read(path);
+        var rows = new ArrayList<JsonNode>();
+        page.path("rows").forEach(rows::add);
+        while (page.hasNonNull("cursor")) {
+            page = hub.read(path + "&cursor="
+                    + java.net.URLEncoder.encode(page.path("cursor").asText(), UTF_8));
+            page.path("rows").forEach(rows::add);
+        }
+        return Claim.of(query, window, page, rows);
+    }
+}

@@ -1,0 +1,193 @@
+package skycube.lab.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import skycube.lab.client.Api;
+import skycube.lab.client.Clients;
+import skycube.lab.client.LineFile;
+import skycube.lab.client.Standing;
+import skycube.lab.client.Tasks;
+
+/**
+ * Follows queries at every hub, through the hubs' restarts, and records when each answer came and what it covered. Rows
+ * would make a recording too large, so it checks the rules that need them as it goes, and keeps only samples.
+ */
+public final class Recorder implements AutoCloseable {
+    private static final int PAGE_ROWS = 100;
+    private static final int SAMPLE_ROWS = 2_000;
+    private static final long RECONNECT_MILLIS = 250;
+
+    private final List<Api> hubs;
+    private final List<Standing> queries;
+    private final List<String> sites;
+    private final LineFile file;
+    private final Tasks tasks = new Tasks();
+    private final Map<String, Integer> finalHashes = new ConcurrentHashMap<>();
+    private final Map<Event.State, Event.Seen> newest = new ConcurrentHashMap<>();
+
+    /** @param sampleEvery how often to fetch an open answer and keep it */
+    public Recorder(Clients clients, List<Standing> queries, Duration sampleEvery, Path folder) throws IOException {
+        this.queries = queries;
+        hubs = clients.hubs();
+        sites = clients.siteNames();
+        file = new LineFile(folder.resolve(Event.FILE_NAME));
+        add(new Event.Begun(hubs.stream().map(Api::name).toList(), queries, sites));
+        for (int hub = 0; hub < hubs.size(); hub++) {
+            for (int query = 0; query < queries.size(); query++) {
+                tasks.start(new Follower(hub, query)::follow);
+            }
+        }
+        tasks.start(() -> sample(sampleEvery));
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (file) {
+            tasks.close();
+            add(new Event.Ended(System.currentTimeMillis()));
+        }
+    }
+
+    private void add(Event event) throws IOException {
+        file.add(Api.JSON.writeValueAsString(event));
+    }
+
+    private void sample(Duration every) throws IOException, InterruptedException {
+        for (int turn = 0; ; turn++) {
+            Thread.sleep(every);
+            // Degraded answers have more ways to be wrong, so they get two turns in three.
+            Event.Seen seen = turn % 3 == 0 ? null : newest.remove(Event.State.DEGRADED);
+            seen = seen == null ? newest.remove(Event.State.EXACT) : seen;
+            if (seen != null) {
+                JsonNode answer;
+                try {
+                    answer = hubs.get(seen.hub()).read(queries.get(seen.query()).path(seen.start(), SAMPLE_ROWS));
+                } catch (IOException hubIsDown) {
+                    continue;
+                }
+                add(new Event.Sample(seen.query(), answer));
+            }
+        }
+    }
+
+    /** One query's stream at one hub. */
+    private final class Follower {
+        private final int hub;
+        private final int number;
+
+        private final Standing query;
+        private final Select select;
+        private final Map<Long, JsonNode> open = new HashMap<>();
+        private final Set<Long> finalStarts = new HashSet<>();
+        private long oldestOpenMillis;
+
+        Follower(int hub, int number) {
+            this.hub = hub;
+            this.number = number;
+
+            query = queries.get(number);
+            select = Select.parse(query.sql());
+            oldestOpenMillis = query.fromMillis();
+        }
+
+        void follow() throws InterruptedException {
+            while (true) {
+                String path =
+                        "/v1/queries/%s/stream?limit=%d&from=%d".formatted(query.name(), PAGE_ROWS, oldestOpenMillis);
+                try (var lines =
+                        new BufferedReader(new InputStreamReader(hubs.get(hub).open(path), UTF_8))) {
+                    for (String line; (line = lines.readLine()) != null; ) {
+                        if (line.startsWith("data:")) {
+                            onAnswer(System.currentTimeMillis(), Api.JSON.readTree(line.substring("data:".length())));
+                        }
+                    }
+                } catch (IOException hubIsDown) {
+                    // What that costs shows as staleness.
+                }
+                Thread.sleep(RECONNECT_MILLIS);
+            }
+        }
+
+        private void onAnswer(long millis, JsonNode answer) throws IOException {
+            long start = answer.at("/window/start").asLong();
+            String label = query.name() + "@" + start;
+            Event.Seen seen = summary(millis, start, answer);
+            add(seen);
+            newest.put(seen.state(), seen);
+            JsonNode before = open.put(start, answer);
+            Optional<String> regress = before == null ? Optional.empty() : NoRegress.check(select, before, answer);
+            if (regress.isPresent()) {
+                add(new Event.Broken(
+                        "no-regress", label + " at " + hubs.get(hub).name() + ": " + regress.get()));
+            }
+            if (seen.state() == Event.State.FINAL) {
+                onFinal(label, seen, answer);
+            } else if (start < oldestOpenMillis || finalStarts.contains(start)) {
+                add(new Event.Broken(
+                        "final-changed",
+                        label + " is no longer final at " + hubs.get(hub).name()));
+            }
+        }
+
+        private void onFinal(String label, Event.Seen seen, JsonNode answer) throws IOException {
+            int hash = Objects.hash(answer.path("rows"), answer.path("row_count"), Arrays.hashCode(seen.through()));
+            if (finalHashes.computeIfAbsent(label, _ -> hash) != hash) {
+                add(new Event.Broken("final-changed", label + " is now " + answer));
+            }
+            open.remove(seen.start());
+            finalStarts.add(seen.start());
+            while (finalStarts.remove(oldestOpenMillis)) {
+                oldestOpenMillis += query.slideMillis();
+            }
+        }
+
+        private Event.Seen summary(long millis, long start, JsonNode answer) {
+            Set<String> missing =
+                    answer.path("missing").valueStream().map(JsonNode::asText).collect(Collectors.toSet());
+            long[] through = sites.stream()
+                    .mapToLong(site -> answer.path("sites")
+                            .path(site)
+                            .path("through")
+                            .asLong(missing.contains(site) ? Event.Seen.MISSING : Event.Seen.RULED_OUT))
+                    .toArray();
+            Event.State state = answer.path("final").asBoolean()
+                    ? Event.State.FINAL
+                    : answer.path("exact").asBoolean() ? Event.State.EXACT : Event.State.DEGRADED;
+            return new Event.Seen(millis, hub, number, start, state, width(answer), through);
+        }
+
+        /** Only rankings and percentiles: the first page of any other listing holds small groups, by their names. */
+        private int width(JsonNode answer) {
+            boolean isMeasured =
+                    select.ranking().isPresent() || select.aggregates().stream().anyMatch(Aggregate::isPercentile);
+            return (int) Math.round(10_000
+                    * answer.path("rows")
+                            .valueStream()
+                            .filter(_ -> isMeasured)
+                            .flatMap(row -> row.path("_bounds").valueStream())
+                            .mapToDouble(bounds -> bounds.path(1).isNumber()
+                                    ? 1
+                                            - bounds.path(0).asDouble()
+                                                    / Math.max(1, bounds.path(1).asDouble())
+                                    : 1)
+                            .max()
+                            .orElse(0));
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package skycube.lab.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import skycube.cube.Coarsening;
+import skycube.cube.Column;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.lab.client.Api;
+import skycube.lab.load.Receipt;
+
+/** The raw records of some sites over one span of time, in DuckDB. */
+public final class Truth implements AutoCloseable {
+    /** An export is taken in pieces of this size, so that it never lies whole on a disk or in memory as text. */
+    private static final int PIECE_BYTES = 64 << 20;
+
+    private final Schema schema;
+    private final Duck duck;
+
+    public Truth(Schema schema, Path scratch) throws IOException, SQLException {
+        this.schema = schema;
+        duck = new Duck(scratch);
+        duck.execute(schema.columns().stream()
+                .map(column -> '"' + column.name() + "\" " + Duck.type(column))
+                .collect(Collectors.joining(", ", "CREATE TABLE records (position BIGINT, booked BIGINT, ", ")")));
+    }
+
+    /** Takes a site's records from the first of its nodes that gives them all. */
+    public void fetch(Place place, List<Api> nodes, Span span) throws IOException, SQLException, InterruptedException {
+        var failure = new IOException("no node of " + place.site() + " gave its records");
+        for (Api node : nodes) {
+            try (InputStream lines = node.open("/v1/records?from=" + span.start() + "&to=" + span.end())) {
+                add(place, lines);
+                return;
+            } catch (IOException unavailable) {
+                failure.addSuppressed(unavailable);
+                duck.execute("DELETE FROM records WHERE site = " + Duck.quote(place.site()));
+            }
+        }
+        throw failure;
+    }
+
+    /** Adds records in the form of {@code GET /v1/records}. */
+    public void add(Place place, InputStream lines) throws IOException, SQLException {
+        byte[] piece = new byte[PIECE_BYTES];
+        Path file = duck.file("piece.ndjson");
+        for (int length, kept = 0; (length = kept + lines.readNBytes(piece, kept, piece.length - kept)) > 0; ) {
+            int end = length;
+            while (length == piece.length && piece[end - 1] != '\n') {
+                end--;
+            }
+            try (OutputStream out = Files.newOutputStream(file)) {
+                out.write(piece, 0, end);
+            }
+            duck.execute(insertion(place, file));
+            kept = length - end;
+            System.arraycopy(piece, end, piece, 0, kept);
+        }
+    }
+
+    /** Checks that what the site holds in the span is what it gave receipts for: nothing lost, nothing twice. */
+    public void checkReceipts(String site, List<Receipt> receipts, Span span, Findings findings) throws SQLException {
+        var held = new HashMap<Long, Long>();
+        duck.rows("SELECT position, count(*) AS saved FROM records WHERE site = %s GROUP BY ALL"
+                        .formatted(Duck.quote(site)))
+                .forEach(row -> held.put(
+                        row.path("position").asLong(), row.path("saved").asLong()));
+        findings.count(
+                "records recomputed",
+                held.values().stream().mapToLong(count -> count).sum());
+        for (Receipt receipt : receipts) {
+            long count = Objects.requireNonNullElse(held.remove(receipt.position()), 0L);
+            if (span.contains(receipt.firstBookedMillis()) && span.contains(receipt.lastBookedMillis())) {
+                findings.count("receipts checked", 1);
+                if (count != receipt.saved()) {
+                    findings.violation("exactly-once", site + " holds " + count + " records for " + receipt);
+                }
+            }
+        }
+        if (!held.isEmpty()) {
+            findings.violation("exactly-once", site + " holds batches without receipts, by position: " + held);
+        }
+    }
+
+    /** What the query gives over the whole window. */
+    List<JsonNode> rows(Select select, Span window) throws SQLException {
+        return duck.rows(select.over(table(window, "true")));
+    }
+
+    /** What it gives over the records that an answer says it covers. */
+    List<JsonNode> rowsCoveredBy(JsonNode answer, Select select, Span window) throws SQLException {
+        String covered = answer.path("sites")
+                .propertyStream()
+                .map(site -> " OR site = %s AND position <= %d"
+                        .formatted(
+                                Duck.quote(site.getKey()),
+                                site.getValue().required("through").asLong()))
+                .collect(Collectors.joining("", "false", ""));
+        return duck.rows(select.over(table(window, covered)));
+    }
+
+    static String table(Span window, String condition) {
+        return "(FROM records WHERE booked >= %d AND booked < %d AND (%s))"
+                .formatted(window.start(), window.end(), condition);
+    }
+
+    Schema schema() {
+        return schema;
+    }
+
+    Duck duck() {
+        return duck;
+    }
+
+    @Override
+    public void close() throws IOException, SQLException {
+        duck.close();
+    }
+
+    private String insertion(Place place, Path file) {
+        String values = schema.columns().stream()
+                .map(column -> switch (column) {
+                    case Column.Field field -> '"' + field.name() + '"';
+                    case Column.Level level -> coarsened('"' + level.source().name() + '"', level.rule());
+                    case Column.Location location -> Duck.quote(location.of(place));
+                })
+                .collect(Collectors.joining(", "));
+        String types = schema.fields().stream()
+                .map(field -> Duck.quote(field.name()) + ": " + Duck.type(field))
+                .collect(Collectors.joining(", ", "{'position': BIGINT, 'booked': BIGINT, ", "}"));
+        return "INSERT INTO records SELECT position, booked, %s FROM read_ndjson(%s, columns = %s)"
+                .formatted(values, Duck.quote(file), types);
+    }
+
+    /** Written from the contract's words, not by calling the rule, so that a mistake in the rule shows. */
+    private static String coarsened(String column, Coarsening rule) {
+        return switch (rule) {
+            case Coarsening.AfterFirst(char separator) ->
+                "CASE WHEN contains(substr(%1$s, instr(%1$s, %2$s) + 1), %2$s) THEN substr(%1$s, instr(%1$s, %2$s) + 1) ELSE %1$s END"
+                        .formatted(column, Duck.quote(separator));
+            case Coarsening.BeforeSecond(char separator) ->
+                "CASE WHEN contains(%1$s, %2$s) THEN split_part(%1$s, %2$s, 1) || %2$s || split_part(%1$s, %2$s, 2) ELSE %1$s END"
+                        .formatted(column, Duck.quote(separator));
+            case Coarsening.DivideBy(long divisor) -> column + " // " + divisor;
+        };
+    }
+}

@@ -1,0 +1,170 @@
+package skycube.lab.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.lab.client.Api;
+import skycube.lab.client.Standing;
+import skycube.lab.load.Receipt;
+import skycube.lab.traffic.Profile;
+import skycube.lab.traffic.Queries;
+import skycube.lab.traffic.Query;
+import skycube.lab.traffic.Traffic;
+
+/** The audit is trusted to judge, so each of its ways must pass right answers and catch planted wrong ones. */
+class AuditTest {
+    private static final Profile PROFILE = Profile.DEFAULT.withDomains(3_000);
+    private static final List<Place> PLACES =
+            List.of(new Place("fra", "europe"), new Place("ams", "europe"), new Place("gru", "americas"));
+    private static final Span WINDOW = new Span(1_800_000_000_000L, 1_800_000_060_000L);
+    private static final Standing ERRORS = new Standing("errors", Queries.ERRORS.sql(), 60_000, 60_000, 0);
+
+    @TempDir
+    static Path folder;
+
+    private static Truth truth;
+
+    private final Findings findings = new Findings();
+
+    @BeforeAll
+    static void loadRecords() throws Exception {
+        truth = new Truth(Schema.CDN, folder);
+        for (Place place : PLACES) {
+            String lines =
+                    new String(new Traffic(PROFILE, place.site()).lines(30_000, WINDOW.start(), WINDOW.end()), UTF_8);
+            truth.add(
+                    place,
+                    new ByteArrayInputStream(lines.replace("{\"ts\":", "{\"position\":5,\"booked\":")
+                            .getBytes(UTF_8)));
+        }
+    }
+
+    @AfterAll
+    static void dropRecords() throws Exception {
+        truth.close();
+    }
+
+    @Test
+    void twoStepsAgreeWithOneOnTheOperatorsQueries() throws Exception {
+        var claims = new ArrayList<Claim>();
+        for (Query query : Queries.mix(80, PROFILE, PLACES)) {
+            claims.add(claim(query.name(), query.sql()));
+        }
+        claims.add(
+                claim(
+                        "odd",
+                        "SELECT status, min(bytes) FILTER (WHERE path LIKE '%(, FROM %') AS none, count(*) / count(*) FILTER (WHERE status = 200) AS share, percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) / 2 AS half FROM requests GROUP BY status"));
+
+        inTwoSteps(claims);
+
+        assertThat(findings.examples()).isEmpty();
+        assertThat(findings.counted(Merger.CHECKED_WHOLE)).isGreaterThan(70);
+        assertThat(findings.counted(Merger.CHECKED_BY_SAMPLE)).isPositive();
+    }
+
+    @Test
+    void bothWaysCatchAWrongValueAMissingLeaderAndAPercentileThatIsOffByOne() throws Exception {
+        Claim errors = claim("errors", Queries.ERRORS.sql());
+        Claim leaders = claim("leaders", Queries.TOP.sql().replace("100", "101"));
+        List<Claim> wrong = List.of(
+                changed(errors, "requests"),
+                new Claim(
+                        "top",
+                        Queries.TOP.sql(),
+                        WINDOW,
+                        leaders.sites(),
+                        leaders.rows().subList(1, 101)),
+                changed(claim("latency", Queries.LATENCY.sql()), "p99"));
+
+        inTwoSteps(wrong);
+        var inOneStep = new Findings();
+        for (Claim claim : wrong) {
+            new Answers(truth, inOneStep).checkFinal(claim);
+        }
+
+        assertThat(findings.examples()).hasSize(3).allMatch(example -> example.startsWith("final-wrong"));
+        assertThat(inOneStep.examples()).hasSize(3).allMatch(example -> example.startsWith("final-wrong"));
+    }
+
+    @Test
+    void boundsPassOnlyIfTheyHoldTheTruth() throws Exception {
+        JsonNode row = claim("errors", ERRORS.sql()).rows().getFirst();
+        long requests = row.path("requests").asLong();
+        var answers = new Answers(truth, findings);
+
+        answers.checkOpen(ERRORS, degraded(row, requests, 90_000));
+        assertThat(findings.examples()).isEmpty();
+
+        answers.checkOpen(ERRORS, degraded(row, requests + 1, 90_000));
+        answers.checkOpen(ERRORS, degraded(row, requests, 10));
+        assertThat(findings.examples())
+                .extracting(example -> example.split(":")[0])
+                .containsExactly("bounds", "unlisted");
+    }
+
+    @Test
+    void aBatchThatIsShortOrHasNoReceiptIsFound() throws Exception {
+        truth.checkReceipts("fra", List.of(receipt(5, 30_000)), WINDOW, findings);
+        assertThat(findings.examples()).isEmpty();
+
+        truth.checkReceipts("fra", List.of(receipt(5, 30_001)), WINDOW, findings);
+        truth.checkReceipts("fra", List.of(), WINDOW, findings);
+        assertThat(findings.examples()).hasSize(2);
+    }
+
+    private static Receipt receipt(long position, long saved) {
+        return new Receipt(position, WINDOW.start(), WINDOW.end(), 0, 0, 0, saved, 0);
+    }
+
+    private static JsonNode degraded(JsonNode row, long lowestRequests, long unlistedRequests) throws IOException {
+        ObjectNode bounded = row.deepCopy();
+        bounded.withObject("_bounds").withArray("requests").add(lowestRequests).addNull();
+        return Api.JSON.readTree("""
+                {"window": {"start": %d}, "sites": {"fra": {"through": 5}, "ams": {"through": 5}, "gru": {"through": 5}},
+                 "rows": [%s], "unlisted": {"requests": [1, %d]}}""".formatted(WINDOW.start(), bounded, unlistedRequests));
+    }
+
+    private static Claim claim(String name, String sql) throws SQLException {
+        return new Claim(
+                name, sql, WINDOW, PLACES.stream().map(Place::site).toList(), truth.rows(Select.parse(sql), WINDOW));
+    }
+
+    private static Claim changed(Claim claim, String column) {
+        ObjectNode row = (ObjectNode) claim.rows().getFirst();
+        row.put(column, row.path(column).asLong() + 1);
+        return claim;
+    }
+
+    private void inTwoSteps(List<Claim> claims) throws Exception {
+        Path files = Files.createTempDirectory(folder, "run");
+        for (Place place : PLACES) {
+            var reduction = new Reduction(truth, place.site());
+            for (Claim claim : claims) {
+                reduction.add(claim);
+            }
+            reduction.write(files.resolve(place.site() + Reduction.SUFFIX));
+        }
+        try (var file = new ClaimFile(files.resolve(ClaimFile.NAME))) {
+            for (Claim claim : claims) {
+                file.add(claim);
+            }
+        }
+        Audit.merge(Schema.CDN, files, folder, findings);
+    }
+}
