@@ -1,0 +1,106 @@
+package skycube.lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import skycube.app.Subcommand;
+import skycube.app.topology.Topology;
+import skycube.cube.Place;
+import skycube.cube.Span;
+import skycube.lab.audit.Audit;
+import skycube.lab.audit.Findings;
+import skycube.lab.audit.PlainPartials;
+import skycube.lab.audit.Truth;
+import skycube.lab.client.Clients;
+import skycube.lab.client.Folders;
+import skycube.lab.client.Standing;
+import skycube.lab.cluster.Blueprint;
+import skycube.lab.cluster.Cluster;
+import skycube.lab.cluster.Launcher;
+
+@Command(
+        name = "bench",
+        description =
+                "Lab: run a cluster on this machine, audit its answers, and print bytes, freshness, CPU and memory.")
+public final class BenchCommand implements Subcommand, Callable<Integer> {
+    @Option(names = "--sites", description = "Default: ${DEFAULT-VALUE}.")
+    private int sites = 3;
+
+    @Option(names = "--project", paramLabel = "DIR", description = "Run the nodes of another checkout.")
+    private @Nullable Path project;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "A new folder for logs, seconds.csv and seconds.svg.")
+    private @Nullable Path named;
+
+    @Mixin
+    private Workload workload = new Workload();
+
+    @Override
+    public Integer call() throws IOException, SQLException, InterruptedException {
+        Path out = Folders.fresh(named, "skycube-bench");
+        Topology topology = Blueprint.local(sites).write(out.resolve(Cluster.TOPOLOGY));
+        workload.faults(topology);
+        Launcher launcher = workload.sized(project == null ? Launcher.ofThisBuild() : Launcher.of(project));
+        var findings = new Findings();
+        try (var cluster =
+                new Cluster(out.resolve(Cluster.TOPOLOGY), launcher, out.resolve("data"), out.resolve("logs"))) {
+            Clients clients = cluster.clients();
+            cluster.startOn(_ -> true, workload.links(clients));
+            cluster.awaitHealthy();
+            long startMillis = run(cluster, out, findings);
+            System.err.println("Auditing ...");
+            List<Standing> queries = Standing.list(clients.hubs().getFirst());
+            new Audit(
+                            clients,
+                            workload.followed(clients, queries),
+                            workload.auditedSpan(startMillis),
+                            Duration.ZERO,
+                            out,
+                            findings)
+                    .whole(out);
+            var figures = new Figures(topology, workload, startMillis, out, findings);
+            figures.print(System.out);
+            printPlain(clients, queries, workload.steadySpan(startMillis), figures, out);
+            figures.writeSeconds(out.resolve("seconds.csv"));
+            Plot.write(List.of(out.resolve("seconds.csv")), out.resolve("seconds.svg"));
+        } finally {
+            Folders.delete(out.resolve("data"));
+        }
+        return findings.print(System.out);
+    }
+
+    /** Returns when the traffic started. */
+    private long run(Cluster cluster, Path out, Findings findings) throws IOException, InterruptedException {
+        try (var observer = new Observer(cluster.clients(), workload, out)) {
+            long startMillis = Workload.nextStartMillis();
+            System.err.printf("Traffic starts at %s. Files go to %s.%n", Instant.ofEpochMilli(startMillis), out);
+            try (var share = new Share(cluster, workload, startMillis, out)) {
+                share.run();
+                observer.awaitEnd(startMillis, findings);
+            }
+            cluster.crashes().forEach(crash -> findings.violation("crash", crash));
+            return startMillis;
+        }
+    }
+
+    /** From the first site's records in the middle slice of the run. */
+    private static void printPlain(Clients clients, List<Standing> queries, Span span, Figures figures, Path scratch)
+            throws IOException, SQLException, InterruptedException {
+        long sliceMillis = Span.sliceOf(span.start() + span.length() / 2);
+        Place place = clients.places().getFirst();
+        try (var truth = new Truth(clients.topology().schema(), scratch)) {
+            truth.fetch(place, clients.nodesOf(place.site()), new Span(sliceMillis, sliceMillis + Span.SLICE_MILLIS));
+            double kilobytes = PlainPartials.bytes(truth, queries) / 1e3 * (60_000 / Span.SLICE_MILLIS);
+            Figures.line(System.out, "plain partials kB per site-minute", kilobytes);
+            Figures.line(System.out, "saving over plain partials", kilobytes / figures.kilobytesPerSiteMinute());
+        }
+    }
+}

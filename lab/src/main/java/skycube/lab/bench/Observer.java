@@ -1,0 +1,58 @@
+package skycube.lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import skycube.cube.Span;
+import skycube.lab.audit.Finals;
+import skycube.lab.audit.Findings;
+import skycube.lab.audit.Recorder;
+import skycube.lab.client.Api;
+import skycube.lab.client.Clients;
+import skycube.lab.client.Standing;
+import skycube.lab.client.Wait;
+
+/** The operators of a run: they register its queries and follow them at both hubs. */
+public final class Observer implements AutoCloseable {
+    /** Enough for the last batches to break the promise of 15 s, if they are going to. */
+    private static final long AFTERWARDS_MILLIS = 17_000;
+
+    private static final int MAX_SAMPLES = 120;
+
+    private final Clients clients;
+    private final Workload workload;
+    private final List<Standing> followed;
+    private final Recorder recorder;
+
+    public Observer(Clients clients, Workload workload, Path out) throws IOException, InterruptedException {
+        this.clients = clients;
+        this.workload = workload;
+        for (Api hub : clients.hubs()) {
+            Wait.until(
+                    hub + " to be healthy",
+                    Duration.ofMinutes(3),
+                    () -> hub.role().isPresent());
+        }
+        followed = workload.followed(clients, Standing.register(clients.hubs(), workload.queries(clients)));
+        recorder = new Recorder(
+                clients, followed, Duration.ofMillis(workload.span(0).length() / MAX_SAMPLES), out);
+    }
+
+    public List<Standing> followed() {
+        return followed;
+    }
+
+    /** Returns once the traffic is over and all its windows are final, or the time for that has passed. */
+    public void awaitEnd(long startMillis, Findings findings) throws InterruptedException {
+        Span span = workload.span(startMillis);
+        Wait.until(span.end() + AFTERWARDS_MILLIS);
+        new Finals(clients.hubs(), workload.settling().minusMillis(AFTERWARDS_MILLIS), findings)
+                .require(followed, span);
+    }
+
+    @Override
+    public void close() throws IOException {
+        recorder.close();
+    }
+}

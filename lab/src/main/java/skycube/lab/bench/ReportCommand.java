@@ -1,0 +1,39 @@
+package skycube.lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import skycube.app.Subcommand;
+import skycube.app.topology.Topology;
+import skycube.lab.audit.Audit;
+import skycube.lab.audit.Findings;
+import skycube.lab.client.Folders;
+
+@Command(
+        name = "report",
+        description =
+                "Lab: finish the audit of a run across machines from their gathered files, and print its figures.")
+public final class ReportCommand implements Subcommand, Callable<Integer> {
+    @Mixin
+    private SpreadRun run = new SpreadRun();
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        Topology topology = Topology.load(run.topology);
+        var findings = new Findings();
+        for (Path file : Folders.find(run.out, SpreadRun.FINDINGS)) {
+            findings.addFrom(file);
+            findings.count("machines that finished", 1);
+        }
+        var figures = new Figures(topology, run.workload, run.startMillis, run.out, findings);
+        figures.print(System.out);
+        figures.writeSeconds(run.out.resolve("seconds.csv"));
+        Plot.write(List.of(run.out.resolve("seconds.csv")), run.out.resolve("seconds.svg"));
+        Audit.merge(topology.schema(), run.out, run.scratch, findings);
+        return findings.print(System.out);
+    }
+}

@@ -1,0 +1,111 @@
+package skycube.lab.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import skycube.app.Subcommand;
+import skycube.lab.audit.Audit;
+import skycube.lab.audit.Finals;
+import skycube.lab.audit.Findings;
+import skycube.lab.client.Clients;
+import skycube.lab.client.Standing;
+import skycube.lab.client.Tasks;
+import skycube.lab.client.Wait;
+import skycube.lab.cluster.Cluster;
+import skycube.lab.cluster.Launcher;
+
+@Command(
+        name = "share",
+        description = {
+            "Lab: do one machine's share of a run across many: the nodes that the topology puts on its host, their links,"
+                    + " traffic, faults and meters, and then the first step of the audit.",
+            "It writes findings.json when its files are complete. Its nodes go on until it is stopped."
+        })
+public final class ShareCommand implements Subcommand, Callable<Integer> {
+    @Option(names = "--host", required = true, description = "This machine, as the topology names it, if it does.")
+    private String host = "";
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "For the nodes' data and logs.")
+    private Path data = Path.of("");
+
+    @Option(
+            names = "--observe",
+            description = "On one machine: register the queries, follow them and keep the final answers.")
+    private boolean observes;
+
+    @Mixin
+    private SpreadRun run = new SpreadRun();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        var findings = new Findings();
+        try (var cluster =
+                new Cluster(run.topology, run.workload.sized(Launcher.ofThisBuild()), data, data.resolve("logs"))) {
+            cluster.startOn(host::equals, run.workload.links(cluster.clients()));
+            try (var tasks = new Tasks()) {
+                tasks.start(() -> serve(cluster, findings));
+                if (observes) {
+                    tasks.start(() -> observe(cluster.clients(), findings));
+                }
+                tasks.join();
+            } catch (IOException failure) {
+                failure.printStackTrace();
+                findings.violation("aborted", host + ": " + failure.getMessage());
+            }
+            cluster.crashes().forEach(crash -> findings.violation("crash", crash));
+            findings.write(Files.createDirectories(run.out).resolve(SpreadRun.FINDINGS));
+            findings.print(System.out);
+            Thread.currentThread().join();
+        }
+        return 0;
+    }
+
+    private void serve(Cluster cluster, Findings findings) throws IOException, SQLException, InterruptedException {
+        Clients clients = cluster.clients();
+        try (var share = new Share(cluster, run.workload, run.startMillis, run.out)) {
+            cluster.awaitHealthy();
+            System.out.println("The nodes here are healthy, " + (run.startMillis - System.currentTimeMillis()) / 1000
+                    + " s before the start.");
+            share.run();
+            // The audit is heavy, so it waits until no machine's figures can feel it.
+            Wait.until(run.workload.span(run.startMillis).end());
+            new Finals(clients.hubs(), run.workload.settling(), findings)
+                    .await(followed(clients), run.workload.span(run.startMillis));
+        }
+        for (String site : cluster.links().keySet()) {
+            if (clients.siteNames().contains(site)) {
+                audit(clients, findings).reduce(site, run.out);
+            }
+        }
+    }
+
+    private void observe(Clients clients, Findings findings) throws IOException, SQLException, InterruptedException {
+        try (var observer = new Observer(clients, run.workload, run.out)) {
+            System.out.println("The queries are registered, " + (run.startMillis - System.currentTimeMillis()) / 1000
+                    + " s before the start.");
+            observer.awaitEnd(run.startMillis, findings);
+        }
+        audit(clients, findings).claims(run.out);
+    }
+
+    private List<Standing> followed(Clients clients) throws IOException, InterruptedException {
+        return run.workload.followed(clients, Standing.list(clients.hubs().getFirst()));
+    }
+
+    private Audit audit(Clients clients, Findings findings) throws IOException, InterruptedException {
+        return new Audit(
+                clients,
+                followed(clients),
+                run.workload.auditedSpan(run.startMillis),
+                Duration.ZERO,
+                run.scratch,
+                findings);
+    }
+}

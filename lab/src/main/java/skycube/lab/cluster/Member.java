@@ -1,0 +1,64 @@
+package skycube.lab.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import skycube.app.Failure;
+import skycube.lab.client.Fault;
+
+/** A site or a hub of a running cluster, as something to which faults are done. */
+public final class Member implements Fault.Victim {
+    private final Cluster cluster;
+    private final String name;
+    private final Optional<? extends Fault.Victim> traffic;
+    private final Set<Fault.Kind> inForce = new ConcurrentSkipListSet<>();
+    private final Map<Fault.Kind, NodeProcess> struck = new ConcurrentHashMap<>();
+
+    /** @param traffic what can be flooded, if anything */
+    public Member(Cluster cluster, String name, Optional<? extends Fault.Victim> traffic) {
+        this.cluster = cluster;
+        this.name = name;
+        this.traffic = traffic;
+    }
+
+    public List<Fault.Kind> inForce() {
+        return List.copyOf(inForce);
+    }
+
+    @Override
+    public void begin(Fault.Kind kind, double amount) throws IOException, InterruptedException {
+        inForce.add(kind);
+        switch (kind) {
+            case SQUEEZE, CUT, RESET -> cluster.link(name).begin(kind, amount);
+            case FLOOD -> traffic.orElseThrow().begin(kind, amount);
+            case KILL -> strike(kind).kill();
+            case PAUSE -> strike(kind).pause();
+        }
+    }
+
+    @Override
+    public void end(Fault.Kind kind) throws IOException, InterruptedException {
+        switch (kind) {
+            case SQUEEZE, CUT, RESET -> cluster.link(name).end(kind);
+            case FLOOD -> traffic.orElseThrow().end(kind);
+            case KILL -> requireNonNull(struck.remove(kind)).start();
+            case PAUSE -> requireNonNull(struck.remove(kind)).resume();
+        }
+        inForce.remove(kind);
+    }
+
+    private NodeProcess strike(Fault.Kind kind) throws IOException, InterruptedException {
+        String node = cluster.clients().hubNames().contains(name) ? name : cluster.leaderOf(name);
+        if (!cluster.node(node).isStarted()) {
+            throw new Failure("cannot " + kind.word() + " " + node + ", which does not run on this machine");
+        }
+        struck.put(kind, cluster.node(node));
+        return cluster.node(node);
+    }
+}
