@@ -1,13 +1,260 @@
 package skycube.site.log;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import skycube.cube.BatchCodec;
+import skycube.cube.ByteReader;
+import skycube.cube.Now;
+import skycube.site.Records;
 import skycube.site.SiteLog;
+import skycube.site.log.raft.Gate;
+import skycube.site.log.raft.Hint;
+import skycube.site.log.raft.Raft;
+import skycube.site.log.raft.Tls;
+import skycube.site.log.state.Command;
+import skycube.site.log.state.Commands;
+import skycube.site.log.state.Outcomes;
+import skycube.site.log.state.SiteClock;
+import skycube.site.log.store.CheckpointFile;
+import skycube.site.log.store.Disk;
+import skycube.site.log.store.Mender;
+import skycube.site.log.store.SegmentFolder;
+import skycube.site.log.store.SegmentStore;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
 
-/** A site's log on Apache Ratis. */
-public final class ReplicatedLog {
-    private ReplicatedLog() {}
+/** One node's part in its site's log, on Apache Ratis. {@code docs/site-log.md} tells how it works and fails. */
+public final class ReplicatedLog implements SiteLog {
+    private static final Duration TICK = Duration.ofMillis(100);
 
-    /** Returns at once. The node then finds its peers and catches up, as {@link SiteLog#health} tells. */
-    public static SiteLog open(LogConfig config) {
-        throw new UnsupportedOperationException("the log of " + config.node() + " cannot run yet");
+    /**
+     * @param waitingBytes of batches on their way into the log
+     * @param mendedSegments copied from peers since the process began
+     */
+    public record Figures(
+            long position,
+            long sealedBefore,
+            long recordBytes,
+            long waitingBytes,
+            int reachablePeers,
+            int suspectSegments,
+            long mendedSegments) {}
+
+    private final LogConfig config;
+    private final Surroundings surroundings;
+    private final SiteClock clock = new SiteClock();
+    private final SegmentFolder segments;
+    private final SegmentStore store;
+    private final List<Peer> peers;
+    private final Hint hint;
+    private final Intake intake;
+    private final Proposer proposer = new Proposer(this::proposeEntry);
+    private final Sealer sealer;
+    private final Replica replica;
+    private final Engine engine;
+    private final Recovery recovery;
+    private final Mender mender;
+    private final Loops loops;
+    private volatile boolean isDiskFull;
+    private volatile CompletableFuture<?> remembering = CompletableFuture.completedFuture(null);
+
+    private ReplicatedLog(LogConfig config, Surroundings surroundings) {
+        this.config = config;
+        this.surroundings = surroundings;
+        var tls = new Tls(config.keys(), config.trust());
+        peers = config.others().stream()
+                .map(member -> new Peer(member, tls, clock, surroundings::now))
+                .toList();
+        segments = new SegmentFolder(config.folder().resolve("records"));
+        store = new SegmentStore(segments, config.schema());
+        mender = new Mender(store, segments, () -> List.copyOf(reachablePeers()));
+        intake = new Intake(surroundings.maxWaitingBytes());
+        sealer = new Sealer(config, proposer);
+        replica = new Replica(config.schema(), (producer, batch) -> sealer.onBatch(producer, batch, siteNow()));
+        hint = new Hint(surroundings.hints(), config.folder());
+        var gate = new Gate(hint, () -> segments.suspectCount() == 0);
+        Path raftFolder = config.folder().resolve("raft");
+        engine = new Engine(
+                replica,
+                new CheckpointFile(checkpointFile(), store, segments),
+                surroundings,
+                user -> new Raft.Parts(
+                        config.self(), config.members(), raftFolder, tls, gate, Call.service(this::serve), user),
+                config.onFatal());
+        recovery = new Recovery(config, engine, replica, gate, segments, peers);
+        loops = new Loops(engine::onFailure);
+    }
+
+    /** Returns at once. The node then finds its peers and catches up, as {@link #health} tells. */
+    public static ReplicatedLog open(LogConfig config) {
+        try {
+            Disk.makeFolder(config.folder());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return open(config, Surroundings.real(config.folder()));
+    }
+
+    static ReplicatedLog open(LogConfig config, Surroundings surroundings) {
+        var log = new ReplicatedLog(config, surroundings);
+        log.loops.start("log-recovery", TICK, () -> {
+            log.engine.tend();
+            log.recovery.poll();
+        });
+        log.loops.start("log-ticker", TICK, log::tick);
+        log.loops.start("log-proposer", Duration.ZERO, log.proposer::turn);
+        log.loops.start("log-checkpoints", TICK.multipliedBy(5), log.engine::checkpointIfDue);
+        log.loops.start("log-mender", Duration.ZERO, log.mender::turn);
+        return log;
+    }
+
+    @Override
+    public CompletableFuture<Outcome> append(Submission submission) {
+        Health health = health();
+        if (health.role() == Role.NOT_SERVING) {
+            return Intake.refuse(isDiskFull ? Trouble.DISK_FULL : Trouble.UNAVAILABLE, health.detail());
+        }
+        return admit(Commands.encode(new Command.Save(submission, BatchCodec.encode(submission.batch()))), this::route);
+    }
+
+    @Override
+    public void remember(List<Definition> definitions) {
+        List<Definition> news = definitions.stream()
+                .filter(definition -> !catalog().has(definition))
+                .toList();
+        if (!news.isEmpty() && remembering.isDone()) {
+            remembering = route(Commands.encode(new Command.Remember(news)));
+        }
+    }
+
+    @Override
+    public Catalog catalog() {
+        return replica.summary().catalog();
+    }
+
+    @Override
+    public Health health() {
+        return recovery.health();
+    }
+
+    @Override
+    public OptionalLong leadingTerm() {
+        return recovery.caughtUp().map(Raft::leadingTerm).orElse(OptionalLong.empty());
+    }
+
+    @Override
+    public long clockMillis() {
+        return siteNow().wall();
+    }
+
+    @Override
+    public Records records() {
+        return store;
+    }
+
+    public Figures figures() {
+        Replica.Summary summary = replica.summary();
+        return new Figures(
+                summary.position(),
+                summary.sealedBefore(),
+                store.bytes(),
+                intake.waitingBytes(),
+                reachablePeers().size(),
+                segments.suspectCount(),
+                mender.mended());
+    }
+
+    @Override
+    public void close() {
+        try (hint) {
+            loops.stop();
+            peers.forEach(Peer::close);
+            engine.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void tick() {
+        isDiskFull = surroundings.isDiskFull().getAsBoolean();
+        Optional<Raft> raft = engine.raft();
+        boolean isUrgent = raft.isPresent() && recovery.caughtUp().isEmpty();
+        for (Peer peer : peers) {
+            if (peer.poll(surroundings.now(), isUrgent)) {
+                raft.ifPresent(running -> Thread.startVirtualThread(() -> running.reconnect(peer.name())));
+            }
+        }
+        OptionalLong term = raft.map(Raft::leadingTerm).orElse(OptionalLong.empty());
+        sealer.poll(term, replica.summary().sealedBefore(), reachablePeers().size(), siteNow());
+    }
+
+    /** One full disk stops the whole site's intake: to go on without that node would only fill the other two. */
+    private CompletableFuture<Outcome> admit(byte[] command, Function<byte[], CompletableFuture<byte[]>> route) {
+        Optional<String> full = isDiskFull
+                ? Optional.of(config.node())
+                : peers.stream()
+                        .filter(peer -> peer.status().filter(Status::isDiskFull).isPresent())
+                        .map(Peer::name)
+                        .findFirst();
+        return full.isPresent()
+                ? Intake.refuse(
+                        Trouble.DISK_FULL,
+                        "the disk of " + full.get() + " is full; make room, or shorten the retention")
+                : intake.admit(command, route);
+    }
+
+    private CompletableFuture<byte[]> route(byte[] command) {
+        return engine.raft()
+                .flatMap(recovery::leader)
+                .map(leader -> leader.forward(command))
+                .orElseGet(() -> proposer.propose(command));
+    }
+
+    private CompletableFuture<byte[]> proposeEntry(byte[] entry) {
+        return engine.raft()
+                .map(raft -> raft.propose(entry))
+                .orElseGet(() -> CompletableFuture.failedFuture(new IOException("the log is not running")));
+    }
+
+    private CompletableFuture<byte[]> serve(Call call, byte[] request) throws IOException {
+        var in = new ByteReader(request);
+        return switch (call) {
+            case STATUS -> CompletableFuture.completedFuture(status().encode());
+            case FORWARD -> admit(request, proposer::propose).thenApply(Outcomes::encode);
+            case CHECKPOINT ->
+                CompletableFuture.completedFuture(Disk.read(checkpointFile(), in.varint(), Mender.CHUNK_BYTES));
+            case SEGMENT ->
+                CompletableFuture.completedFuture(
+                        Disk.read(segments.file(in.varint()), in.varint(), Mender.CHUNK_BYTES));
+        };
+    }
+
+    private Status status() throws IOException {
+        Raft raft = engine.raft().orElseThrow(() -> new IOException("the log is not running"));
+        boolean leads = raft.leadingTerm().isPresent();
+        return new Status(
+                surroundings.now().wall(), raft.mark(), replica.summary().applied(), leads, isDiskFull);
+    }
+
+    private List<Peer> reachablePeers() {
+        return peers.stream().filter(Peer::isReachable).toList();
+    }
+
+    private Now siteNow() {
+        Now now = surroundings.now();
+        return new Now(now.elapsed(), clock.millis(now));
+    }
+
+    private Path checkpointFile() {
+        return config.folder().resolve("checkpoint");
     }
 }

@@ -90,6 +90,10 @@ public final class LogState {
             return earlier.get();
         }
         Batch batch = submission.batch();
+        if (batch.size() == 0) {
+            // It only asked whether it was saved before. It takes no position, and its number stays free.
+            return new Receipt(position, 0, 0, sealedBefore, submission.rejected(), submission.rejectedCount());
+        }
         var receipt = new Receipt(
                 position + 1,
                 batch.size(),

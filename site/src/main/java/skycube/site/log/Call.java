@@ -1,0 +1,120 @@
+package skycube.site.log;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.Channel;
+import org.apache.ratis.thirdparty.io.grpc.KnownLength;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+
+/** What the nodes of a site ask of each other besides Raft: gRPC calls of plain bytes, at the log port. */
+enum Call {
+    /** Nothing, for a {@link Status}. */
+    STATUS(Duration.ofSeconds(1)),
+    /** A command, for its outcome. */
+    FORWARD(Intake.PATIENCE),
+    /** An offset, for a chunk of the checkpoint. */
+    CHECKPOINT(Duration.ofSeconds(5)),
+    /** A segment's name and an offset, for a chunk of it. */
+    SEGMENT(Duration.ofSeconds(10));
+
+    private static final String SERVICE = "skycube.log.v1";
+
+    /** The serving side. */
+    interface Handler {
+        CompletableFuture<byte[]> handle(Call call, byte[] request) throws IOException;
+    }
+
+    private final Duration deadline;
+    private final MethodDescriptor<byte[], byte[]> method;
+
+    Call(Duration deadline) {
+        this.deadline = deadline;
+        this.method = MethodDescriptor.newBuilder(new Bytes(), new Bytes())
+                .setType(MethodDescriptor.MethodType.UNARY)
+                .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name()))
+                .build();
+    }
+
+    static ServerServiceDefinition service(Handler handler) {
+        var service = ServerServiceDefinition.builder(SERVICE);
+        for (Call call : values()) {
+            service.addMethod(
+                    call.method, ServerCalls.asyncUnaryCall((request, out) -> call.serve(handler, request, out)));
+        }
+        return service.build();
+    }
+
+    CompletableFuture<byte[]> make(Channel channel, byte[] request) {
+        var reply = new CompletableFuture<byte[]>();
+        var options = CallOptions.DEFAULT.withDeadlineAfter(deadline.toMillis(), TimeUnit.MILLISECONDS);
+        ClientCalls.asyncUnaryCall(channel.newCall(method, options), request, new StreamObserver<>() {
+            @Override
+            public void onNext(byte[] bytes) {
+                reply.complete(bytes);
+            }
+
+            @Override
+            public void onError(Throwable failure) {
+                reply.completeExceptionally(failure);
+            }
+
+            @Override
+            public void onCompleted() {
+                if (!reply.isDone()) {
+                    reply.completeExceptionally(new IOException("the call ended without a reply"));
+                }
+            }
+        });
+        return reply;
+    }
+
+    private void serve(Handler handler, byte[] request, StreamObserver<byte[]> out) {
+        CompletableFuture<byte[]> reply;
+        try {
+            reply = handler.handle(this, request);
+        } catch (IOException | RuntimeException e) {
+            reply = CompletableFuture.failedFuture(e);
+        }
+        reply.whenComplete((bytes, failure) -> {
+            if (failure == null) {
+                out.onNext(bytes);
+                out.onCompleted();
+            } else {
+                out.onError(org.apache.ratis.thirdparty.io.grpc.Status.ABORTED
+                        .withDescription(failure.toString())
+                        .asException());
+            }
+        });
+    }
+
+    private static final class Bytes implements MethodDescriptor.Marshaller<byte[]> {
+        @Override
+        public InputStream stream(byte[] bytes) {
+            return new ByteArrayInputStream(bytes);
+        }
+
+        @Override
+        public byte[] parse(InputStream in) {
+            try {
+                if (in instanceof KnownLength) {
+                    byte[] bytes = new byte[in.available()];
+                    in.readNBytes(bytes, 0, bytes.length);
+                    return bytes;
+                }
+                return in.readAllBytes();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

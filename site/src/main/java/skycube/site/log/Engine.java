@@ -1,0 +1,159 @@
+package skycube.site.log;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.site.log.raft.EntryId;
+import skycube.site.log.raft.Raft;
+import skycube.site.log.store.CheckpointFile;
+
+/**
+ * Runs Ratis over the replica, and starts it anew whenever the ground under it must change: for a peer's checkpoint, for
+ * the operator's override, and after the disk was full. Any other failure to write or apply stops the node, since a
+ * failed fsync cannot be tried again.
+ */
+final class Engine implements Raft.User {
+    /** Checkpoints also come by time, because they are what deletes expired records. */
+    private static final Duration CHECKPOINT_INTERVAL = Duration.ofMinutes(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+
+    private final Replica replica;
+    private final CheckpointFile checkpoints;
+    private final Surroundings surroundings;
+    private final Function<Raft.User, Raft.Parts> parts;
+    private final Consumer<Throwable> onFatal;
+    private final AtomicBoolean isDead = new AtomicBoolean();
+    private volatile @Nullable Raft raft;
+    private volatile boolean ranOutOfRoom;
+    private Replica.Summary checkpointed;
+    private long checkpointedAt;
+
+    Engine(
+            Replica replica,
+            CheckpointFile checkpoints,
+            Surroundings surroundings,
+            Function<Raft.User, Raft.Parts> parts,
+            Consumer<Throwable> onFatal) {
+        this.replica = replica;
+        this.checkpoints = checkpoints;
+        this.surroundings = surroundings;
+        this.parts = parts;
+        this.onFatal = onFatal;
+        this.checkpointed = replica.summary();
+    }
+
+    /** Empty between two runs. */
+    Optional<Raft> raft() {
+        return isDead.get() ? Optional.empty() : Optional.ofNullable(raft);
+    }
+
+    /** Starts or stops Ratis as needed. One thread calls this, {@link #stop} and {@link #install}. */
+    void tend() throws IOException {
+        Raft running = raft;
+        if (running != null && !ranOutOfRoom && !running.isAlive()) {
+            onFailure(new IOException("the Raft server has closed itself; its reason is in the log above"));
+        }
+        if (running != null && (ranOutOfRoom || isDead.get())) {
+            stop();
+        }
+        if (raft == null
+                && !isDead.get()
+                && !(ranOutOfRoom && surroundings.isDiskFull().getAsBoolean())) {
+            start();
+        }
+    }
+
+    synchronized void stop() throws IOException {
+        Raft running = raft;
+        raft = null;
+        if (running != null) {
+            running.close();
+        }
+    }
+
+    /** Ends this run. The next begins from the peer's checkpoint. */
+    synchronized void install(byte[] checkpoint) throws IOException {
+        stop();
+        checkpoints.install(checkpoint);
+    }
+
+    void checkpointIfDue() throws IOException {
+        if (raft == null) {
+            return;
+        }
+        synchronized (this) {
+            Raft running = raft;
+            Optional<Replica.Capture> capture = running != null && !ranOutOfRoom && !isDead.get() && isCheckpointDue()
+                    ? replica.capture(checkpoints)
+                    : Optional.empty();
+            if (running != null && capture.isPresent()) {
+                markCheckpointed();
+                checkpoints.save(capture.get().draft());
+                running.onCheckpoint(capture.get().entry());
+            }
+        }
+    }
+
+    @Override
+    public byte[] apply(EntryId id, byte[] entry) {
+        return replica.apply(id, entry);
+    }
+
+    @Override
+    public void skip(EntryId id) {
+        replica.skip(id);
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+        if (isAboutFiles(cause) && (ranOutOfRoom || surroundings.isDiskFull().getAsBoolean())) {
+            LOG.warn("The disk is full, so this node leaves the log until there is room: {}", cause.toString());
+            ranOutOfRoom = true;
+        } else if (!isDead.getAndSet(true)) {
+            onFatal.accept(cause);
+        }
+    }
+
+    /** No failure is reported after this. */
+    void close() throws IOException {
+        isDead.set(true);
+        stop();
+    }
+
+    private synchronized void start() throws IOException {
+        ranOutOfRoom = false;
+        replica.reset(checkpoints.load());
+        markCheckpointed();
+        var next = new Raft(parts.apply(this), replica.summary().applied());
+        try {
+            next.start();
+        } catch (IOException | RuntimeException e) {
+            next.close();
+            throw e;
+        }
+        raft = next;
+    }
+
+    private boolean isCheckpointDue() {
+        Replica.Summary now = replica.summary();
+        return now.appliedBytes() - checkpointed.appliedBytes() >= surroundings.checkpointBytes()
+                || !now.applied().equals(checkpointed.applied())
+                        && surroundings.now().since(checkpointedAt) >= CHECKPOINT_INTERVAL.toMillis();
+    }
+
+    private void markCheckpointed() {
+        checkpointed = replica.summary();
+        checkpointedAt = surroundings.now().elapsed();
+    }
+
+    private static boolean isAboutFiles(@Nullable Throwable failure) {
+        return failure != null && (failure instanceof IOException || isAboutFiles(failure.getCause()));
+    }
+}

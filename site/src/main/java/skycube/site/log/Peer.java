@@ -1,0 +1,132 @@
+package skycube.site.log;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteWriter;
+import skycube.cube.Now;
+import skycube.site.log.raft.Tls;
+import skycube.site.log.state.SiteClock;
+import skycube.site.log.store.Mender;
+
+/** One of the other two nodes, as this one sees it. One thread polls; any may make the other calls. */
+final class Peer implements Mender.Source {
+    private static final long POLL_MILLIS = 500;
+
+    /** Two polls and a half. A seal is due 2.25 s after a slice, so a failure is noticed before it can matter. */
+    private static final long SILENCE_MILLIS = 1_250;
+
+    /** After this long a silence the connection is no longer trusted to recover by itself. */
+    private static final long REDIAL_MILLIS = 5_000;
+
+    private record Heard(Status status, long atElapsed) {}
+
+    private final String name;
+    private final ManagedChannel channel;
+    private final SiteClock clock;
+    private final Supplier<Now> time;
+    private volatile @Nullable Heard heard;
+    private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+    private long askedAt = Now.LONG_AGO;
+    private long dialledAt;
+    private boolean wasAway;
+
+    Peer(LogConfig.Member member, Tls tls, SiteClock clock, Supplier<Now> time) {
+        this.name = member.name();
+        this.channel = tls.channel(member.host(), member.port());
+        this.clock = clock;
+        this.time = time;
+        this.dialledAt = time.get().elapsed();
+    }
+
+    String name() {
+        return name;
+    }
+
+    /** The newest status since this process began, however old. */
+    Optional<Status> lastStatus() {
+        return Optional.ofNullable(heard).map(Heard::status);
+    }
+
+    /** Empty if the node is unreachable. */
+    Optional<Status> status() {
+        return silence(time.get()) < SILENCE_MILLIS ? lastStatus() : Optional.empty();
+    }
+
+    boolean isReachable() {
+        return status().isPresent();
+    }
+
+    /**
+     * Asks for the status when that is due.
+     *
+     * @param isUrgent whether this node is waiting for what it may hear
+     * @return whether the node has just come back from a long absence
+     */
+    boolean poll(Now now, boolean isUrgent) {
+        boolean isAway = silence(now) >= REDIAL_MILLIS;
+        if (asking.isDone() && (isUrgent || now.since(askedAt) >= POLL_MILLIS)) {
+            if (isAway && now.since(dialledAt) >= REDIAL_MILLIS) {
+                dialledAt = now.elapsed();
+                channel.enterIdle();
+            }
+            channel.resetConnectBackoff();
+            askedAt = now.elapsed();
+            asking = Call.STATUS
+                    .make(channel, new byte[0])
+                    .thenApply(Status::decode)
+                    .thenAccept(this::onStatus);
+        }
+        boolean hasReturned = wasAway && !isAway;
+        wasAway = isAway;
+        return hasReturned;
+    }
+
+    CompletableFuture<byte[]> forward(byte[] command) {
+        return Call.FORWARD.make(channel, command);
+    }
+
+    /** It may have been replaced half way, which its checksum then shows. */
+    byte[] checkpoint() throws IOException {
+        var whole = new ByteArrayOutputStream();
+        byte[] chunk;
+        do {
+            chunk = ask(Call.CHECKPOINT, new ByteWriter().varint(whole.size()));
+            whole.writeBytes(chunk);
+        } while (chunk.length == Mender.CHUNK_BYTES);
+        return whole.toByteArray();
+    }
+
+    @Override
+    public byte[] read(long segment, long offset) throws IOException {
+        return ask(Call.SEGMENT, new ByteWriter().varint(segment).varint(offset));
+    }
+
+    void close() {
+        channel.shutdownNow();
+    }
+
+    private byte[] ask(Call call, ByteWriter request) throws IOException {
+        try {
+            return call.make(channel, request.toArray()).join();
+        } catch (CompletionException e) {
+            throw new IOException(name + " did not answer", e.getCause());
+        }
+    }
+
+    private void onStatus(Status status) {
+        Now now = time.get();
+        clock.onReading(name, status.wallMillis(), now);
+        heard = new Heard(status, now.elapsed());
+    }
+
+    private long silence(Now now) {
+        Heard last = heard;
+        return now.since(last == null ? Now.LONG_AGO : last.atElapsed());
+    }
+}

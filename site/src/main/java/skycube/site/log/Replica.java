@@ -1,0 +1,91 @@
+package skycube.site.log;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Batch;
+import skycube.cube.Schema;
+import skycube.site.SiteLog;
+import skycube.site.log.raft.EntryId;
+import skycube.site.log.state.Command;
+import skycube.site.log.state.Commands;
+import skycube.site.log.state.LogState;
+import skycube.site.log.state.Outcomes;
+import skycube.site.log.store.Checkpoint;
+import skycube.site.log.store.CheckpointFile;
+import skycube.wire.Catalog;
+
+/** This node's copy of the replicated state. Entries are applied under its lock; the getters need none. */
+final class Replica {
+    /** What other threads may know without waiting for the listener. */
+    record Summary(EntryId applied, long position, long sealedBefore, Catalog catalog, long appliedBytes) {}
+
+    record Capture(EntryId entry, CheckpointFile.Draft draft) {}
+
+    private final Schema schema;
+    private final BiConsumer<String, Batch> onNamedBatch;
+    private Entries entries = new Entries();
+
+    /** Null before the first checkpoint is loaded, and after a failure has left an entry half applied. */
+    private @Nullable LogState state;
+
+    private volatile Summary summary = new Summary(EntryId.NONE, 0, 0, Catalog.EMPTY, 0);
+
+    Replica(Schema schema, BiConsumer<String, Batch> onNamedBatch) {
+        this.schema = schema;
+        this.onNamedBatch = onNamedBatch;
+    }
+
+    Summary summary() {
+        return summary;
+    }
+
+    /** The listener hears nothing more until {@link #announceTo}. */
+    synchronized void reset(Checkpoint checkpoint) {
+        state = checkpoint.state();
+        entries = new Entries();
+        publish(new EntryId(checkpoint.term(), checkpoint.index()), state, 0);
+    }
+
+    synchronized void announceTo(SiteLog.Listener listener) {
+        if (state != null) {
+            state.announceTo(listener);
+        }
+    }
+
+    synchronized byte[] apply(EntryId id, byte[] entry) {
+        LogState applying = requireNonNull(state);
+        state = null;
+        var outcomes = new ArrayList<byte[]>();
+        for (byte[] bytes : entries.add(entry)) {
+            Command command = Commands.decode(schema, bytes);
+            outcomes.add(applying.apply(command).map(Outcomes::encode).orElse(new byte[0]));
+            if (command instanceof Command.Save save && save.submission().sender() instanceof SiteLog.Sender sender) {
+                onNamedBatch.accept(sender.producer(), save.submission().batch());
+            }
+        }
+        state = applying;
+        publish(id, applying, entry.length);
+        return Entries.join(outcomes);
+    }
+
+    synchronized void skip(EntryId id) {
+        publish(id, requireNonNull(state), 0);
+    }
+
+    /** Empty while the state is not whole. */
+    synchronized Optional<Capture> capture(CheckpointFile file) {
+        EntryId entry = summary.applied();
+        return state == null || !entries.isBetweenParcels()
+                ? Optional.empty()
+                : Optional.of(new Capture(entry, file.draft(entry.term(), entry.index(), state)));
+    }
+
+    private void publish(EntryId applied, LogState from, int bytes) {
+        summary = new Summary(
+                applied, from.position(), from.sealedBefore(), from.catalog(), summary.appliedBytes() + bytes);
+    }
+}

@@ -1,0 +1,49 @@
+package skycube.site.log;
+
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Batch;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.site.log.state.Command;
+import skycube.site.log.state.Commands;
+import skycube.site.log.state.SealPolicy;
+
+/** Runs a {@link SealPolicy} while this node leads, and proposes the seals. Safe for any thread. */
+final class Sealer {
+    private final LogConfig config;
+    private final Proposer proposer;
+    private @Nullable SealPolicy policy;
+    private OptionalLong term = OptionalLong.empty();
+    private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(new byte[0]);
+
+    Sealer(LogConfig config, Proposer proposer) {
+        this.config = config;
+        this.proposer = proposer;
+    }
+
+    synchronized void onBatch(String producer, Batch batch, Now now) {
+        if (policy != null) {
+            policy.onBatch(producer, batch, now);
+        }
+    }
+
+    /** One thread calls it, several times a second. */
+    void poll(OptionalLong leadingTerm, long sealedBefore, int reachable, Now now) {
+        long before = due(leadingTerm, sealedBefore, reachable, now);
+        if (before > sealedBefore && pending.isDone()) {
+            long keepFrom = Math.min(
+                    before - config.retention().toMillis(), config.neededFrom().getAsLong());
+            pending = proposer.propose(Commands.encode(new Command.Seal(before, Span.sliceOf(Math.max(0, keepFrom)))));
+        }
+    }
+
+    private synchronized long due(OptionalLong leadingTerm, long sealedBefore, int reachable, Now now) {
+        if (!leadingTerm.equals(term)) {
+            term = leadingTerm;
+            policy = term.isEmpty() ? null : new SealPolicy(config.lateness().toMillis(), sealedBefore == 0, now);
+        }
+        return policy == null ? sealedBefore : policy.poll(sealedBefore, reachable, now);
+    }
+}

@@ -1,0 +1,25 @@
+package skycube.site.log;
+
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.site.log.raft.EntryId;
+import skycube.site.log.raft.Mark;
+
+/**
+ * What a node tells the other two, twice a second.
+ *
+ * @param leads whether it leads, in which case {@code applied} is all that earlier terms committed, or more
+ */
+record Status(long wallMillis, Mark mark, EntryId applied, boolean leads, boolean isDiskFull) {
+    byte[] encode() {
+        var out = new ByteWriter().signed(wallMillis);
+        mark.write(out);
+        applied.write(out);
+        return out.flag(leads).flag(isDiskFull).toArray();
+    }
+
+    static Status decode(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        return new Status(in.signed(), Mark.read(in), EntryId.read(in), in.flag(), in.flag());
+    }
+}

@@ -1,0 +1,34 @@
+package skycube.site.log;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import skycube.cube.Now;
+import skycube.site.log.raft.Hint;
+
+/**
+ * What the log takes from its machine, which a fault test replaces.
+ *
+ * @param isDiskFull whether the folder's disk is down to the reserve that seals, checkpoints and repairs need
+ * @param checkpointBytes how much log a restart may have to replay
+ * @param maxWaitingBytes of batches on their way into the log; each is on the heap some four times over
+ */
+record Surroundings(
+        LongSupplier wallMillis, BooleanSupplier isDiskFull, Path hints, long checkpointBytes, long maxWaitingBytes) {
+    private static final long MEGABYTE = 1 << 20;
+
+    static Surroundings real(Path folder) {
+        long reserve = Math.clamp(folder.toFile().getTotalSpace() / 20, 64 * MEGABYTE, 1024 * MEGABYTE);
+        return new Surroundings(
+                System::currentTimeMillis,
+                () -> folder.toFile().getUsableSpace() < reserve && Files.exists(folder),
+                Hint.defaultHome(),
+                32 * MEGABYTE,
+                Math.min(64 * MEGABYTE, Runtime.getRuntime().maxMemory() / 32));
+    }
+
+    Now now() {
+        return new Now(System.nanoTime() / 1_000_000, wallMillis.getAsLong());
+    }
+}

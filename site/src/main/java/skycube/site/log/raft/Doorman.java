@@ -1,0 +1,77 @@
+package skycube.site.log.raft;
+
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+
+/**
+ * Applies the {@link Gate} to what arrives at the log port. Ratis's client and admin calls, which share the port, are
+ * never admitted.
+ */
+final class Doorman implements ServerInterceptor {
+    private final Gate gate;
+    private final Runnable beforeReply;
+
+    Doorman(Gate gate, Runnable beforeReply) {
+        this.gate = gate;
+        this.beforeReply = beforeReply;
+    }
+
+    static boolean admits(Gate gate, Object message) {
+        return switch (message) {
+            case AppendEntriesRequestProto append -> gate.admitsLeader(append.getLeaderTerm());
+            case InstallSnapshotRequestProto install -> gate.admitsLeader(install.getLeaderTerm());
+            case RequestVoteRequestProto vote -> {
+                var last = vote.getCandidateLastEntry();
+                yield gate.admitsCandidate(
+                        vote.getCandidateTerm(), new EntryId(last.getTerm(), last.getIndex()), vote.getPreVote());
+            }
+            case byte[] _ -> true; // The nodes' own service, which is how a floor is learnt.
+            default -> false;
+        };
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        var watched = new SimpleForwardingServerCall<>(call) {
+            @Override
+            public void sendMessage(R reply) {
+                if (reply instanceof AppendEntriesReplyProto || reply instanceof RequestVoteReplyProto) {
+                    beforeReply.run();
+                }
+                super.sendMessage(reply);
+            }
+        };
+        return new SimpleForwardingServerCallListener<>(next.startCall(watched, headers)) {
+            private boolean isRefused;
+
+            @Override
+            public void onMessage(Q message) {
+                if (!isRefused && !admits(gate, message)) {
+                    isRefused = true;
+                    call.close(Status.FAILED_PRECONDITION.withDescription("refused at the gate"), new Metadata());
+                }
+                if (!isRefused) {
+                    super.onMessage(message);
+                }
+            }
+
+            @Override
+            public void onHalfClose() {
+                if (!isRefused) {
+                    super.onHalfClose();
+                }
+            }
+        };
+    }
+}

@@ -1,0 +1,153 @@
+package skycube.site.log.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
+import skycube.site.log.store.Disk;
+
+/**
+ * The highest {@link Mark} that a node has shown, kept where it outlives the process but not the machine: in shared
+ * memory. Losing it costs only time. It counts only beside a data folder that the same run has stamped, so a folder that
+ * has been in use elsewhere since, or belongs to a new site at the same path, is not misled by it.
+ *
+ * <pre>
+ * version:1 run:8 term:8 lastTerm:8 lastIndex:8 folder checksum:8      the stamp in the data folder is run:8
+ * </pre>
+ */
+public final class Hint implements Closeable {
+    private static final int VERSION = 1;
+    private static final Logger LOG = LoggerFactory.getLogger(Hint.class);
+
+    private record Content(long run, Mark mark, String folder) {}
+
+    private final Path home;
+    private final Path file;
+    private final Path folder;
+    private final long run = new SecureRandom().nextLong();
+    private @Nullable RandomAccessFile out;
+    private boolean hasBegun;
+
+    /** @param home the folder for all of this user's hints; without it the node does without a hint */
+    public Hint(Path home, Path folder) {
+        this.home = home;
+        this.folder = folder.toAbsolutePath().normalize();
+        this.file = home.resolve(
+                UUID.nameUUIDFromBytes(this.folder.toString().getBytes(UTF_8)).toString());
+    }
+
+    public static Path defaultHome() {
+        return Path.of("/dev/shm", "skycube-" + System.getProperty("user.name"));
+    }
+
+    /** What the last run on this folder had shown, if that is known. */
+    Optional<Mark> recall() {
+        try {
+            requireOwnHome();
+            long stamp = new ByteReader(Files.readAllBytes(stampFile())).fixed();
+            return read(file).filter(content -> content.run() == stamp).map(Content::mark);
+        } catch (IOException | CorruptException e) {
+            LOG.debug("No hint for {}", folder, e);
+            return Optional.empty();
+        }
+    }
+
+    /** The stamp goes first, and must not fail: it is what voids an earlier run's hint if this one cannot be kept. */
+    void begin(Mark mark) throws IOException {
+        if (!hasBegun) {
+            Disk.replace(stampFile(), new ByteWriter().fixed(run).toArray());
+            hasBegun = true;
+            try {
+                requireOwnHome();
+                sweep();
+                Files.deleteIfExists(file);
+                out = new RandomAccessFile(file.toFile(), "rw");
+            } catch (IOException e) {
+                LOG.warn("Cannot keep a hint in {}, so a restart will need both other nodes: {}", home, e.toString());
+            }
+        }
+        write(mark);
+    }
+
+    void write(Mark mark) {
+        var bytes = new ByteWriter().oneByte(VERSION).fixed(run);
+        mark.write(bytes);
+        bytes.text(folder.toString());
+        bytes.fixed(Disk.checksum(bytes.toArray(), 0, bytes.size()));
+        try {
+            if (out != null) {
+                out.seek(0);
+                out.write(bytes.toArray());
+            }
+        } catch (IOException e) {
+            // A hint that has fallen behind would be worse than none.
+            out = null;
+            if (!file.toFile().delete()) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (out != null) {
+            out.close();
+        }
+    }
+
+    private Path stampFile() {
+        return folder.resolve("run");
+    }
+
+    private void requireOwnHome() throws IOException {
+        try {
+            Files.createDirectory(
+                    home, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        } catch (FileAlreadyExistsException _) {
+            // The usual case; the owner is checked next.
+        }
+        if (!Files.getOwner(home, LinkOption.NOFOLLOW_LINKS).getName().equals(System.getProperty("user.name"))) {
+            throw new IOException(home + " belongs to another user");
+        }
+    }
+
+    /** Deletes the hints of data folders that are gone. */
+    private void sweep() throws IOException {
+        for (Path other : Disk.list(home)) {
+            if (read(other)
+                    .filter(content -> Files.notExists(Path.of(content.folder())))
+                    .isPresent()) {
+                Files.deleteIfExists(other);
+            }
+        }
+    }
+
+    private static Optional<Content> read(Path file) {
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            var in = new ByteReader(bytes);
+            int version = in.oneByte();
+            var content = new Content(in.fixed(), Mark.read(in), in.text());
+            int checksum = Disk.checksum(bytes, 0, bytes.length - in.remaining());
+            return version == VERSION && in.fixed() == checksum ? Optional.of(content) : Optional.empty();
+        } catch (IOException | CorruptException _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package skycube.site.log.raft;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.util.ExitUtils;
+import skycube.site.log.LogConfig.Member;
+
+/** One run of a Ratis server, from a checkpoint until it is closed. Safe for any thread. */
+public final class Raft implements Closeable {
+    public static final int MAX_ENTRY_BYTES = 1 << 20;
+
+    /** Whoever gives the entries their meaning. */
+    public interface User {
+        /** Applies a committed entry, and returns the reply to whoever proposed it. */
+        byte[] apply(EntryId id, byte[] entry);
+
+        /** That entry is committed, and is Ratis's own. */
+        void skip(EntryId id);
+
+        /** Writing or applying failed, and this run is of no more use. */
+        void onFailure(Throwable cause);
+    }
+
+    /** @param service what else is served at the log port */
+    public record Parts(
+            Member self,
+            List<Member> members,
+            Path folder,
+            Tls tls,
+            Gate gate,
+            ServerServiceDefinition service,
+            User user) {}
+
+    private final ClientId client = ClientId.randomId();
+    private final AtomicLong calls = new AtomicLong();
+    private final Gate gate;
+    private final RaftFolder folder;
+    private final Machine machine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private volatile long syncedTerm;
+
+    /** Repairs the folder. Nothing runs before {@link #start}. */
+    public Raft(Parts parts, EntryId checkpoint) throws IOException {
+        ExitUtils.disableSystemExit();
+        gate = parts.gate();
+        gate.beforeStart();
+        folder = new RaftFolder(parts.folder());
+        folder.prepare(checkpoint, gate.floor().map(Mark::term).orElse(0L));
+        machine = new Machine(parts.user(), folder, checkpoint, this::recordMark);
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(parts.self().name()))
+                .setGroup(RaftGroup.valueOf(
+                        Settings.GROUP, parts.members().stream().map(Raft::peer).toList()))
+                .setProperties(Settings.of(
+                        parts.folder(), parts.self().host(), parts.self().port()))
+                .setParameters(parameters(parts))
+                .setStateMachine(machine)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        division = server.getDivision(Settings.GROUP);
+    }
+
+    public void start() throws IOException {
+        server.start();
+    }
+
+    /** Fails unless this node leads. Entries from one thread keep their order, though any of them may be lost. */
+    public CompletableFuture<byte[]> propose(byte[] entry) {
+        var request = RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(server.getId())
+                .setGroupId(Settings.GROUP)
+                .setCallId(calls.incrementAndGet())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        try {
+            return server.submitClientRequestAsync(request)
+                    .thenCompose(reply -> reply.isSuccess()
+                            ? CompletableFuture.completedFuture(
+                                    reply.getMessage().getContent().toByteArray())
+                            : CompletableFuture.failedFuture(reply.getException()));
+        } catch (IOException | RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** The term, while this node leads and has applied all that earlier terms committed. */
+    public OptionalLong leadingTerm() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        return info.isLeaderReady() && info.isAlive() && info.getCurrentTerm() == term
+                ? OptionalLong.of(term)
+                : OptionalLong.empty();
+    }
+
+    public Optional<String> leader() {
+        return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+    }
+
+    public Mark mark() {
+        EntryId last = EntryId.of(division.getRaftLog().getLastEntryTermIndex());
+        return new Mark(division.getInfo().getCurrentTerm(), last.max(machine.checkpoint()));
+    }
+
+    /** False once Ratis has closed itself or its log, which it does on errors without telling anybody. */
+    public boolean isAlive() {
+        return division.getInfo().isAlive() && division.getRaftLog().isOpened();
+    }
+
+    /** Whether the leader has said that its log no longer reaches back to this node's. */
+    public boolean wantsCheckpoint() {
+        return machine.wantsCheckpoint();
+    }
+
+    public void stopWantingCheckpoint(Throwable reason) {
+        machine.stopWantingCheckpoint(reason);
+    }
+
+    /** Purges the log up to the checkpoint before this one, so that a follower that lags a little needs none. */
+    public void onCheckpoint(EntryId checkpoint) {
+        EntryId previous = machine.checkpoint();
+        machine.setCheckpoint(checkpoint);
+        division.getRaftLog().purge(previous.index());
+    }
+
+    /** Drops the connection to a peer, which may be stuck or waiting out a long back-off. It may take seconds. */
+    public void reconnect(String peer) {
+        server.getServerRpc().handleException(RaftPeerId.valueOf(peer), new IOException("it was unreachable"), true);
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+
+    private Parameters parameters(Parts parts) {
+        var parameters = new Parameters();
+        parameters.put(Transport.GUARD, new Transport.Guard(gate, this::recordMark), Transport.Guard.class);
+        GrpcConfigKeys.TLS.setConf(parameters, parts.tls().forRatis());
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters,
+                (builder, _) -> builder.addService(parts.service()).intercept(new Doorman(gate, this::recordMark)));
+        return parameters;
+    }
+
+    private void recordMark() {
+        RaftLog log = division.getRaftLog();
+        long term = division.getInfo().getCurrentTerm();
+        gate.willShow(
+                new Mark(term, EntryId.of(log.getTermIndex(log.getFlushIndex())).max(machine.checkpoint())));
+        if (term != syncedTerm) {
+            try {
+                folder.sync(); // Ratis renames the file that holds the term, but does not sync the rename.
+                syncedTerm = term;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private static RaftPeer peer(Member member) {
+        String host = member.host().contains(":") ? "[" + member.host() + "]" : member.host();
+        return RaftPeer.newBuilder()
+                .setId(member.name())
+                .setAddress(host + ":" + member.port())
+                .build();
+    }
+}

@@ -1,0 +1,74 @@
+package skycube.site.log.raft;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where Ratis's defaults do not fit. */
+final class Settings {
+    static final RaftGroupId GROUP = RaftGroupId.valueOf(UUID.fromString("00000000-0000-4000-8000-000000000001"));
+
+    /** Ratis keeps a buffer of this size, and up to eight requests of it for each follower. */
+    static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf(Raft.MAX_ENTRY_BYTES + 4096);
+
+    private Settings() {}
+
+    static RaftProperties of(Path folder, String host, int port) {
+        var properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
+        properties.set(RaftConfigKeys.Rpc.TYPE_KEY, Transport.Type.class.getName());
+        GrpcConfigKeys.Server.setHost(properties, host);
+        GrpcConfigKeys.Server.setPort(properties, port);
+        GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
+        // A forwarded batch travels whole, and 16 MiB of lines may hardly compress.
+        GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf("24MB"));
+        setTimes(properties);
+        setLog(properties);
+        return properties;
+    }
+
+    private static void setTimes(RaftProperties properties) {
+        Rpc.setTimeoutMin(properties, millis(1_000));
+        Rpc.setTimeoutMax(properties, millis(2_000));
+        // A follower that has been silent for this long is tried at each heartbeat only, not in a loop.
+        Rpc.setSlownessTimeout(properties, millis(5_000));
+        LeaderElection.setLeaderStepDownWaitTime(properties, millis(2_000));
+        Log.Appender.setRetryPolicy(properties, "5ms,10, 250ms," + Integer.MAX_VALUE);
+        // By default a server that was paused for a minute closes itself, and leaves the process running.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, DAYS));
+        // Retries are told apart by the replicated state, so Ratis need not keep replies.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5_000));
+    }
+
+    private static void setLog(RaftProperties properties) {
+        Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY.getSize() + 8));
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+        Log.setSegmentCacheNumMax(properties, 1);
+        Log.setQueueByteLimit(properties, SizeInBytes.valueOf("16MB"));
+        Log.setPurgeGap(properties, 1);
+        // An entry for each advance of the commit index would double their number, and the gate does its job.
+        Log.setLogMetadataEnabled(properties, false);
+        // A follower that is too far behind is only told so, and pulls what it lacks.
+        Log.Appender.setInstallSnapshotEnabled(properties, false);
+        // Admission is bounded before Ratis, by the size of the heap.
+        RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1GB"));
+    }
+
+    private static TimeDuration millis(long millis) {
+        return TimeDuration.valueOf(millis, MILLISECONDS);
+    }
+}

@@ -1,0 +1,105 @@
+package skycube.site.log.raft;
+
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.X509ExtendedTrustManager;
+import javax.net.ssl.X509KeyManager;
+import javax.net.ssl.X509TrustManager;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
+
+/** Mutual TLS 1.3 between a site's nodes. Certificates name nodes, so the address that was dialled is not checked. */
+public final class Tls {
+    private static final String PROTOCOL = "TLSv1.3";
+
+    private final X509KeyManager keys;
+    private final X509TrustManager trust;
+
+    public Tls(X509KeyManager keys, X509TrustManager trust) {
+        this.keys = keys;
+        this.trust = new AnyAddress(trust);
+    }
+
+    /** It connects when it is first used. */
+    public ManagedChannel channel(String host, int port) {
+        try {
+            var context = GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.JDK)
+                    .protocols(PROTOCOL)
+                    .keyManager(keys)
+                    .trustManager(trust);
+            return NettyChannelBuilder.forAddress(host, port)
+                    .proxyDetector(_ -> null)
+                    .sslContext(context.build())
+                    .disableRetry()
+                    .directExecutor()
+                    .build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    GrpcTlsConfig forRatis() {
+        return GrpcTlsConfig.newBuilder()
+                .setKeyManager(keys)
+                .setTrustManager(trust)
+                .setMutualTls(true)
+                .setSslProvider(SslProvider.JDK)
+                .setProtocols(PROTOCOL)
+                .build();
+    }
+
+    private static final class AnyAddress extends X509ExtendedTrustManager {
+        private final X509TrustManager trust;
+
+        AnyAddress(X509TrustManager trust) {
+            this.trust = trust;
+        }
+
+        @Override
+        public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
+            trust.checkClientTrusted(chain, type);
+        }
+
+        @Override
+        public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
+                throws CertificateException {
+            trust.checkClientTrusted(chain, type);
+        }
+
+        @Override
+        public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+                throws CertificateException {
+            trust.checkClientTrusted(chain, type);
+        }
+
+        @Override
+        public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
+            trust.checkServerTrusted(chain, type);
+        }
+
+        @Override
+        public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
+                throws CertificateException {
+            trust.checkServerTrusted(chain, type);
+        }
+
+        @Override
+        public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
+                throws CertificateException {
+            trust.checkServerTrusted(chain, type);
+        }
+
+        @Override
+        public X509Certificate[] getAcceptedIssuers() {
+            return trust.getAcceptedIssuers();
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package skycube.site.log.raft;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.grpc.server.GrpcServices;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+
+/**
+ * Ratis's gRPC transport, with the {@link Gate} applied to this node's own candidacy. Pausing elections will not do for
+ * that: a node that times out while they are paused stays a candidate that never asks for a vote.
+ */
+final class Transport implements GrpcServices {
+    static final String GUARD = Guard.class.getName();
+
+    /** @param beforeSend records the node's mark with the gate */
+    record Guard(Gate gate, Runnable beforeSend) {}
+
+    /** Ratis makes it by name. */
+    public static final class Type implements RpcType {
+        @Override
+        public String name() {
+            return getClass().getName();
+        }
+
+        @Override
+        public RpcFactory newFactory(Parameters parameters) {
+            Guard guard = parameters.getNonNull(GUARD, Guard.class);
+            return new GrpcFactory(parameters) {
+                @Override
+                public GrpcServices newRaftServerRpc(RaftServer server) {
+                    return new Transport((GrpcServicesImpl) super.newRaftServerRpc(server), guard);
+                }
+
+                @Override
+                public LogAppender newLogAppender(
+                        RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+                    return new Feeder(server, state, follower, guard.beforeSend());
+                }
+            };
+        }
+    }
+
+    final GrpcServicesImpl grpc;
+    private final Guard guard;
+
+    private Transport(GrpcServicesImpl grpc, Guard guard) {
+        this.grpc = grpc;
+        this.guard = guard;
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        if (!Doorman.admits(guard.gate(), request)) {
+            return RequestVoteReplyProto.newBuilder()
+                    .setServerReply(RaftRpcReplyProto.newBuilder()
+                            .setReplyId(request.getServerRequest().getReplyId()))
+                    .build();
+        }
+        guard.beforeSend().run();
+        return grpc.requestVote(request);
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+        return grpc.appendEntries(request);
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+        return grpc.installSnapshot(request);
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        return grpc.startLeaderElection(request);
+    }
+
+    @Override
+    public void handleException(RaftPeerId peer, Exception exception, boolean reconnect) {
+        grpc.handleException(peer, exception, reconnect);
+    }
+
+    @Override
+    public void notifyNotLeader(RaftGroupId group) {
+        grpc.notifyNotLeader(group);
+    }
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> peers) {
+        grpc.addRaftPeers(peers);
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return grpc.getRpcType();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return grpc.getInetSocketAddress();
+    }
+
+    @Override
+    public void start() throws IOException {
+        grpc.start();
+    }
+
+    @Override
+    public void close() throws IOException {
+        grpc.close();
+    }
+}

@@ -1,0 +1,62 @@
+package skycube.site.log.state;
+
+import java.util.List;
+import skycube.cube.BatchCodec;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Schema;
+import skycube.site.SiteLog;
+import skycube.site.SiteLog.Sender;
+import skycube.site.SiteLog.Submission;
+import skycube.wire.Definition;
+
+/**
+ * Commands as bytes, inside log entries that have their own version and checksum.
+ *
+ * <pre>
+ * 0 named? [producer sequence bodyHash] rejections rejectedCount batch     see {@link Outcomes}, {@link BatchCodec}
+ * 1 before keepFrom
+ * 2 count definition*
+ * </pre>
+ */
+public final class Commands {
+    private Commands() {}
+
+    public static byte[] encode(Command command) {
+        var out = new ByteWriter();
+        switch (command) {
+            case Command.Save(Submission submission, byte[] encoded) -> {
+                Sender sender = submission.sender();
+                out.oneByte(0).flag(sender != null);
+                if (sender != null) {
+                    Producers.write(sender, out);
+                }
+                Outcomes.writeRejections(submission.rejected(), out);
+                out.varint(submission.rejectedCount()).bytes(encoded);
+            }
+            case Command.Seal(long before, long keepFrom) ->
+                out.oneByte(1).varint(before).varint(keepFrom);
+            case Command.Remember(List<Definition> definitions) ->
+                out.oneByte(2).list(definitions, definition -> definition.write(out));
+        }
+        return out.toArray();
+    }
+
+    public static Command decode(Schema schema, byte[] bytes) {
+        var in = new ByteReader(bytes);
+        return switch (in.below(3)) {
+            case 0 -> readSave(schema, in);
+            case 1 -> new Command.Seal(in.varint(), in.varint());
+            default -> new Command.Remember(in.list(() -> Definition.read(in)));
+        };
+    }
+
+    private static Command readSave(Schema schema, ByteReader in) {
+        Sender sender = in.flag() ? Producers.readSender(in) : null;
+        List<SiteLog.Rejection> rejected = Outcomes.readRejections(in);
+        int rejectedCount = Outcomes.number(in);
+        byte[] encoded = in.bytes();
+        return new Command.Save(
+                new Submission(sender, BatchCodec.decode(schema, encoded), rejected, rejectedCount), encoded);
+    }
+}

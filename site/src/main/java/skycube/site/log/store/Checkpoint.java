@@ -1,0 +1,49 @@
+package skycube.site.log.store;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
+import skycube.site.log.state.Archive;
+import skycube.site.log.state.LogState;
+
+/**
+ * The state after a Raft entry, which makes the log up to there needless. The records themselves stay in their segments,
+ * so it is small however large the cube is.
+ *
+ * <pre>
+ * "SKYCHK" 0 1 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
+ * </pre>
+ */
+public record Checkpoint(long term, long index, Index records, LogState state) {
+    private static final byte[] HEAD = {'S', 'K', 'Y', 'C', 'H', 'K', 0, 1};
+
+    /** The state before any entry. */
+    public static Checkpoint origin(Archive archive) {
+        return new Checkpoint(0, -1, new Index(), new LogState(archive));
+    }
+
+    public static Checkpoint decode(byte[] bytes, Archive archive) {
+        int end = bytes.length - 4;
+        if (end < HEAD.length || ByteBuffer.wrap(bytes).getInt(end) != Disk.checksum(bytes, 0, end)) {
+            throw new CorruptException("expected a checkpoint that fits its checksum, in " + bytes.length + " bytes");
+        }
+        var in = new ByteReader(bytes);
+        if (!Arrays.equals(in.raw(HEAD.length), HEAD)) {
+            throw new CorruptException("expected a checkpoint of version 1");
+        }
+        return new Checkpoint(in.varint(), in.varint(), Index.read(in), LogState.read(in, archive));
+    }
+
+    static ByteWriter begin(long term, long index) {
+        return new ByteWriter().raw(HEAD, 0, HEAD.length).varint(term).varint(index);
+    }
+
+    static byte[] finish(ByteWriter out) {
+        int end = out.size();
+        byte[] bytes = out.raw(new byte[4], 0, 4).toArray();
+        ByteBuffer.wrap(bytes).putInt(end, Disk.checksum(bytes, 0, end));
+        return bytes;
+    }
+}

@@ -1,0 +1,78 @@
+package skycube.site.log.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
+import skycube.site.log.state.LogState;
+
+/** Keeps the newest checkpoint, and the segment files in step with it. One thread at a time makes the calls. */
+public final class CheckpointFile {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointFile.class);
+
+    private final Path file;
+    private final SegmentStore store;
+    private final SegmentFolder folder;
+
+    /** A checkpoint that is on the heap only. */
+    public static final class Draft {
+        private final byte[] bytes;
+        private final SegmentStore.Chores chores;
+
+        private Draft(byte[] bytes, SegmentStore.Chores chores) {
+            this.bytes = bytes;
+            this.chores = chores;
+        }
+    }
+
+    public CheckpointFile(Path file, SegmentStore store, SegmentFolder folder) {
+        this.file = file;
+        this.store = store;
+        this.folder = folder;
+    }
+
+    /** Resets the store to the checkpoint. A damaged one counts as none. */
+    public Checkpoint load() throws IOException {
+        Checkpoint checkpoint = Checkpoint.origin(store);
+        try {
+            checkpoint = Files.exists(file) ? Checkpoint.decode(Files.readAllBytes(file), store) : checkpoint;
+        } catch (CorruptException e) {
+            LOG.warn("{} is damaged, so the state will come from the peers: {}", file, e.getMessage());
+        }
+        store.reset(checkpoint.records());
+        return checkpoint;
+    }
+
+    /** Quick. Nothing may be applied meanwhile. */
+    public Draft draft(long term, long index, LogState state) {
+        ByteWriter out = Checkpoint.begin(term, index);
+        SegmentStore.Chores chores = store.writeIndex(out);
+        state.write(out);
+        return new Draft(Checkpoint.finish(out), chores);
+    }
+
+    /** Slow. The log may be applied meanwhile. */
+    public void save(Draft draft) throws IOException {
+        folder.sync(draft.chores.unsynced());
+        Disk.replace(file, draft.bytes);
+        store.markSynced(draft.chores.position());
+        folder.sweep(draft.chores.position(), draft.chores.kept());
+    }
+
+    /** Adopts a peer's checkpoint, for the next {@link #load}. Segments that differ, or are not synced, turn suspect. */
+    public void install(byte[] bytes) throws IOException {
+        List<Segment.Content> wanted = Checkpoint.decode(bytes, store).records().contents();
+        Set<Segment.Content> held = Set.copyOf(store.contents());
+        folder.sync(store.writeIndex(new ByteWriter()).unsynced());
+        folder.suspect(wanted.stream()
+                .filter(content -> !held.contains(content))
+                .map(Segment.Content::name)
+                .toList());
+        Disk.replace(file, bytes);
+    }
+}

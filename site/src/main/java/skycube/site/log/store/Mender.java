@@ -1,0 +1,141 @@
+package skycube.site.log.store;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.CorruptException;
+
+/**
+ * Finds damaged segments and copies lacking ones from peers, a megabyte at a time. A copy is checked against the index
+ * before it overwrites anything, so a peer's own damage cannot spread. One thread makes the calls.
+ */
+public final class Mender {
+    public static final int CHUNK_BYTES = 1 << 20;
+
+    /** At 32 MB a segment, scrubbing reads 16 MB/s: a day's records at 200,000 a second take three hours. */
+    private static final Duration SCRUB_PAUSE = Duration.ofSeconds(2);
+
+    private static final Duration SCRUB_INTERVAL = Duration.ofDays(1);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+    private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+
+    /** A peer's segment files. */
+    public interface Source {
+        /** Up to {@link #CHUNK_BYTES}, fewer only at the file's end. */
+        byte[] read(long segment, long offset) throws IOException;
+    }
+
+    private final SegmentStore store;
+    private final SegmentFolder folder;
+    private final Supplier<List<Source>> sources;
+    private final Deque<Segment.Content> toScrub = new ArrayDeque<>();
+    private long nextScrubNanos = System.nanoTime();
+    private volatile long mended;
+
+    /** @param sources the peers that are worth asking now */
+    public Mender(SegmentStore store, SegmentFolder folder, Supplier<List<Source>> sources) {
+        this.store = store;
+        this.folder = folder;
+        this.sources = sources;
+    }
+
+    /** How many segments were copied from peers. */
+    public long mended() {
+        return mended;
+    }
+
+    /** Sees to the suspects. If none comes up in a little while, checks one other segment. */
+    public void turn() throws IOException, InterruptedException {
+        List<Long> suspects = folder.awaitSuspects(SCRUB_PAUSE);
+        if (suspects.isEmpty()) {
+            scrubOne();
+        }
+        boolean failed = false;
+        for (long name : suspects) {
+            Optional<Segment.Content> content = store.content(name);
+            if (content.isEmpty() || isSound(folder.file(name), content.get()) || mend(content.get())) {
+                folder.sync(content.isEmpty() ? List.of() : List.of(name));
+                folder.clear(name);
+            } else {
+                failed = true;
+            }
+        }
+        if (failed) {
+            Thread.sleep(RETRY_PAUSE);
+        }
+    }
+
+    private void scrubOne() throws IOException {
+        if (toScrub.isEmpty() && System.nanoTime() - nextScrubNanos >= 0) {
+            toScrub.addAll(store.contents());
+            nextScrubNanos = System.nanoTime() + SCRUB_INTERVAL.toNanos();
+        }
+        Segment.Content content = toScrub.pollLast();
+        if (content != null && !isSound(folder.file(content.name()), content)) {
+            folder.suspect(List.of(content.name()));
+        }
+    }
+
+    private boolean mend(Segment.Content content) throws IOException {
+        Path scratch = folder.scratchFile();
+        try {
+            for (Source source : sources.get()) {
+                if (pull(source, content, scratch) && isSound(scratch, content)) {
+                    folder.suspect(List.of(content.name()));
+                    overwrite(scratch, folder.file(content.name()), content.length());
+                    mended++;
+                    LOG.info("Copied {} from a peer", folder.file(content.name()));
+                    return true;
+                }
+            }
+            return false;
+        } finally {
+            Files.deleteIfExists(scratch);
+        }
+    }
+
+    /** Returns false if the peer fails; throws if this node's disk does. */
+    private static boolean pull(Source source, Segment.Content content, Path target) throws IOException {
+        try (var out = Files.newOutputStream(target)) {
+            for (long offset = 0; offset < content.length(); offset += CHUNK_BYTES) {
+                byte[] chunk;
+                try {
+                    chunk = source.read(content.name(), offset);
+                } catch (IOException e) {
+                    LOG.debug("A peer did not give segment {}", content.name(), e);
+                    return false;
+                }
+                out.write(chunk);
+            }
+        }
+        return true;
+    }
+
+    /** In place, because the log may be appending to the same file meanwhile. */
+    private static void overwrite(Path source, Path target, long length) throws IOException {
+        try (var out = new RandomAccessFile(target.toFile(), "rw")) {
+            for (long offset = 0; offset < length; offset += CHUNK_BYTES) {
+                out.write(Disk.read(source, offset, (int) Math.min(CHUNK_BYTES, length - offset)));
+            }
+        }
+    }
+
+    private static boolean isSound(Path file, Segment.Content content) {
+        try {
+            FrameReader.verify(file, content);
+            return true;
+        } catch (IOException | CorruptException e) {
+            LOG.debug("Not sound: {}", e.toString());
+            return false;
+        }
+    }
+}

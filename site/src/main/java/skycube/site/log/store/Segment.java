@@ -1,0 +1,83 @@
+package skycube.site.log.store;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Span;
+import skycube.site.log.state.Footprint;
+
+/**
+ * The index of one segment file: for each slice, the stretch that holds its records. That is some 100 bytes of heap for
+ * each 5 s of records, however many batches there were.
+ */
+final class Segment {
+    /** What a file must hold. It is named after the position of its first batch. */
+    record Content(long name, long length, long digest) {}
+
+    /** From the first to the end of the last frame with records in some slices, and those slices' late records. */
+    record Stretch(long from, long to, long late, long lastLatePosition) {
+        Stretch and(Stretch other) {
+            return new Stretch(
+                    Math.min(from, other.from),
+                    Math.max(to, other.to),
+                    late + other.late,
+                    Math.max(lastLatePosition, other.lastLatePosition));
+        }
+    }
+
+    private final TreeMap<Long, Stretch> bySlice = new TreeMap<>();
+    private final long begunAt;
+    private Content content;
+
+    /** @param begunAt the sealed time of its first batch */
+    Segment(long name, long begunAt) {
+        this.begunAt = begunAt;
+        this.content = new Content(name, Frame.FILE_HEAD.length, 0);
+    }
+
+    void add(Frame frame, Footprint footprint) {
+        long from = content.length();
+        content = new Content(content.name(), from + frame.bytes(), frame.extend(content.digest()));
+        for (long slice : footprint.slices()) {
+            int late = slice == frame.sealedBefore() ? frame.late() : 0;
+            bySlice.merge(
+                    slice, new Stretch(from, content.length(), late, late > 0 ? frame.position() : 0), Stretch::and);
+        }
+    }
+
+    Content content() {
+        return content;
+    }
+
+    long begunAt() {
+        return begunAt;
+    }
+
+    SortedMap<Long, Stretch> within(Span span) {
+        return bySlice.subMap(span.start(), Math.max(span.start(), span.end()));
+    }
+
+    boolean endsBefore(long millis) {
+        return bySlice.ceilingKey(millis) == null;
+    }
+
+    void write(ByteWriter out) {
+        out.varint(content.name()).varint(begunAt).varint(content.length()).fixed(content.digest());
+        out.varint(bySlice.size());
+        bySlice.forEach((slice, stretch) -> out.varint(slice)
+                .varint(stretch.from())
+                .varint(stretch.to())
+                .varint(stretch.late())
+                .varint(stretch.lastLatePosition()));
+    }
+
+    static Segment read(ByteReader in) {
+        var segment = new Segment(in.varint(), in.varint());
+        segment.content = new Content(segment.content.name(), in.varint(), in.fixed());
+        for (int left = in.count(); left > 0; left--) {
+            segment.bySlice.put(in.varint(), new Stretch(in.varint(), in.varint(), in.varint(), in.varint()));
+        }
+        return segment;
+    }
+}

@@ -1,0 +1,124 @@
+package skycube.site.log.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The folder of segment files, and which of them are under suspicion. A suspect has an empty file beside it, so that a
+ * crash in the middle of a repair is not forgotten. Safe for any thread.
+ */
+public final class SegmentFolder {
+    private static final String RECORDS = ".records";
+    private static final String SUSPECT = ".suspect";
+
+    private final Path folder;
+    private final TreeSet<Long> suspects = new TreeSet<>();
+
+    public SegmentFolder(Path folder) {
+        this.folder = folder;
+    }
+
+    public Path file(long name) {
+        return folder.resolve("%016d%s".formatted(name, RECORDS));
+    }
+
+    public synchronized int suspectCount() {
+        return suspects.size();
+    }
+
+    /** Stops waiting for the suspects' repair. Reading them fails, and makes them suspects again. */
+    public synchronized void giveUp() {
+        suspects.clear();
+        notifyAll();
+    }
+
+    Path scratchFile() {
+        return folder.resolve("pulled");
+    }
+
+    /** Suspects what was suspect before, what is missing or short, and the newest, which a crash is likeliest to harm. */
+    synchronized void inspect(List<Segment.Content> contents) throws IOException {
+        Disk.makeFolder(folder);
+        suspects.clear();
+        for (Segment.Content content : contents) {
+            long name = content.name();
+            if (Files.exists(marker(name)) || file(name).toFile().length() < content.length()) {
+                suspect(List.of(name));
+            }
+        }
+        if (!contents.isEmpty()) {
+            suspects.add(contents.getLast().name());
+        }
+        notifyAll();
+    }
+
+    synchronized void suspect(List<Long> names) throws IOException {
+        Disk.makeFolder(folder);
+        suspects.addAll(names);
+        notifyAll();
+        List<Path> unmarked =
+                names.stream().map(this::marker).filter(Files::notExists).toList();
+        for (Path marker : unmarked) {
+            Files.createFile(marker);
+        }
+        if (!unmarked.isEmpty()) {
+            Disk.sync(folder);
+        }
+    }
+
+    synchronized void clear(long name) throws IOException {
+        Files.deleteIfExists(marker(name));
+        suspects.remove(name);
+        notifyAll();
+    }
+
+    /** The newest first. Waits up to that long for there to be any. */
+    synchronized List<Long> awaitSuspects(Duration patience) throws InterruptedException {
+        if (suspects.isEmpty()) {
+            wait(patience.toMillis());
+        }
+        return List.copyOf(suspects.descendingSet());
+    }
+
+    synchronized boolean awaitCleared(long name, Duration patience) throws InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        for (long left = patience.toNanos(); suspects.contains(name) && left > 0; left = deadline - System.nanoTime()) {
+            wait(left / 1_000_000 + 1);
+        }
+        return !suspects.contains(name);
+    }
+
+    void sync(Collection<Long> names) throws IOException {
+        for (long name : names) {
+            if (Files.exists(file(name))) {
+                Disk.sync(file(name));
+            } else {
+                suspect(List.of(name));
+            }
+        }
+        Disk.sync(folder);
+    }
+
+    /** Deletes the segments up to that position that are not among those kept. */
+    void sweep(long position, Set<Long> kept) throws IOException {
+        for (Path file : Disk.list(folder)) {
+            String text = file.getFileName().toString();
+            if (text.matches("\\d{16}\\.(records|suspect)")) {
+                long name = Long.parseLong(text.substring(0, 16));
+                if (name <= position && !kept.contains(name)) {
+                    Files.deleteIfExists(file);
+                }
+            }
+        }
+    }
+
+    private Path marker(long name) {
+        return folder.resolve("%016d%s".formatted(name, SUSPECT));
+    }
+}

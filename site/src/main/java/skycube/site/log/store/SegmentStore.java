@@ -1,0 +1,190 @@
+package skycube.site.log.store;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import skycube.cube.BatchCodec;
+import skycube.cube.Booked;
+import skycube.cube.ByteWriter;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.site.log.state.Archive;
+import skycube.site.log.state.Footprint;
+import skycube.site.log.store.Segment.Stretch;
+import skycube.site.log.store.StretchReader.Found;
+
+/**
+ * The records on disk, in the bytes in which they travelled. A batch is written at the offset that the index gives,
+ * whatever the file holds, so a replay after a crash and a repair of the same file both just write the same bytes again.
+ * A reader that meets damage waits for the {@link Mender}, and goes on.
+ */
+public final class SegmentStore implements Archive {
+    /** A segment ends at this size or age. Both are part of the format, because every node must cut alike. */
+    static final long SEGMENT_BYTES = 32 << 20;
+
+    static final long SEGMENT_MILLIS = 600_000;
+
+    /** What a checkpoint must sync before it is written, and may delete after. */
+    record Chores(List<Long> unsynced, long position, Set<Long> kept) {}
+
+    private record Part(long name, Stretch stretch) {}
+
+    private final SegmentFolder folder;
+    private final Schema schema;
+    private Index index = new Index();
+    private long syncedPosition;
+
+    public SegmentStore(SegmentFolder folder, Schema schema) {
+        this.folder = folder;
+        this.schema = schema;
+    }
+
+    /** Goes on from a checkpoint's index. */
+    public synchronized void reset(Index newIndex) throws IOException {
+        index = newIndex;
+        syncedPosition = index.position;
+        folder.inspect(index.contents());
+    }
+
+    @Override
+    public void add(Booked booked, byte[] encoded) {
+        var footprint = Footprint.of(booked);
+        var frame = Frame.of(booked, footprint, encoded);
+        Segment segment = segmentFor(booked);
+        Segment.Content before = segment.content();
+        try (var file = new RandomAccessFile(folder.file(before.name()).toFile(), "rw")) {
+            if (before.name() == booked.position()) {
+                file.write(Frame.FILE_HEAD);
+            }
+            file.seek(before.length());
+            file.write(frame.head());
+            file.write(encoded);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        synchronized (this) {
+            segment.add(frame, footprint);
+            index.segments.put(before.name(), segment);
+            index.position = booked.position();
+        }
+    }
+
+    @Override
+    public synchronized void seal(long position, long sealedBefore, long keptFrom) {
+        index.seals.add(position, sealedBefore, keptFrom);
+        index.position = position;
+        while (!index.segments.isEmpty()
+                && index.segments.firstEntry().getValue().endsBefore(keptFrom)) {
+            index.segments.pollFirstEntry();
+        }
+    }
+
+    @Override
+    public void scan(Span span, long throughPosition, Consumer<Booked> reader) {
+        for (Part part : parts(span, throughPosition)) {
+            var frames = new StretchReader(folder, part.name(), part.stretch(), throughPosition);
+            for (Found found; (found = frames.next(frame -> frame.mayTouch(span))) != null; ) {
+                if (found.batch() != null) {
+                    Frame frame = found.frame();
+                    var booked = new Booked(
+                            frame.position(), frame.sealedBefore(), BatchCodec.decode(schema, found.batch()));
+                    if (span.contains(frame.firstSlice())
+                            || Footprint.of(booked).touches(span)) {
+                        reader.accept(booked);
+                    }
+                }
+            }
+        }
+    }
+
+    @Override
+    public long late(Span span, long throughPosition) {
+        long late = 0;
+        for (Part part : parts(span, throughPosition)) {
+            if (part.stretch().lastLatePosition() <= throughPosition) {
+                late += part.stretch().late();
+                continue;
+            }
+            var frames = new StretchReader(folder, part.name(), part.stretch(), throughPosition);
+            for (Found found; (found = frames.next(_ -> false)) != null; ) {
+                late += span.contains(found.frame().sealedBefore())
+                        ? found.frame().late()
+                        : 0;
+            }
+        }
+        return late;
+    }
+
+    @Override
+    public synchronized long sealPosition(long millis) {
+        return index.seals.position(millis);
+    }
+
+    @Override
+    public synchronized long[] slices(Span span) {
+        var slices = new TreeSet<Long>();
+        index.segments
+                .values()
+                .forEach(segment -> slices.addAll(segment.within(span).keySet()));
+        return slices.stream().mapToLong(Long::longValue).toArray();
+    }
+
+    @Override
+    public synchronized long keptFrom() {
+        return index.seals.keptFrom();
+    }
+
+    public synchronized long bytes() {
+        return index.contents().stream().mapToLong(Segment.Content::length).sum();
+    }
+
+    synchronized List<Segment.Content> contents() {
+        return index.contents();
+    }
+
+    synchronized Optional<Segment.Content> content(long name) {
+        return Optional.ofNullable(index.segments.get(name)).map(Segment::content);
+    }
+
+    synchronized Chores writeIndex(ByteWriter out) {
+        index.write(out);
+        Long firstUnsynced = index.segments.floorKey(syncedPosition);
+        var unsynced = index.segments
+                .tailMap(firstUnsynced == null ? 0 : firstUnsynced)
+                .keySet();
+        return new Chores(List.copyOf(unsynced), index.position, Set.copyOf(index.segments.keySet()));
+    }
+
+    synchronized void markSynced(long position) {
+        syncedPosition = position;
+    }
+
+    private synchronized Segment segmentFor(Booked booked) {
+        Segment last =
+                index.segments.isEmpty() ? null : index.segments.lastEntry().getValue();
+        return last != null
+                        && last.content().length() < SEGMENT_BYTES
+                        && booked.sealedBefore() - last.begunAt() < SEGMENT_MILLIS
+                ? last
+                : new Segment(booked.position(), booked.sealedBefore());
+    }
+
+    private synchronized List<Part> parts(Span span, long throughPosition) {
+        if (throughPosition > index.position) {
+            throw new IllegalStateException("position " + throughPosition + " is beyond this node's " + index.position);
+        }
+        var parts = new ArrayList<Part>();
+        index.segments
+                .headMap(throughPosition, true)
+                .forEach((name, segment) -> segment.within(span).values().stream()
+                        .reduce(Stretch::and)
+                        .ifPresent(stretch -> parts.add(new Part(name, stretch))));
+        return parts;
+    }
+}

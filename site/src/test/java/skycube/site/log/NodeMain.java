@@ -1,0 +1,176 @@
+package skycube.site.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import skycube.cube.Batch;
+import skycube.cube.BatchBuilder;
+import skycube.cube.BatchCodec;
+import skycube.cube.Booked;
+import skycube.cube.Schema;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.site.SiteLog;
+import skycube.site.SiteLog.Conflict;
+import skycube.site.SiteLog.Receipt;
+import skycube.site.SiteLog.Refusal;
+import skycube.wire.Definition;
+
+/**
+ * A process that runs the log and nothing else. It answers numbered lines on its standard input, and ends with it.
+ * Arguments: its number, the site's folder, and the port at which it finds each of the three nodes.
+ */
+final class NodeMain implements SiteLog.Listener {
+    static final int FATAL_EXIT = 70;
+
+    private final ReplicatedLog log;
+    private volatile long heard;
+    private volatile long skewMillis;
+    private volatile long neededFrom = Long.MAX_VALUE;
+    private volatile boolean isListenerStuck;
+
+    private NodeMain(int number, Path site, List<LogConfig.Member> members) throws Exception {
+        TestKeys tls = TestKeys.load(site.resolve("keys.p12"));
+        var config = new LogConfig(
+                members.get(number).name(),
+                members,
+                site.resolve("n" + number),
+                Schema.CDN,
+                tls.keys(),
+                tls.trust(),
+                LogConfig.DEFAULT_LATENESS,
+                Duration.ofSeconds(Long.getLong("retention", 86_400)),
+                () -> neededFrom,
+                this,
+                NodeMain::halt);
+        Path fullSign = site.resolve("full" + number);
+        log = ReplicatedLog.open(
+                config,
+                new Surroundings(
+                        () -> System.currentTimeMillis() + skewMillis,
+                        () -> Files.exists(fullSign),
+                        site.resolve("hints" + number),
+                        Long.getLong("checkpointBytes", 32 << 20),
+                        4 << 20));
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        List<LogConfig.Member> members = IntStream.range(0, 3)
+                .mapToObj(i -> new LogConfig.Member("n" + i, "127.0.0.1", Integer.parseInt(arguments[2 + i])))
+                .toList();
+        var node = new NodeMain(Integer.parseInt(arguments[0]), Path.of(arguments[1]), members);
+        var threads = Executors.newCachedThreadPool();
+        new BufferedReader(new InputStreamReader(System.in, UTF_8))
+                .lines()
+                .forEach(line -> threads.execute(() -> {
+                    String[] words = line.split(" ");
+                    System.out.println(words[0] + " " + node.answer(Arrays.copyOfRange(words, 1, words.length)));
+                }));
+        Runtime.getRuntime().halt(0);
+    }
+
+    /** The same for the same arguments. Each record bears the batch's number, and a path of that many random letters. */
+    static Batch batch(long number, long time, int records, int pathLetters) {
+        var random = new SplittableRandom(number);
+        var builder = new BatchBuilder(Schema.CDN);
+        byte[] noise = new byte[pathLetters * 3 / 4];
+        for (int i = 0; i < records; i++) {
+            random.nextBytes(noise);
+            builder.add(
+                    time, "d" + random.nextInt(100), "/" + Base64.getEncoder().encodeToString(noise), 200, number, i);
+        }
+        return builder.build();
+    }
+
+    @Override
+    public void onReset(long position, long sealedBefore) {
+        heard = position;
+    }
+
+    @Override
+    public void onBatch(Booked batch) {
+        while (isListenerStuck) {
+            java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
+        }
+        onSeal(batch.position(), batch.sealedBefore());
+    }
+
+    @Override
+    public void onSeal(long position, long sealedBefore) {
+        if (position != heard + 1) {
+            halt(new AssertionError("the listener heard of position " + position + " after " + heard));
+        }
+        heard = position;
+    }
+
+    private String answer(String[] words) {
+        try {
+            return switch (words[0]) {
+                case "append" -> append(words);
+                case "health" -> log.health().role() + " " + log.health().detail();
+                case "heard" -> String.valueOf(heard);
+                case "sealed" -> String.valueOf(log.figures().sealedBefore());
+                case "keptFrom" -> String.valueOf(log.records().keptFrom());
+                case "batches" -> batches(Long.parseLong(words[1]));
+                case "skew" -> String.valueOf(skewMillis = Long.parseLong(words[1]));
+                case "need" -> String.valueOf(neededFrom = Long.parseLong(words[1]));
+                case "stick" -> String.valueOf(isListenerStuck = Boolean.parseBoolean(words[1]));
+                case "remember" -> remember(Long.parseLong(words[1]));
+                default -> throw new IllegalArgumentException(words[0]);
+            };
+        } catch (RuntimeException e) {
+            e.printStackTrace();
+            return "ERROR " + e;
+        }
+    }
+
+    private String append(String[] words) {
+        long number = Long.parseLong(words[2]);
+        Batch batch = batch(number, Long.parseLong(words[3]), Integer.parseInt(words[4]), Integer.parseInt(words[5]));
+        var submission = new SiteLog.Submission(new SiteLog.Sender(words[1], number, 0), batch, List.of(), 0);
+        return switch (log.append(submission).join()) {
+            case Receipt receipt -> "SAVED " + receipt.position() + " " + receipt.late();
+            case Conflict conflict -> "CONFLICT " + conflict.newestSequence();
+            case Refusal refusal -> refusal.trouble() + " " + refusal.detail();
+        };
+    }
+
+    /** Position and number of each batch, once its content has been checked. */
+    private String batches(long throughPosition) {
+        var text = new StringBuilder("BATCHES");
+        log.records().scan(new Span(0, Long.MAX_VALUE), throughPosition, booked -> {
+            Batch batch = booked.batch();
+            long number = batch.integers(Schema.CDN.fields().get(3))[0];
+            int letters = batch.texts(Schema.CDN.fields().get(1)).text(0).length() - 1;
+            Batch expected = batch(number, batch.times()[0], batch.size(), letters);
+            if (!Arrays.equals(BatchCodec.encode(batch), BatchCodec.encode(expected))) {
+                throw new IllegalStateException("batch " + number + " has changed");
+            }
+            text.append(' ').append(booked.position()).append(':').append(number);
+        });
+        return text.toString();
+    }
+
+    private String remember(long id) {
+        var definition =
+                new Definition(id, "q" + id, "SELECT 1", new Series(5_000, 5_000, 0), 5_000, false, "", 0, false);
+        boolean isKnown = log.catalog().has(definition);
+        log.remember(List.of(definition));
+        return String.valueOf(isKnown);
+    }
+
+    private static void halt(Throwable cause) {
+        cause.printStackTrace();
+        Runtime.getRuntime().halt(FATAL_EXIT);
+    }
+}

@@ -1,0 +1,181 @@
+package skycube.site.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** One {@link NodeMain} across its restarts, and its disk. */
+final class NodeProcess {
+    static final String SILENCE = "SILENCE";
+
+    final int number;
+    final Path folder;
+    private final Path site;
+    private final ProcessBuilder command;
+    private final Map<String, CompletableFuture<String>> waiting = new ConcurrentHashMap<>();
+    private final AtomicLong questions = new AtomicLong();
+    private volatile Process process;
+
+    NodeProcess(int number, Path site, int[] ports, List<String> options) {
+        this.number = number;
+        this.site = site;
+        this.folder = site.resolve("n" + number);
+        var words = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        words.addAll(List.of("-Xmx128m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2"));
+        words.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "--enable-native-access=ALL-UNNAMED"));
+        words.addAll(List.of("--sun-misc-unsafe-memory-access=allow", "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
+        words.addAll(options);
+        words.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));
+        words.addAll(List.of(String.valueOf(number), site.toString()));
+        Arrays.stream(ports).forEach(port -> words.add(String.valueOf(port)));
+        command = new ProcessBuilder(words)
+                .redirectError(ProcessBuilder.Redirect.appendTo(logFile().toFile()));
+    }
+
+    void start() throws IOException {
+        Process started = command.start();
+        process = started;
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                started.inputReader().lines().map(line -> line.split(" ", 2)).forEach(words -> {
+                    waiting.getOrDefault(words[0], new CompletableFuture<>()).complete(words[words.length - 1]);
+                });
+            } catch (UncheckedIOException _) {
+                // It was killed.
+            }
+        });
+    }
+
+    void kill() {
+        if (process != null) {
+            process.destroyForcibly().onExit().join();
+        }
+    }
+
+    /** A kill, and the loss of what was kept in the machine's memory. */
+    void powerOff() throws IOException {
+        kill();
+        delete(site.resolve("hints" + number));
+    }
+
+    void signal(String name) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    boolean isAlive() {
+        return process != null && process.isAlive();
+    }
+
+    int exitCode() {
+        return process.exitValue();
+    }
+
+    String ask(String question, Duration patience) {
+        String id = String.valueOf(questions.incrementAndGet());
+        var answer = new CompletableFuture<String>();
+        waiting.put(id, answer);
+        try {
+            if (!isAlive()) {
+                return SILENCE;
+            }
+            process.getOutputStream().write((id + " " + question + "\n").getBytes(UTF_8));
+            process.getOutputStream().flush();
+            return answer.completeOnTimeout(SILENCE, patience.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        } catch (IOException _) {
+            return SILENCE;
+        } finally {
+            waiting.remove(id);
+        }
+    }
+
+    String ask(String question) {
+        return ask(question, Duration.ofSeconds(90));
+    }
+
+    String health() {
+        return ask("health", Duration.ofSeconds(1));
+    }
+
+    boolean isServing() {
+        return health().matches("(LEADER|FOLLOWER).*");
+    }
+
+    /** Copies the disk while the process is stopped, which gives what a crash would leave. */
+    void backUp() throws IOException, InterruptedException {
+        signal("STOP");
+        copy(folder, backup());
+        signal("CONT");
+    }
+
+    void restoreBackup() throws IOException {
+        wipe();
+        copy(backup(), folder);
+    }
+
+    void wipe() throws IOException {
+        delete(folder);
+    }
+
+    void setDiskFull(boolean isFull) throws IOException {
+        Path sign = site.resolve("full" + number);
+        if (isFull) {
+            Files.createFile(sign);
+        } else {
+            Files.delete(sign);
+        }
+    }
+
+    /** Those whose names match, by the first number in them. */
+    List<Path> files(String pattern) throws IOException {
+        try (Stream<Path> all = Files.walk(folder)) {
+            return all.filter(file -> file.getFileName().toString().matches(pattern))
+                    .sorted(Comparator.comparing(file ->
+                            Long.parseLong("0" + file.getFileName().toString().replaceFirst("\\D*(\\d*).*", "$1"))))
+                    .toList();
+        }
+    }
+
+    Path logFile() {
+        return site.resolve("n" + number + ".log");
+    }
+
+    private Path backup() {
+        return site.resolve("old" + number);
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> all = Files.walk(from)) {
+            for (Path file : all.toList()) {
+                Files.copy(file, to.resolve(from.relativize(file)));
+            }
+        }
+    }
+
+    private static void delete(Path tree) throws IOException {
+        try (Stream<Path> all = Files.exists(tree) ? Files.walk(tree) : Stream.of()) {
+            for (Path file : all.toList().reversed()) {
+                Files.delete(file);
+            }
+        }
+    }
+}
