@@ -1,7 +1,7 @@
 package skycube.app;
 
 /** Trouble that the operator can mend. The command prints the message, without a stack trace, and exits. */
-public final class Failure extends RuntimeException {
+public class Failure extends RuntimeException {
     /** The cluster said no. */
     public static final int REFUSED = 1;
     /** The arguments, the topology, the secrets or the data folder are wrong. Starting again will not help. */

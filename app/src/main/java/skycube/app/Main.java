@@ -1,5 +1,10 @@
 package skycube.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,7 +22,11 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(commandLine(arguments).execute(arguments));
+        // Unlike System.out, this tells when its reader is gone, and does not depend on the locale.
+        var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+        int exitCode = commandLine(arguments).setOut(out).execute(arguments);
+        out.flush();
+        System.exit(exitCode);
     }
 
     /** Builds only the subcommand that the arguments name, if they name one, so that a node pays for no other. */

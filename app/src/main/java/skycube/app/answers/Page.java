@@ -1,6 +1,7 @@
 package skycube.app.answers;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class Page {
     }
 
     public void replyTo(Call call) throws IOException {
-        var out = new java.io.BufferedOutputStream(call.stream("application/json"), 32 << 10);
+        var out = new BufferedOutputStream(call.stream("application/json"), 32 << 10);
         writeTo(out);
         out.flush();
     }

@@ -3,6 +3,7 @@ package skycube.app.answers;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.ByteArrayOutputStream;
@@ -55,7 +56,7 @@ final class RowText {
         var ends = new int[count];
         var writer = new RowJson(answer.columns());
         try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
-            json.setRootValueSeparator(new com.fasterxml.jackson.core.io.SerializedString(","));
+            json.setRootValueSeparator(new SerializedString(","));
             int row = 0;
             for (Row each : answer.rows().page(offset, count)) {
                 writer.write(each, json);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.CharConversionException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -105,7 +106,7 @@ public final class Call {
         try {
             JsonNode document = Json.MAPPER.readTree(body(MAX_JSON_BYTES));
             return Problem.ifInvalid(() -> Setting.root(document).allowing(keys));
-        } catch (JsonProcessingException | java.io.CharConversionException e) {
+        } catch (JsonProcessingException | CharConversionException e) {
             throw new Problem(
                     400,
                     "the body is not JSON: "

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -39,7 +40,7 @@ final class Dispatcher extends Handler.Abstract {
         } catch (SqlException e) {
             refuse(Problem.of(e), response, done);
         } catch (IOException | InterruptedException e) {
-            done.failed(new org.eclipse.jetty.io.EofException(e));
+            done.failed(new EofException(e));
         } catch (RuntimeException e) {
             LOG.error("{} {} failed", request.getMethod(), request.getHttpURI().getPath(), e);
             refuse(new Problem(500, "the node met a fault of its own; its log says more"), response, done);
@@ -49,7 +50,7 @@ final class Dispatcher extends Handler.Abstract {
 
     static void refuse(Problem problem, Response response, Callback done) {
         if (response.isCommitted()) {
-            done.failed(new org.eclipse.jetty.io.EofException(problem));
+            done.failed(new EofException(problem));
             return;
         }
         response.setStatus(problem.status());

@@ -2,6 +2,7 @@ package skycube.app.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.function.Supplier;
+import org.eclipse.jetty.http.HttpStatus;
 import skycube.sql.SqlException;
 
 /** A reply in the form of RFC 9457. Throw it from a handler. Those that invite a retry get {@code Retry-After}. */
@@ -15,7 +16,7 @@ public final class Problem extends RuntimeException {
         this.status = status;
         this.body = Json.object()
                 .put("type", "about:blank")
-                .put("title", org.eclipse.jetty.http.HttpStatus.getMessage(status))
+                .put("title", HttpStatus.getMessage(status))
                 .put("status", status)
                 .put("detail", detail);
     }

@@ -2,6 +2,7 @@ package skycube.app.hub;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -39,7 +40,7 @@ final class EventStream {
         this.pages = pages;
         this.mailbox = mailbox;
         call.replyHeader("Cache-Control", "no-store").replyHeader("X-Accel-Buffering", "no");
-        this.out = new java.io.BufferedOutputStream(call.stream("text/event-stream"), 16 << 10);
+        this.out = new BufferedOutputStream(call.stream("text/event-stream"), 16 << 10);
     }
 
     void run() throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package skycube.app.hub;
 
 import java.util.Locale;
+import skycube.app.Node;
 import skycube.app.http.Metrics;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
@@ -9,16 +10,20 @@ import skycube.hub.Hub;
 final class HubMetrics {
     private HubMetrics() {}
 
-    static void report(Desk desk, Metrics metrics) {
+    static void report(Desk desk, Node node, Metrics metrics) {
         Hub.Status status = desk.status();
         metrics.flag(
                 "skycube_hub_serving",
                 "Whether the hub has caught up and answers.",
                 status.waitingFor().isEmpty());
-        metrics.flag("skycube_hub_peer_reachable", "Whether the other hub is in reach.", status.peerReachable());
+        if (node.topology().hubs().size() > 1) {
+            metrics.flag("skycube_hub_peer_reachable", "Whether the other hub is in reach.", status.peerReachable());
+        }
         metrics.gauge("skycube_queries", "Standing queries.", status.queries());
         metrics.gauge("skycube_views", "Distinct views that the standing queries need.", status.views());
-        status.sites().forEach(site -> report(site, metrics));
+        status.sites().stream()
+                .filter(site -> !SiteHandlers.isRetired(node, site))
+                .forEach(site -> report(site, metrics));
         if (status.waitingFor().isEmpty()) {
             desk.ask((hub, _) -> hub.queries()).forEach(query -> report(query, metrics));
         }

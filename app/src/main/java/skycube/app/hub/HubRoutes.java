@@ -14,12 +14,14 @@ final class HubRoutes {
         var queries = new QueryHandlers(desk, node.topology().schema());
         var answers = new AnswerHandlers(desk, node.topology().schema(), pages);
         var sites = new SiteHandlers(desk, node);
-        return new Routes()
-                .health(() -> desk.ask((_, _) -> "hub"))
+        var routes = new Routes();
+        Console.addTo(routes);
+        DemoButtons.addTo(routes);
+        return routes.health(() -> desk.ask((_, _) -> "hub"))
                 .metrics(node, metrics -> {
                     desk.loop().report(metrics);
                     answers.report(metrics);
-                    HubMetrics.report(desk, metrics);
+                    HubMetrics.report(desk, node, metrics);
                 })
                 .add("GET", "/v1/queries", OPERATOR, queries::list)
                 .add("PUT", "/v1/queries/{name}", OPERATOR, queries::put)

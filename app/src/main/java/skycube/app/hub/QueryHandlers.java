@@ -20,12 +20,13 @@ import skycube.wire.Definition;
 /** Putting, listing and deleting standing queries. Any operator reads all; only its owner deletes one. */
 record QueryHandlers(Desk desk, Schema schema) {
     private static final long MAX_WINDOW_MILLIS = Times.duration("24h");
+    private static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since"};
     private static final long MAX_SLIDES = 60;
     private static final String UNCONFIRMED =
             "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
 
     void put(Call call) throws IOException {
-        Setting body = call.json("sql", "window", "slide", "refresh", "live", "since");
+        Setting body = call.json(KEYS);
         Hub.Request request =
                 Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
         Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
@@ -70,8 +71,8 @@ record QueryHandlers(Desk desk, Schema schema) {
     }
 
     void explain(Call call) throws IOException {
-        Setting body = call.json("sql");
-        String sql = Problem.ifInvalid(() -> body.get("sql").text());
+        Setting body = call.json(KEYS);
+        String sql = Problem.ifInvalid(() -> request("", body, "").sql());
         Plan plan = Plan.compile(schema, sql);
         call.reply(200, desk.<JsonNode>ask((hub, _) -> {
             Hub.Explanation explanation = hub.explain(sql);

@@ -17,6 +17,7 @@ import skycube.cube.Column;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.hub.Hub;
+import skycube.wire.Layout;
 
 /** What the hub knows of the sites, and giving one up. */
 record SiteHandlers(Desk desk, Node node) {
@@ -33,10 +34,10 @@ record SiteHandlers(Desk desk, Node node) {
                 .put("peer_reachable", status.peerReachable())
                 .put("queries", status.queries())
                 .put("views", status.views())
+                .put("demo", System.getProperty(DemoButtons.PROPERTY) != null)
                 .put("table", schema.table())
                 .putPOJO("columns", schema.columns().stream().map(Column::name).toList());
-        reply.putArray("sites")
-                .addAll(status.sites().stream().map(SiteHandlers::json).toList());
+        reply.putArray("sites").addAll(status.sites().stream().map(this::json).toList());
         call.reply(200, reply);
     }
 
@@ -57,17 +58,25 @@ record SiteHandlers(Desk desk, Node node) {
         call.reply(200, Json.object().put("site", site).put("from", from));
     }
 
+    /** Whether it is past its {@code until}, or before its {@code since}, and owes nothing: then silence is no trouble. */
+    static boolean isRetired(Node node, Hub.SiteStatus status) {
+        Layout.Site site = node.topology().site(status.site()).layout();
+        long now = Clock.now().wall();
+        return (now < site.since() || now >= site.until()) && status.windowsOwed() == 0;
+    }
+
     /** The hub tells "never" and "unknown" by durations that no real one reaches. */
     static @Nullable Long known(long millis) {
         return millis < 0 || millis > -Now.LONG_AGO / 2 ? null : millis;
     }
 
-    private static ObjectNode json(Hub.SiteStatus site) {
+    private ObjectNode json(Hub.SiteStatus site) {
         return Json.object()
                 .put("site", site.site())
                 .put("region", site.region())
                 .put("route", site.route().isEmpty() ? null : site.route())
                 .put("reachable", site.reachable())
+                .put("retired", isRetired(node, site))
                 .put("silent_ms", known(site.silentMillis()))
                 .put("position", site.position())
                 .put("bytes_received", site.bytesReceived())

@@ -7,6 +7,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.LinkedHashSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import skycube.app.Failure;
@@ -54,8 +55,7 @@ public final class LinkListener implements AutoCloseable {
             } catch (IOException e) {
                 if (!server.isClosed()) {
                     loop.counters().failed(STRANGER, e.toString());
-                    java.util.concurrent.locks.LockSupport.parkNanos(
-                            TimeUnit.MILLISECONDS.toNanos(ACCEPT_PAUSE_MILLIS));
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ACCEPT_PAUSE_MILLIS));
                 }
             }
         }

@@ -3,6 +3,7 @@ package skycube.app.link;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.net.Proxy;
 import java.net.Socket;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
@@ -17,7 +18,7 @@ public record TlsDialer(LinkLoop loop, Map<String, Route> routes) implements Con
     @Override
     public Connection dial(String hub) {
         Route route = requireNonNull(routes.get(hub), hub);
-        var socket = new Socket(java.net.Proxy.NO_PROXY);
+        var socket = new Socket(Proxy.NO_PROXY);
         var connection = new TlsConnection(loop, hub, socket, true);
         Thread.startVirtualThread(() -> {
             try {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.Writer;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +94,7 @@ class EventStreamTest {
 
         assertThat(mailbox.isOpen()).isFalse();
         handlerEnded.get();
-        assertThatThrownBy(() -> reader.transferTo(java.io.Writer.nullWriter())).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> reader.transferTo(Writer.nullWriter())).isInstanceOf(IOException.class);
     }
 
     @Test

@@ -1,0 +1,104 @@
+package skycube.app.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** An answer for people: what it covers, then its rows, with bounds in the place of any value that is not exact. */
+final class AnswerText {
+    private static final int DIGITS = 6;
+    private static final int ROLLUPS_SHOWN = 3;
+
+    private AnswerText() {}
+
+    static String of(JsonNode answer) {
+        var lines = new ArrayList<>(List.of(
+                headline(answer),
+                table(
+                        answer.get("columns")
+                                .valueStream()
+                                .map(JsonNode::asText)
+                                .toList(),
+                        answer.get("rows").valueStream())));
+        long more = answer.get("row_count").asLong() - answer.get("rows").size();
+        if (more > 0) {
+            lines.add("… and " + more + " more rows");
+        }
+        if (answer.hasNonNull("unlisted")) {
+            lines.add(Terminal.safe(answer.get("unlisted")
+                    .propertyStream()
+                    .map(bound -> bound.getKey() + " " + range(bound.getValue()))
+                    .collect(Collectors.joining(", ", "Any row that is not listed has ", ""))));
+        }
+        if (!answer.path("rollups").isEmpty()) {
+            var columns = answer.get("rollups")
+                    .get(0)
+                    .propertyStream()
+                    .map(Map.Entry::getKey)
+                    .filter(name -> !Set.of("_bounds", "_maybe").contains(name))
+                    .toList();
+            lines.add("Rolled up, listed or not:\n"
+                    + table(columns, answer.get("rollups").valueStream().limit(ROLLUPS_SHOWN)));
+        }
+        return String.join("\n", lines) + "\n";
+    }
+
+    static String headline(JsonNode answer) {
+        String state = answer.get("final").asBoolean()
+                ? "final"
+                : answer.get("exact").asBoolean() ? "exact so far" : "degraded";
+        JsonNode sites = answer.get("sites");
+        long complete = sites.valueStream()
+                .filter(site -> site.get("complete").asBoolean())
+                .count();
+        return "%s to %s: %s; sites: %d covered, %d complete"
+                        .formatted(
+                                Terminal.time(answer.at("/window/start")),
+                                Terminal.time(answer.at("/window/end")),
+                                state,
+                                sites.size(),
+                                complete)
+                + names("; MISSING: ", answer.path("missing"))
+                + names("; written off: ", answer.path("written_off"));
+    }
+
+    private static String names(String label, JsonNode names) {
+        return names.isEmpty() ? "" : label + Terminal.joined(names);
+    }
+
+    private static String table(List<String> columns, Stream<JsonNode> rows) {
+        var cells = new ArrayList<List<String>>(
+                List.of(Stream.concat(columns.stream(), Stream.of("")).toList()));
+        rows.forEach(row -> cells.add(Stream.concat(
+                        columns.stream().map(column -> cell(row, column)), Stream.of(row.has("_maybe") ? "maybe" : ""))
+                .toList()));
+        return Terminal.table(cells);
+    }
+
+    private static String cell(JsonNode row, String column) {
+        JsonNode bounds = row.path("_bounds").path(column);
+        return bounds.isArray() ? range(bounds) : text(row.get(column), RoundingMode.HALF_EVEN);
+    }
+
+    /** Rounded outwards, so that what is shown still holds. */
+    private static String range(JsonNode ends) {
+        return (ends.get(0).isNull() ? "-∞" : text(ends.get(0), RoundingMode.FLOOR)) + ".."
+                + (ends.get(1).isNull() ? "∞" : text(ends.get(1), RoundingMode.CEILING));
+    }
+
+    private static String text(JsonNode value, RoundingMode rounding) {
+        return value.isFloatingPointNumber()
+                ? BigDecimal.valueOf(value.asDouble())
+                        .round(new MathContext(DIGITS, rounding))
+                        .stripTrailingZeros()
+                        .toPlainString()
+                : value.asText();
+    }
+}

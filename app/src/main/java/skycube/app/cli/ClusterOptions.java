@@ -1,0 +1,87 @@
+package skycube.app.cli;
+
+import static picocli.CommandLine.ScopeType.INHERIT;
+
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import skycube.app.Failure;
+import skycube.app.security.Secrets;
+import skycube.app.security.Tls;
+import skycube.app.topology.Address;
+import skycube.app.topology.Topology;
+
+/** How a command finds the cluster: by its topology and secrets, or by URLs and a token. */
+final class ClusterOptions {
+    @Option(
+            names = "--topology",
+            paramLabel = "FILE",
+            defaultValue = "${env:SKYCUBE_TOPOLOGY}",
+            scope = INHERIT,
+            description = "The cluster's topology (default: $SKYCUBE_TOPOLOGY).")
+    private @Nullable Path file;
+
+    @Option(names = "--hub", paramLabel = "NAME", scope = INHERIT, description = "The hub to try first.")
+    private @Nullable String hub;
+
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            split = ",",
+            defaultValue = "${env:SKYCUBE_URL}",
+            scope = INHERIT,
+            description = "The nodes to ask, instead of the topology's (default: $SKYCUBE_URL).")
+    private @Nullable List<URI> urls;
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            scope = INHERIT,
+            description = "An operator's token (default: $SKYCUBE_TOKEN, or else the topology's operator.token).")
+    private @Nullable Path tokenFile;
+
+    @Option(
+            names = "--ca",
+            paramLabel = "FILE",
+            defaultValue = "${env:SKYCUBE_CA}",
+            scope = INHERIT,
+            description = "The cluster's ca.pem (default: $SKYCUBE_CA, or else the topology's).")
+    private @Nullable Path authority;
+
+    Client hubs() {
+        return client(topology -> Stream.concat(Stream.ofNullable(hub).map(topology::hub), topology.hubs().stream())
+                .map(Topology.Hub::http));
+    }
+
+    Client site(String name) {
+        return client(topology -> topology.site(name).nodes().stream().map(Topology.SiteNode::http));
+    }
+
+    private Client client(Function<Topology, Stream<Address>> nodes) {
+        Optional<Topology> topology = Optional.ofNullable(file).map(Topology::load);
+        Optional<Secrets> secrets = topology.map(known -> new Secrets(known.secrets()));
+        List<URI> bases = Optional.ofNullable(urls)
+                .or(() -> topology.map(
+                        known -> nodes.apply(known).distinct().map(known::url).toList()))
+                .orElseThrow(() -> new Failure("say where the cluster is, with --topology FILE or --url URL"));
+        if (!bases.stream().allMatch(base -> base.toString().matches("https?://.+"))) {
+            throw new Failure("--url must begin with http:// or https://");
+        }
+        String token = Optional.ofNullable(tokenFile)
+                .map(Secrets::read)
+                .or(() -> Optional.ofNullable(System.getenv("SKYCUBE_TOKEN")))
+                .or(() -> secrets.map(known -> Secrets.read(known.operatorToken())))
+                .orElseThrow(() -> new Failure("give an operator's token, with --token-file FILE or in SKYCUBE_TOKEN"));
+        var tls = Optional.ofNullable(authority)
+                .or(() -> secrets.map(Secrets::authorityCertificate).filter(Files::exists))
+                .map(Tls::forClients);
+        return new Client(bases, token, tls.map(SSLContext::getSocketFactory).orElse(null));
+    }
+}

@@ -1,0 +1,30 @@
+package skycube.app.cli;
+
+import java.util.function.Supplier;
+import skycube.app.Clock;
+
+/** Tells standard error every few seconds how long work is getting on, until it is closed. Short work says nothing. */
+final class Progress implements AutoCloseable {
+    private static final long EVERY_MILLIS = 3_000;
+
+    private final Thread reporter;
+
+    Progress(Terminal terminal, Supplier<String> state) {
+        long began = Clock.elapsed();
+        reporter = Thread.startVirtualThread(() -> {
+            try {
+                while (true) {
+                    Thread.sleep(EVERY_MILLIS);
+                    terminal.remark("%s (%d s)".formatted(state.get(), (Clock.elapsed() - began) / 1_000));
+                }
+            } catch (InterruptedException _) {
+                // The work is done.
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        reporter.interrupt();
+    }
+}

@@ -1,0 +1,208 @@
+package skycube.app.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import skycube.app.Subcommand;
+import skycube.app.http.Json;
+import skycube.app.topology.Times;
+
+@Command(
+        name = "query",
+        description = "Add, list, follow and remove standing queries.",
+        synopsisSubcommandLabel = "COMMAND")
+public final class QueryCommand implements Subcommand {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    static final class Timing {
+        @Option(names = "--window", paramLabel = "DURATION", description = "A multiple of 5s, up to 24h (default: 1m).")
+        @Nullable
+        String window;
+
+        @Option(
+                names = "--slide",
+                paramLabel = "DURATION",
+                description = "How often a window begins (default: the window).")
+        @Nullable
+        String slide;
+
+        @Option(
+                names = "--refresh",
+                paramLabel = "DURATION",
+                description = "How often an open window is revised (default: 5s).")
+        @Nullable
+        String refresh;
+
+        @Option(names = "--bounded", description = "Let small groups wait for the window's end, to spare the links.")
+        boolean bounded;
+
+        @Option(
+                names = "--since",
+                paramLabel = "TIME",
+                converter = Moment.class,
+                description = "Answer earlier windows too: " + Moment.FORMS + ".")
+        @Nullable
+        Long since;
+    }
+
+    @Command(description = "Add a standing query. Adding the same one again changes nothing.")
+    void add(
+            @Parameters(paramLabel = "NAME") String name,
+            @Parameters(paramLabel = "SQL") String sql,
+            @Mixin Timing timing) {
+        ObjectNode definition = Json.object()
+                .put("sql", sql)
+                .put("window", timing.window)
+                .put("slide", timing.slide)
+                .put("refresh", timing.refresh)
+                .put("live", timing.bounded ? "bounded" : "exact")
+                .put("since", timing.since);
+        var reply = SqlErrors.pointingInto(sql, () -> cluster.hubs().send("PUT", Client.queryPath(name), definition));
+        terminal.print(
+                reply.json(),
+                query -> "%s %s. Its first window begins at %s."
+                        .formatted(
+                                name,
+                                reply.status() == 201 ? "is added" : "was there already",
+                                Terminal.time(query.get("from"))));
+    }
+
+    @Command(description = "List the standing queries, with what their views cost on the links.")
+    void list() {
+        terminal.print(cluster.hubs().get("/v1/queries"), reply -> {
+            var rows = new ArrayList<>(
+                    List.of(List.of("name", "window", "slide", "live", "owner", "per minute", "shared with")));
+            reply.get("queries")
+                    .forEach(query -> rows.add(List.of(
+                            query.get("name").asText(),
+                            query.get("window").asText(),
+                            query.get("slide").asText(),
+                            query.get("live").asText(),
+                            query.get("owner").asText(),
+                            cost(query),
+                            query.get("shared_with").asText())));
+            return Terminal.table(rows);
+        });
+    }
+
+    @Command(description = "Show a query's definition or, with --at, its answer for one window.")
+    void show(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(
+                            names = "--at",
+                            paramLabel = "TIME",
+                            converter = Moment.class,
+                            description = "The window that began last by then: " + Moment.FORMS + ".")
+                    @Nullable
+                    Long at,
+            @Option(
+                            names = "--limit",
+                            paramLabel = "N",
+                            defaultValue = "20",
+                            description = "Rows to show (default: 20).")
+                    int limit) {
+        Client hubs = cluster.hubs();
+        JsonNode query = hubs.get(Client.queryPath(name));
+        if (at == null) {
+            terminal.print(query, QueryCommand::describe);
+        } else {
+            long start = at - at % Times.duration(query.get("slide").asText());
+            terminal.print(hubs.get(Client.queryPath(name) + "/windows/" + start + "?limit=" + limit), AnswerText::of);
+        }
+    }
+
+    @Command(description = "Remove standing queries, and their answers.")
+    void rm(@Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
+        Client hubs = cluster.hubs();
+        for (String name : names) {
+            hubs.send("DELETE", Client.queryPath(name), null);
+            terminal.print(Json.object().put("removed", name), _ -> name + " is removed.");
+        }
+    }
+
+    @Command(description = "Say what a query would ask of the sites, without adding it.")
+    void explain(@Parameters(paramLabel = "SQL") String sql) {
+        var reply = SqlErrors.pointingInto(
+                sql,
+                () -> cluster.hubs().send("POST", "/v1/explain", Json.object().put("sql", sql)));
+        terminal.print(
+                reply.json(),
+                plan -> "view: %s\nsites: %s\n%s"
+                        .formatted(
+                                plan.get("view").asText(),
+                                Terminal.joined(plan.get("sites")),
+                                plan.get("shared_with").isEmpty()
+                                        ? "The view is new, so every one of those sites will send more."
+                                        : "The view costs %s a minute, and already serves %s."
+                                                .formatted(
+                                                        Terminal.bytes(plan.get("view_bytes_per_minute")
+                                                                .asLong()),
+                                                        Terminal.joined(plan.get("shared_with")))));
+    }
+
+    @Command(
+            description =
+                    "Print a query's answers as they change. If its hub fails, go on at the other without regressing.")
+    void watch(
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(
+                            names = "--limit",
+                            paramLabel = "N",
+                            defaultValue = "20",
+                            description = "Rows to show (default: 20).")
+                    int limit,
+            @Option(names = "--final", description = "Print final answers only.") boolean finalOnly,
+            @Option(names = "--count", paramLabel = "N", description = "End after this many final answers.") @Nullable
+                    Integer count)
+            throws InterruptedException {
+        var finals = new AtomicInteger();
+        new Watch(cluster.hubs(), name, limit, terminal::remark).run(answer -> {
+            boolean isFinal = answer.get("final").asBoolean();
+            if (isFinal || !finalOnly) {
+                terminal.print(answer, AnswerText::of);
+            }
+            return count == null || finals.addAndGet(isFinal ? 1 : 0) < count;
+        });
+    }
+
+    @Command(
+            description =
+                    "Add the queries of a folder, each in a file NAME.yaml with sql, window, slide, refresh and live.")
+    int apply(
+            @Parameters(paramLabel = "FOLDER") Path folder,
+            @Option(names = "--replace", description = "Replace a query whose file has changed. Its answers are lost.")
+                    boolean replace,
+            @Option(names = "--prune", description = "Remove this token's queries that have no file.") boolean prune) {
+        return new QueryFolder(cluster.hubs(), terminal).apply(folder, replace, prune);
+    }
+
+    private static String cost(JsonNode query) {
+        return Terminal.bytes(query.get("bytes_per_minute")
+                .valueStream()
+                .mapToLong(JsonNode::asLong)
+                .sum());
+    }
+
+    private static String describe(JsonNode query) {
+        return Stream.of("name", "id", "owner", "window", "slide", "refresh", "live", "view")
+                        .map(key -> "%-8s %s\n"
+                                .formatted(key, Terminal.safe(query.get(key).asText())))
+                        .collect(Collectors.joining())
+                + "from     %s\ncost     %s a minute\n\n".formatted(Terminal.time(query.get("from")), cost(query))
+                + query.get("sql").asText().lines().map(Terminal::safe).collect(Collectors.joining("\n"));
+    }
+}

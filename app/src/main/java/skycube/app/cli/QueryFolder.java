@@ -1,0 +1,92 @@
+package skycube.app.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import skycube.app.Failure;
+import skycube.app.http.Json;
+import skycube.app.topology.Setting;
+
+/** Brings the standing queries in line with a folder of definitions. */
+record QueryFolder(Client hubs, Terminal terminal) {
+    private static final String SUFFIX = ".yaml";
+
+    /** Returns the exit code. Nothing is changed unless every file is a valid definition. */
+    int apply(Path folder, boolean replace, boolean prune) {
+        SortedMap<String, JsonNode> wanted = read(folder);
+        boolean allInLine = true;
+        for (var query : wanted.entrySet()) {
+            allInLine &= put(query.getKey(), query.getValue(), replace);
+        }
+        if (prune) {
+            String me = hubs.get("/v1/status").get("you").asText();
+            for (JsonNode query : hubs.get("/v1/queries").get("queries")) {
+                String name = query.get("name").asText();
+                if (query.get("owner").asText().equals(me) && !wanted.containsKey(name)) {
+                    hubs.send("DELETE", Client.queryPath(name), null);
+                    report(name, "removed");
+                }
+            }
+        }
+        if (!allInLine) {
+            terminal.remark(
+                    "Some files differ from the queries of their names. --replace would replace those, and lose their answers.");
+        }
+        return allInLine ? 0 : Failure.REFUSED;
+    }
+
+    private boolean put(String name, JsonNode definition, boolean replace) {
+        try {
+            report(name, hubs.send("PUT", Client.queryPath(name), definition).status() == 201 ? "added" : "unchanged");
+            return true;
+        } catch (Client.Refusal refusal) {
+            if (refusal.status != 409) {
+                throw refusal;
+            }
+        }
+        if (replace) {
+            hubs.send("DELETE", Client.queryPath(name), null);
+            hubs.send("PUT", Client.queryPath(name), definition);
+        }
+        report(name, replace ? "replaced" : "differs");
+        return replace;
+    }
+
+    private SortedMap<String, JsonNode> read(Path folder) {
+        String[] files =
+                Objects.requireNonNullElse(folder.toFile().list((_, file) -> file.endsWith(SUFFIX)), new String[0]);
+        if (files.length == 0) {
+            throw new Failure(folder + " holds no " + SUFFIX + " files");
+        }
+        var definitions = new TreeMap<String, JsonNode>();
+        for (String file : files) {
+            try {
+                definitions.put(
+                        Setting.checkName(file.substring(0, file.length() - SUFFIX.length())),
+                        checked(folder.resolve(file)));
+            } catch (IOException | IllegalArgumentException e) {
+                throw new Failure(file + ": " + e.getMessage());
+            } catch (Failure e) {
+                throw new Failure(e.exitCode(), file + ": " + e.getMessage());
+            }
+        }
+        return definitions;
+    }
+
+    private JsonNode checked(Path file) throws IOException {
+        JsonNode definition = new YAMLMapper().readTree(file.toFile());
+        String sql = Setting.root(definition).get("sql").text();
+        SqlErrors.pointingInto(
+                sql, () -> hubs.send("POST", "/v1/explain", definition).json());
+        return definition;
+    }
+
+    private void report(String name, String outcome) {
+        terminal.print(
+                Json.object().put("name", name).put("outcome", outcome), _ -> "%-9s %s".formatted(outcome, name));
+    }
+}

@@ -1,0 +1,82 @@
+package skycube.app.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import skycube.app.Failure;
+import skycube.app.Subcommand;
+import skycube.app.http.Json;
+import skycube.app.topology.Times;
+
+@Command(
+        name = "sql",
+        description = "Answer one query over a span of the past. Exits with 4 if the answer is not final.")
+public final class SqlCommand implements Subcommand, Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Parameters(paramLabel = "SQL")
+    private String sql = "";
+
+    @Option(
+            names = "--from",
+            paramLabel = "TIME",
+            converter = Moment.class,
+            defaultValue = "-5m",
+            description = Moment.FORMS + " (default: -5m).")
+    private long from;
+
+    @Option(
+            names = "--to",
+            paramLabel = "TIME",
+            converter = Moment.class,
+            defaultValue = "-10s",
+            description = "Likewise (default: -10s, which healthy sites have sealed).")
+    private long to;
+
+    @Option(
+            names = "--site",
+            paramLabel = "NAME",
+            description = "Ask that site alone, which works while it is cut off.")
+    private @Nullable String site;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            description = "How long a hub waits for the sites (default: 10s).")
+    private String timeout = "10s";
+
+    @Option(names = "--limit", paramLabel = "N", description = "Rows to show, up to 100,000 (default: 1,000).")
+    private int limit = 1_000;
+
+    @Override
+    public Integer call() {
+        Client nodes = site == null ? cluster.hubs() : cluster.site(site);
+        var request =
+                Json.object().put("sql", sql).put("from", from).put("to", to).put("timeout", timeout);
+        JsonNode answer;
+        try (var _ = new Progress(terminal, () -> "Waiting for the sites")) {
+            answer = SqlErrors.pointingInto(
+                    sql,
+                    () -> nodes.send("POST", "/v1/sql?limit=" + limit, request, silenceMillis())
+                            .json());
+        }
+        terminal.print(answer, AnswerText::of);
+        return answer.get("final").asBoolean() ? 0 : Failure.NOT_FINAL;
+    }
+
+    private int silenceMillis() {
+        try {
+            return Math.clamp(Times.duration(timeout) + Client.PATIENCE_MILLIS, 0, Integer.MAX_VALUE);
+        } catch (IllegalArgumentException e) {
+            throw new Failure("--timeout: " + e.getMessage());
+        }
+    }
+}

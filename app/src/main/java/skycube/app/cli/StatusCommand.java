@@ -1,0 +1,83 @@
+package skycube.app.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import skycube.app.Failure;
+import skycube.app.Subcommand;
+
+@Command(
+        name = "status",
+        description = "Show each site as a hub sees it. Exits with 3 if a site or a hub is out of reach.")
+public final class StatusCommand implements Subcommand, Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Override
+    public Integer call() {
+        JsonNode status = cluster.hubs().get("/v1/status");
+        terminal.print(status, StatusCommand::text);
+        boolean whole = !status.hasNonNull("waiting_for")
+                && (!status.hasNonNull("peer") || status.get("peer_reachable").asBoolean())
+                && status.get("sites")
+                        .valueStream()
+                        .allMatch(site -> site.get("reachable").asBoolean()
+                                || site.get("retired").asBoolean());
+        return whole ? 0 : Failure.UNAVAILABLE;
+    }
+
+    private static String text(JsonNode status) {
+        String state = status.hasNonNull("waiting_for")
+                ? "is CATCHING UP (" + status.get("waiting_for").asText() + ")"
+                : "is serving";
+        String peer = !status.hasNonNull("peer")
+                ? ""
+                : " Hub %s is %s."
+                        .formatted(
+                                status.get("peer").asText(),
+                                status.get("peer_reachable").asBoolean() ? "in reach" : "OUT OF REACH");
+        var rows = new ArrayList<>(List.of(List.of(
+                "site", "region", "state", "via", "heard", "link/s", "sent/min", "backlog", "owed", "final in")));
+        status.get("sites").forEach(site -> rows.add(row(site)));
+        return "Hub %s %s: %s queries on %s views.%s\n\n%s"
+                .formatted(
+                        status.get("hub").asText(),
+                        state,
+                        status.get("queries"),
+                        status.get("views"),
+                        peer,
+                        Terminal.table(rows));
+    }
+
+    private static List<String> row(JsonNode site) {
+        return List.of(
+                site.get("site").asText(),
+                site.get("region").asText(),
+                state(site),
+                site.get("route").asText("-"),
+                seconds(site.get("silent_ms")),
+                Terminal.bytes(site.get("link_bytes_per_second").asLong()),
+                Terminal.bytes(site.get("bytes_per_minute").asLong()),
+                Terminal.bytes(site.get("backlog_bytes").asLong()),
+                site.get("windows_owed").asText(),
+                site.get("windows_owed").asInt() == 0 ? "-" : seconds(site.get("ms_to_final")));
+    }
+
+    private static String state(JsonNode site) {
+        if (!site.get("reachable").asBoolean()) {
+            return site.get("retired").asBoolean() ? "retired" : "MISSING";
+        }
+        return site.get("degraded_by").isEmpty() ? "ok" : "degraded: " + Terminal.joined(site.get("degraded_by"));
+    }
+
+    private static String seconds(JsonNode millis) {
+        return millis.isNull() ? "-" : String.format(Locale.ROOT, "%.1f s", millis.asLong() / 1e3);
+    }
+}

@@ -1,0 +1,125 @@
+package skycube.app.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import skycube.app.Failure;
+import skycube.app.http.Json;
+
+/**
+ * Follows a query through the loss of hubs. Before it opens a stream at any hub, it asks that hub for each open window
+ * {@code after} the revision last shown; the hub's own promise then keeps the stream from regressing.
+ */
+final class Watch {
+    /** Three missed heartbeats. */
+    private static final int SILENCE_MILLIS = 10_000;
+
+    private static final long RETRY_MILLIS = 500;
+    /** A stream may repeat final answers that were shown. This many are remembered, the newest. */
+    private static final int FINALS_REMEMBERED = 100_000;
+
+    private final List<Client> hubs;
+    private final String path;
+    private final int limit;
+    private final Consumer<String> remark;
+    /** By window, the revision last shown. */
+    private final TreeMap<Long, String> open = new TreeMap<>();
+
+    private final TreeSet<Long> finals = new TreeSet<>();
+
+    Watch(Client hubs, String query, int limit, Consumer<String> remark) {
+        this.hubs = hubs.each();
+        this.path = Client.queryPath(query);
+        this.limit = limit;
+        this.remark = remark;
+    }
+
+    /** Until the reader returns false, or the query is gone. */
+    void run(Predicate<JsonNode> reader) throws InterruptedException {
+        var lastTrouble = new HashMap<Client, String>();
+        for (int turn = 0; ; turn++) {
+            Client hub = hubs.get(turn % hubs.size());
+            try {
+                if (catchUp(hub, reader)) {
+                    follow(hub, reader);
+                }
+                return;
+            } catch (Failure trouble) {
+                if (trouble.exitCode() != Failure.UNAVAILABLE) {
+                    throw trouble;
+                }
+                String text = String.valueOf(trouble.getMessage());
+                if (!text.equals(lastTrouble.put(hub, text))) {
+                    remark.accept(text + "; trying on");
+                }
+                Thread.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    private boolean catchUp(Client hub, Predicate<JsonNode> reader) {
+        for (var window : new TreeMap<>(open).entrySet()) {
+            try {
+                String after = Client.encode(window.getValue());
+                if (!offer(
+                        hub.get(path + "/windows/" + window.getKey() + "?limit=" + limit + "&after=" + after),
+                        reader)) {
+                    return false;
+                }
+            } catch (Client.Refusal refusal) {
+                if (refusal.status != 404) {
+                    throw refusal;
+                }
+                hub.get(path); // The query is there, so this hub's clock has not reached the window yet.
+                throw new Failure(Failure.UNAVAILABLE, String.valueOf(refusal.getMessage()));
+            }
+        }
+        return true;
+    }
+
+    private void follow(Client hub, Predicate<JsonNode> reader) {
+        String from = !open.isEmpty() ? "&from=" + open.firstKey() : !finals.isEmpty() ? "&from=" + finals.last() : "";
+        Client.Reply reply = hub.send("GET", path + "/stream?limit=" + limit + from, null, SILENCE_MILLIS);
+        try (var lines = new BufferedReader(new InputStreamReader(reply.body(), UTF_8))) {
+            for (String line; (line = lines.readLine()) != null; ) {
+                if (line.equals("event: deleted")) {
+                    throw new Failure(Failure.REFUSED, "the query was deleted");
+                }
+                if (line.startsWith("data: ")
+                        && !offer(Json.MAPPER.readTree(line.substring("data: ".length())), reader)) {
+                    return;
+                }
+            }
+            throw new EOFException("the stream ended");
+        } catch (IOException e) {
+            throw new Failure(Failure.UNAVAILABLE, reply.node() + ": " + e.getMessage());
+        }
+    }
+
+    private boolean offer(JsonNode answer, Predicate<JsonNode> reader) {
+        long start = answer.at("/window/start").asLong();
+        if (finals.contains(start)) {
+            return true;
+        }
+        if (answer.get("final").asBoolean()) {
+            open.remove(start);
+            finals.add(start);
+            if (finals.size() > FINALS_REMEMBERED) {
+                finals.pollFirst();
+            }
+        } else {
+            open.put(start, answer.get("revision").asText());
+        }
+        return reader.test(answer);
+    }
+}

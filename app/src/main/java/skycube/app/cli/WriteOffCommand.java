@@ -1,0 +1,49 @@
+package skycube.app.cli;
+
+import java.time.Instant;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import skycube.app.Failure;
+import skycube.app.Subcommand;
+import skycube.app.http.Json;
+
+@Command(
+        name = "write-off",
+        description = "Give up a lost site, so that windows become final without it. This cannot be undone.")
+public final class WriteOffCommand implements Subcommand, Runnable {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private Terminal terminal = new Terminal();
+
+    @Parameters(paramLabel = "SITE")
+    private String site = "";
+
+    @Option(
+            names = "--from",
+            required = true,
+            paramLabel = "TIME",
+            converter = Moment.class,
+            description = "Windows that end after this no longer wait for it: " + Moment.FORMS + ".")
+    private long from;
+
+    @Option(names = "--yes", description = "Confirm it.")
+    private boolean confirmed;
+
+    @Override
+    public void run() {
+        String effect = "Windows that end after " + Instant.ofEpochMilli(from) + " become final without " + site;
+        if (!confirmed) {
+            throw new Failure(effect + ", for good, if you add --yes");
+        }
+        var reply = cluster.hubs()
+                .send(
+                        "POST",
+                        "/v1/sites/" + Client.encode(site) + "/write-off",
+                        Json.object().put("from", from));
+        terminal.print(reply.json(), _ -> effect + ".");
+    }
+}
