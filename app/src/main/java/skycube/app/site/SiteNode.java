@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import skycube.app.Clock;
 import skycube.app.Halt;
 import skycube.app.Node;
+import skycube.app.answers.AnswerPages;
 import skycube.app.http.Problem;
 import skycube.app.http.Routes;
 import skycube.app.http.Routes.Access;
@@ -36,7 +38,7 @@ import skycube.wire.FrameCodec;
  * again) and {@code spill} (tables too large for the heap, as files already deleted).
  */
 final class SiteNode {
-    /** Of the heap, the cube takes a quarter, requests a quarter and the uplink an eighth. */
+    /** Of the heap, the cube takes a quarter, requests a quarter, and the uplink and cursors an eighth each. */
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private final Node node;
@@ -71,12 +73,15 @@ final class SiteNode {
     Routes routes() {
         var records = new RecordsApi(intake, this::role);
         var export = new ExportApi(schema, this::recordsIfServing, progress);
+        var pages = new AnswerPages(HEAP_BYTES / 8, Clock::elapsed);
+        var sql = new SqlApi(schema, node.site().layout(), cube, this::role, pages);
         return new Routes()
                 .health(this::role)
                 .metrics(node, new SiteMetrics(log, progress, intake, loop, uplink)::report)
                 .add("POST", "/v1/records", Access.INGEST, records::save)
                 .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save)
                 .add("GET", "/v1/records", Access.OPERATOR, export::export)
+                .add("POST", "/v1/sql", Access.OPERATOR, sql::answer)
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
     }
 

@@ -1,0 +1,105 @@
+package skycube.app.ship;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.app.Failure;
+import skycube.app.http.Json;
+
+/** Sends one batch, to node after node, until the site has judged it. It never gives up on trouble that can pass. */
+final class Courier {
+    private static final Logger LOG = LoggerFactory.getLogger(Courier.class);
+    private static final long FIRST_PAUSE_MILLIS = 100;
+    private static final long MAX_PAUSE_MILLIS = 4_000;
+    /** What a site may ask for. A longer wait would be somebody's mistake. */
+    private static final long MAX_ASKED_MILLIS = 60_000;
+
+    interface Destination {
+        Reply post(Checkpoint batch) throws InterruptedException;
+    }
+
+    interface Sleeper {
+        void sleep(long millis) throws InterruptedException;
+    }
+
+    /** @param status 0 if there was no reply, and the body then says why */
+    record Reply(int status, String body, long retryAfterMillis) {
+        static Reply none(String why) {
+            return new Reply(0, why, 0);
+        }
+
+        JsonNode json() {
+            try {
+                return Json.MAPPER.readTree(body);
+            } catch (JsonProcessingException _) {
+                return Json.object();
+            }
+        }
+
+        String detail() {
+            return status == 0 ? body : status + ": " + json().path("detail").asText("no detail");
+        }
+
+        boolean mayPass() {
+            return status == 0 || status == 408 || status == 429 || status >= 500;
+        }
+    }
+
+    private final List<Destination> nodes;
+    private final Sleeper sleeper;
+    private int node;
+    private long rejectedLines;
+
+    /** It keeps to a node for as long as that one answers, beginning with the first. */
+    Courier(List<Destination> nodes, Sleeper sleeper) {
+        this.nodes = nodes;
+        this.sleeper = sleeper;
+    }
+
+    /** @throws Failure if the site refuses for a reason that only an operator can mend */
+    void deliver(Checkpoint batch) throws InterruptedException {
+        Reply reply = nodes.get(node).post(batch);
+        for (int failures = 1; reply.mayPass(); failures++) {
+            if (Integer.bitCount(failures) == 1) {
+                LOG.warn(
+                        "Batch {} has failed {} times, and will be sent again: {}",
+                        batch.sequence(),
+                        failures,
+                        reply.detail());
+            }
+            sleeper.sleep(pauseAfter(reply, failures));
+            node = (node + 1) % nodes.size();
+            reply = nodes.get(node).post(batch);
+        }
+        conclude(reply);
+    }
+
+    /** One node's absence is no reason to keep the others waiting. Overload and a full disk are the whole site's. */
+    private long pauseAfter(Reply reply, int failures) {
+        int rounds = failures / nodes.size();
+        long ours = Math.min(MAX_PAUSE_MILLIS, FIRST_PAUSE_MILLIS << Math.min(rounds, 16));
+        boolean heed = reply.status() != 503 || rounds > 0;
+        return Math.max(ours, heed ? Math.min(MAX_ASKED_MILLIS, reply.retryAfterMillis()) : 0);
+    }
+
+    private void conclude(Reply reply) {
+        JsonNode receipt = reply.json();
+        if (reply.status() == 409) {
+            throw new Failure(
+                    Failure.REFUSED,
+                    "the site has later batches from this shipper, so its --state is an old copy, or another shipper's."
+                            + " Empty it, and start with --from-end to send no line twice");
+        }
+        if ((reply.status() != 200 && reply.status() != 400) || !receipt.has("rejected_count")) {
+            throw new Failure(Failure.REFUSED, "the site refused a batch with " + reply.detail());
+        }
+        long before = rejectedLines;
+        rejectedLines += receipt.path("rejected_count").asLong();
+        if (Long.highestOneBit(rejectedLines) > Long.highestOneBit(before)) {
+            String error = receipt.path("rejected").path(0).path("error").asText();
+            LOG.warn("The site has rejected {} lines so far, lately for this: {}", rejectedLines, error);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package skycube.app.ship;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import skycube.app.DataFolder;
+import skycube.app.Failure;
+import skycube.app.Subcommand;
+import skycube.app.security.Secrets;
+
+@Command(
+        name = "ship",
+        sortOptions = false,
+        description = "Follow log files, and send each line to a site exactly once.")
+public final class ShipCommand implements Subcommand, Callable<Integer> {
+    enum Format {
+        JSON,
+        NGINX
+    }
+
+    @Parameters(arity = "1..*", paramLabel = "FILE", description = "A log. Its rotated files are found beside it.")
+    private List<Path> files = List.of();
+
+    @Option(names = "--to", required = true, split = ",", paramLabel = "URL", description = "The nodes of one site.")
+    private List<URI> nodes = new ArrayList<>();
+
+    @Option(names = "--token-file", required = true, paramLabel = "FILE", description = "The cluster's ingest.token.")
+    private Path tokenFile = Path.of("");
+
+    @Option(names = "--ca", paramLabel = "FILE", description = "The cluster's ca.pem, for HTTPS.")
+    private @Nullable Path authority;
+
+    @Option(
+            names = "--state",
+            required = true,
+            paramLabel = "DIR",
+            description = "Where the shipper remembers what it has sent. Each shipper needs its own.")
+    private Path state = Path.of("");
+
+    @Option(names = "--format", description = "json (the default), for a record on each line, or nginx.")
+    private Format format = Format.JSON;
+
+    @Option(
+            names = "--log-format",
+            paramLabel = "TEXT",
+            description = "nginx's log_format, if it is not combined followed by host and request_time.")
+    private @Nullable String logFormat;
+
+    @Option(
+            names = "--field",
+            paramLabel = "NAME=VARIABLE",
+            description = "Send one more of nginx's variables, as text: cache_status=upstream_cache_status.")
+    private Map<String, String> fields = new LinkedHashMap<>();
+
+    @Option(names = "--from-end", description = "On the very first start, skip the lines that are there already.")
+    private boolean fromEnd;
+
+    @Option(names = "--once", description = "Stop when every line is saved, instead of waiting for more.")
+    private boolean once;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        UnaryOperator<byte[]> toJson = converter();
+        Collections.shuffle(nodes); // so that shippers spread over them
+        var courier = new Courier(SiteClient.connect(nodes, Secrets.read(tokenFile), authority), Thread::sleep);
+        DataFolder folder = DataFolder.lock(state, "shipper");
+        try (var shipper = new Shipper(files, folder.path(), fromEnd, toJson, courier)) {
+            shipper.run(once);
+            return 0;
+        } catch (IOException e) {
+            throw new Failure(Failure.BROKEN, "cannot go on shipping: " + e);
+        }
+    }
+
+    private UnaryOperator<byte[]> converter() {
+        if (format == Format.JSON && logFormat == null && fields.isEmpty()) {
+            return UnaryOperator.identity();
+        }
+        return new NginxFormat(Objects.requireNonNullElse(logFormat, NginxFormat.DEFAULT), fields)::toJsonLines;
+    }
+}

@@ -1,0 +1,85 @@
+package skycube.app.ship;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import skycube.app.Failure;
+
+/** Posts batches to one node of a site over HTTP. */
+record SiteClient(HttpClient http, URI url, String token) implements Courier.Destination {
+    /** With the courier's longest pause, under the 10 s in which a producer must try another node to stay punctual. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    static List<Courier.Destination> connect(List<URI> nodes, String token, @Nullable Path authority) {
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
+        if (authority != null) {
+            http.sslContext(trusting(authority));
+        }
+        HttpClient shared = http.build();
+        return nodes.stream()
+                .<Courier.Destination>map(node -> new SiteClient(shared, recordsOf(node), token))
+                .toList();
+    }
+
+    @Override
+    public Courier.Reply post(Checkpoint batch) throws InterruptedException {
+        var request = HttpRequest.newBuilder(url)
+                .header("Authorization", "Bearer " + token)
+                .header("Content-Type", "application/x-ndjson")
+                .header("Content-Encoding", "zstd")
+                .header("Skycube-Producer", batch.producer())
+                .header("Skycube-Sequence", Long.toString(batch.sequence()))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(batch.body()));
+        var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+        try {
+            HttpResponse<String> reply = pending.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            String retryAfter = reply.headers().firstValue("Retry-After").orElse("");
+            long waitMillis = retryAfter.matches("\\d{1,6}") ? 1_000 * Long.parseLong(retryAfter) : 0;
+            return new Courier.Reply(reply.statusCode(), reply.body(), waitMillis);
+        } catch (ExecutionException e) {
+            return Courier.Reply.none(url + ": " + e.getCause());
+        } catch (TimeoutException _) {
+            pending.cancel(true);
+            return Courier.Reply.none(url + ": no reply in " + TIMEOUT.toSeconds() + " s");
+        }
+    }
+
+    private static URI recordsOf(URI node) {
+        if (!("http".equals(node.getScheme()) || "https".equals(node.getScheme())) || node.getHost() == null) {
+            throw new Failure("--to: expected a URL such as https://fra-1.example:7010, found " + node);
+        }
+        return node.resolve("/v1/records");
+    }
+
+    private static SSLContext trusting(Path authority) {
+        try (InputStream pem = Files.newInputStream(authority)) {
+            var store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            store.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(store);
+            var context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new Failure("--ca: cannot read a certificate from " + authority + ": " + e);
+        }
+    }
+}

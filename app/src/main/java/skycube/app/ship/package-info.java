@@ -1,0 +1,8 @@
+/**
+ * {@code skycube ship}: follows log files on an edge server and gets each line to a site exactly once.
+ *
+ * <p>One rule gives that. A batch is written to the shipper's own disk, together with its sequence number and how far
+ * it took each file, before it is first sent. After any crash the shipper sends those very bytes again, which the site
+ * recognises, and reads on from there.
+ */
+package skycube.app.ship;

@@ -1,0 +1,154 @@
+package skycube.app.site;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import skycube.cube.Buckets;
+import skycube.cube.Cells;
+import skycube.cube.Column;
+import skycube.cube.Key;
+import skycube.cube.Keys;
+import skycube.cube.Name;
+import skycube.cube.Partial;
+import skycube.cube.Place;
+import skycube.cube.Range;
+import skycube.cube.Split;
+import skycube.sql.Groups;
+import skycube.sql.Plan;
+import skycube.sql.Result;
+
+/**
+ * One site's totals, in the form that a plan evaluates. Measures are exact from the start. A percentile starts as the
+ * bucket that holds its rank, and narrows split by split, but only in the rows that the answer may show.
+ */
+final class SiteGroups {
+    /** Bounds the memory of one round. */
+    private static final int MAX_RANGES = 20_000;
+
+    private final Plan plan;
+    private final Cells cells;
+    private final Keys keys = new Keys();
+    private final long[][] low;
+    private final long[][] high;
+    /** By percentile, then by row: which of the values from its low to its high end it is, from 1. */
+    private final long[][] ranks;
+
+    private final Map<Range, List<Target>> asked = new LinkedHashMap<>();
+
+    private record Target(int percentile, int row) {}
+
+    SiteGroups(Plan plan, Place place, Partial totals) {
+        this.plan = plan;
+        cells = totals.groups();
+        ranks = new long[plan.percentiles().size()][cells.size()];
+        low = new long[cells.width() + ranks.length][cells.size()];
+        high = low.clone();
+        var key = new Key();
+        for (int row = 0; row < cells.size(); row++) {
+            locate(cells.keys().get(row), place, key.clear());
+            keys.add(key.bytes(), 0, key.length());
+            for (int measure = 0; measure < cells.width(); measure++) {
+                low[measure][row] = cells.get(row, measure);
+            }
+        }
+        for (int percentile = 0; percentile < ranks.length; percentile++) {
+            high[slotOf(percentile)] = new long[cells.size()];
+            findBuckets(
+                    percentile,
+                    totals.histograms().get(plan.percentiles().get(percentile).distribution()));
+        }
+    }
+
+    /** The result is void after the next {@link #narrow}. */
+    Result evaluate() {
+        return plan.evaluate(new Groups(keys, low, high, null));
+    }
+
+    /** Empty once the result is exact. */
+    List<Range> rangesToSplit(Result result) {
+        asked.clear();
+        int[] rows = result.undecided();
+        for (int i = 0; i < rows.length && asked.size() < MAX_RANGES; i++) {
+            for (int percentile = 0; percentile < ranks.length; percentile++) {
+                askIfInexact(new Target(percentile, rows[i]));
+            }
+        }
+        return List.copyOf(asked.keySet());
+    }
+
+    /** Takes the splits of the latest {@link #rangesToSplit}. */
+    void narrow(List<Split> splits) {
+        for (Split split : splits) {
+            for (Target target : requireNonNull(asked.get(split.range()))) {
+                if (split.pieces().stream().noneMatch(piece -> settle(target, piece))) {
+                    throw new IllegalStateException("fewer values than were counted lie in " + split.range());
+                }
+            }
+        }
+    }
+
+    /** Puts the site's name and region among the key's columns, where GROUP BY has them. */
+    private void locate(byte[] viewKey, Place place, Key into) {
+        int at = 0;
+        for (Column column : plan.groupBy()) {
+            if (column instanceof Column.Location location) {
+                into.text(location.of(place));
+            } else {
+                int end = Key.skip(column.type(), viewKey, at);
+                into.encoded(viewKey, at, end);
+                at = end;
+            }
+        }
+    }
+
+    private void findBuckets(int percentile, Cells histogram) {
+        Plan.Percentile wanted = plan.percentiles().get(percentile);
+        Arrays.setAll(ranks[percentile], row -> wanted.rank(cells.get(row, wanted.counter())));
+        int[] ascending = IntStream.range(0, histogram.size()).toArray();
+        IntArrays.quickSort(ascending, histogram.keys()::compare);
+        List<Column.Type> types = plan.view().keys().stream().map(Column::type).toList();
+        var settled = new BitSet();
+        for (int cell : ascending) {
+            byte[] key = histogram.keys().get(cell);
+            int groupEnd = Key.skip(types, key);
+            int row = cells.keys().find(key, 0, groupEnd);
+            int bucket = (int) Key.integerAt(key, groupEnd);
+            var piece = new Split.Piece(Buckets.low(bucket), Buckets.high(bucket), histogram.get(cell, 0));
+            if (!settled.get(row) && settle(new Target(percentile, row), piece)) {
+                settled.set(row);
+            }
+        }
+    }
+
+    /** Takes a group's pieces in ascending order, and says whether this is the one that holds the rank. */
+    private boolean settle(Target target, Split.Piece piece) {
+        if (ranks[target.percentile()][target.row()] > piece.count()) {
+            ranks[target.percentile()][target.row()] -= piece.count();
+            return false;
+        }
+        low[slotOf(target.percentile())][target.row()] = piece.low();
+        high[slotOf(target.percentile())][target.row()] = piece.high();
+        return true;
+    }
+
+    private void askIfInexact(Target target) {
+        long least = low[slotOf(target.percentile())][target.row()];
+        long most = high[slotOf(target.percentile())][target.row()];
+        if (least < most) {
+            int distribution = plan.percentiles().get(target.percentile()).distribution();
+            var range = new Range(distribution, new Name(cells.keys().get(target.row())), least, most);
+            asked.computeIfAbsent(range, _ -> new ArrayList<>()).add(target);
+        }
+    }
+
+    private int slotOf(int percentile) {
+        return cells.width() + percentile;
+    }
+}

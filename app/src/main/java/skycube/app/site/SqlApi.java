@@ -1,0 +1,125 @@
+package skycube.app.site;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import skycube.app.Clock;
+import skycube.app.answers.AnswerPages;
+import skycube.app.answers.LookBack;
+import skycube.app.http.Call;
+import skycube.app.http.Problem;
+import skycube.cube.Partial;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.site.views.ExpiredException;
+import skycube.site.views.Look;
+import skycube.site.views.SiteCube;
+import skycube.site.views.TooCostlyException;
+import skycube.sql.Plan;
+import skycube.sql.Result;
+import skycube.wire.Layout;
+
+/** {@code POST /v1/sql}: a question about the past, answered exactly from this node's own cube, with no hub's help. */
+final class SqlApi {
+    /** Each holds a whole result on the heap, which saving records needs more. */
+    private static final int MAX_QUESTIONS = 4;
+
+    private final Schema schema;
+    private final Layout.Site site;
+    private final SiteCube cube;
+    private final Runnable requireServing;
+    private final AnswerPages pages;
+    private final Semaphore places = new Semaphore(MAX_QUESTIONS, true);
+
+    SqlApi(Schema schema, Layout.Site site, SiteCube cube, Runnable requireServing, AnswerPages pages) {
+        this.schema = schema;
+        this.site = site;
+        this.cube = cube;
+        this.requireServing = requireServing;
+        this.pages = pages;
+    }
+
+    void answer(Call call) throws IOException, InterruptedException {
+        pages.reply(call, null, () -> answer(LookBack.read(call)));
+    }
+
+    private Answer answer(LookBack question) throws InterruptedException {
+        Plan plan = Plan.compile(schema, question.sql());
+        requireServing.run();
+        long deadline = Clock.elapsed() + question.timeoutMillis();
+        if (!places.tryAcquire(question.timeoutMillis(), TimeUnit.MILLISECONDS)) {
+            throw new Problem(429, "this node is busy with other questions; try another");
+        }
+        try {
+            return compute(plan, question.span(), deadline);
+        } catch (TimeoutException _) {
+            throw new Problem(503, "the answer was not ready in time; give a longer \"timeout\", or a shorter span");
+        } catch (ExecutionException e) {
+            throw explain(e.getCause());
+        } finally {
+            places.release();
+        }
+    }
+
+    private Answer compute(Plan plan, Span span, long deadline)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        if (!plan.covers(site.place()) || !site.existsIn(span)) {
+            var nothing =
+                    new SiteGroups(plan, site.place(), Partial.empty(plan.view().shape()));
+            return answer(plan, span, List.of(), nothing.evaluate());
+        }
+        Look look = cube.look(plan.view(), span);
+        var groups = new SiteGroups(plan, site.place(), await(look.load(), deadline));
+        Result result = groups.evaluate();
+        for (var ranges = groups.rangesToSplit(result); !ranges.isEmpty(); ranges = groups.rangesToSplit(result)) {
+            groups.narrow(await(look.split(ranges), deadline));
+            result = groups.evaluate();
+        }
+        var coverage = new Answer.Coverage(site.name(), look.through(), look.isComplete(), look.late(), Set.of());
+        return answer(plan, span, List.of(coverage), result);
+    }
+
+    private Answer answer(Plan plan, Span span, List<Answer.Coverage> sites, Result rows) {
+        long through = sites.stream().mapToLong(Answer.Coverage::through).sum();
+        boolean isFinal = rows.exact() && sites.stream().allMatch(Answer.Coverage::complete);
+        return new Answer(
+                span,
+                "at-" + through,
+                isFinal,
+                rows.exact(),
+                sites,
+                List.of(),
+                List.of(),
+                plan.outputs(),
+                rows,
+                rows.unlisted(),
+                List.of(),
+                List.of());
+    }
+
+    private static <T> T await(CompletableFuture<T> work, long deadline)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        try {
+            return work.get(deadline - Clock.elapsed(), TimeUnit.MILLISECONDS);
+        } finally {
+            work.cancel(false);
+        }
+    }
+
+    private static RuntimeException explain(@Nullable Throwable cause) {
+        return switch (cause) {
+            case ExpiredException e -> new Problem(410, String.valueOf(e.getMessage()));
+            case TooCostlyException e -> new Problem(422, String.valueOf(e.getMessage()));
+            case RejectedExecutionException e -> new Problem(429, String.valueOf(e.getMessage()));
+            case null, default -> new IllegalStateException("a look at the cube failed", cause);
+        };
+    }
+}
