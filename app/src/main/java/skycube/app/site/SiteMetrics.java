@@ -6,16 +6,19 @@ import skycube.app.http.Metrics;
 import skycube.app.link.LinkLoop;
 import skycube.site.SiteLog;
 import skycube.site.ingest.Intake;
+import skycube.site.log.ReplicatedLog;
 import skycube.site.uplink.Uplink;
+import skycube.site.views.SiteCube;
 
 /** What a site node adds to {@code /metrics}. */
-record SiteMetrics(SiteLog log, Progress progress, Intake intake, LinkLoop loop, Uplink uplink) {
+record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loop, Uplink uplink) {
     /** A link loop that is stuck must not take the other metrics with it. */
     private static final long LOOP_WAIT_MILLIS = 2_000;
 
     void report(Metrics metrics) {
         reportLog(metrics);
         reportIntake(metrics);
+        reportCube(metrics);
         loop.report(metrics);
         loop.submit(_ -> Optional.of(uplink.stats()))
                 .completeOnTimeout(Optional.empty(), LOOP_WAIT_MILLIS, TimeUnit.MILLISECONDS)
@@ -27,13 +30,32 @@ record SiteMetrics(SiteLog log, Progress progress, Intake intake, LinkLoop loop,
         SiteLog.Role role = log.health().role();
         metrics.flag("skycube_site_serving", "Whether this node can serve.", role != SiteLog.Role.NOT_SERVING);
         metrics.flag("skycube_site_leader", "Whether this node leads its site.", role == SiteLog.Role.LEADER);
-        progress.mark().ifPresent(mark -> {
-            metrics.gauge("skycube_site_position", "The newest position that this node has applied.", mark.position());
+        ReplicatedLog.Figures figures = log.figures();
+        metrics.gauge("skycube_site_position", "The newest position that this node has applied.", figures.position());
+        if (role != SiteLog.Role.NOT_SERVING) {
             metrics.gauge(
                     "skycube_site_seal_lag_seconds",
                     "How far the seal is behind the site's clock. Windows that end in that time cannot be final.",
-                    (log.clockMillis() - mark.sealedBefore()) / 1e3);
-        });
+                    (log.clockMillis() - figures.sealedBefore()) / 1e3);
+        }
+        metrics.gauge("skycube_site_reachable_peers", "Of the site's two other nodes.", figures.reachablePeers());
+        metrics.gauge("skycube_site_record_bytes", "What the saved records take on disk.", figures.recordBytes());
+        metrics.gauge("skycube_site_waiting_bytes", "Batches on their way into the log.", figures.waitingBytes());
+        metrics.gauge("skycube_site_suspect_segments", "Segments that may be damaged.", figures.suspectSegments());
+        metrics.counter("skycube_site_mended_segments_total", "Segments copied from peers.", figures.mendedSegments());
+    }
+
+    private void reportCube(Metrics metrics) {
+        SiteCube.Stats stats = cube.stats();
+        metrics.gauge("skycube_cube_views", "Distinct views that standing queries need here.", stats.views());
+        metrics.gauge("skycube_cube_queued_bytes", "Saved records that are yet to be totalled.", stats.queuedBytes());
+        metrics.gauge("skycube_cube_memory_bytes", "The totals of open slices.", stats.memoryBytes());
+        metrics.gauge("skycube_cube_pane_bytes", "The totals of sealed slices, on disk.", stats.paneBytes());
+        metrics.counter("skycube_cube_lost_panes_total", "Panes found missing or damaged.", stats.panesLost());
+        metrics.counter(
+                "skycube_cube_scanned_seconds_total",
+                "Event time totalled from records on disk.",
+                stats.scannedMillis() / 1e3);
     }
 
     private void reportIntake(Metrics metrics) {

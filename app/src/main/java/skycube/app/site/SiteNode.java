@@ -49,7 +49,7 @@ final class SiteNode {
 
     private final SiteCube cube;
     private final Progress progress;
-    private final SiteLog log;
+    private final ReplicatedLog log;
     private final CompiledCatalog catalog;
     private final Uplink uplink;
     private final Intake intake;
@@ -77,7 +77,7 @@ final class SiteNode {
         var sql = new SqlApi(schema, node.site().layout(), cube, this::role, pages);
         return new Routes()
                 .health(this::role)
-                .metrics(node, new SiteMetrics(log, progress, intake, loop, uplink)::report)
+                .metrics(node, new SiteMetrics(log, cube, intake, loop, uplink)::report)
                 .add("POST", "/v1/records", Access.INGEST, records::save)
                 .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save)
                 .add("GET", "/v1/records", Access.OPERATOR, export::export)
@@ -145,7 +145,7 @@ final class SiteNode {
                 tls.trust(),
                 Duration.ofMillis(node.site().latenessMillis()),
                 Duration.ofMillis(node.topology().retention().recordsMillis()),
-                this::neededFrom,
+                () -> Math.min(neededFrom(), cube.neededFrom()),
                 progress,
                 Halt::because);
     }
