@@ -9,12 +9,12 @@ import skycube.app.http.Routes;
 
 /** The console's files, from the jars. They hold nothing of the cluster's, so they need no token; what they ask for does. */
 final class Console {
-    private static final String UPLOT = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+
     private static final Map<String, String> TYPES =
             Map.of("html", "text/html", "js", "text/javascript", "css", "text/css", "yaml", "application/yaml");
-    /** Rows hold text from strangers. Should any of it ever be taken for markup, it can neither run nor call out. */
+    /** Rows hold text from strangers. Should any of it ever be taken for markup, it can neither run nor call out. Loopback is for the demo's buttons. */
     private static final String POLICY =
-            "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:;"
+            "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self' http://127.0.0.1:*; img-src data:;"
                     + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
     private Console() {}
@@ -23,10 +23,11 @@ final class Console {
         routes.add("GET", "/", Routes.Access.PUBLIC, Console::redirect)
                 .add("GET", "/console", Routes.Access.PUBLIC, Console::redirect)
                 .add("GET", "/console/", Routes.Access.PUBLIC, call -> serve(call, "/console/", "index.html"))
-                .add("GET", "/console/{file}", Routes.Access.PUBLIC, call -> {
-                    String file = call.segment("file");
-                    serve(call, file.startsWith("uPlot.") ? UPLOT : "/console/", file);
-                })
+                .add(
+                        "GET",
+                        "/console/{file}",
+                        Routes.Access.PUBLIC,
+                        call -> serve(call, "/console/", call.segment("file")))
                 .add("GET", "/openapi.yaml", Routes.Access.PUBLIC, call -> serve(call, "/", "openapi.yaml"));
     }
 

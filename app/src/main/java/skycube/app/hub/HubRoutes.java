@@ -16,7 +16,7 @@ final class HubRoutes {
         var sites = new SiteHandlers(desk, node);
         var routes = new Routes();
         Console.addTo(routes);
-        DemoButtons.addTo(routes);
+
         return routes.health(() -> desk.ask((_, _) -> "hub"))
                 .metrics(node, metrics -> {
                     desk.loop().report(metrics);

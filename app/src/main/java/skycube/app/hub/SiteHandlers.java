@@ -34,7 +34,6 @@ record SiteHandlers(Desk desk, Node node) {
                 .put("peer_reachable", status.peerReachable())
                 .put("queries", status.queries())
                 .put("views", status.views())
-                .put("demo", System.getProperty(DemoButtons.PROPERTY) != null)
                 .put("table", schema.table())
                 .putPOJO("columns", schema.columns().stream().map(Column::name).toList());
         reply.putArray("sites").addAll(status.sites().stream().map(this::json).toList());

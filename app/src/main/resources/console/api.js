@@ -1,0 +1,50 @@
+// The hub's HTTP interface. The token lives in this tab's session storage and travels only in a header.
+
+const SILENCE_MILLIS = 10_000; // three missed heartbeats
+const PATIENCE_MILLIS = 30_000;
+
+export class Problem extends Error {
+  constructor(body) {
+    super(body.detail);
+    Object.assign(this, body);
+  }
+}
+
+export const queryPath = name => `/v1/queries/${encodeURIComponent(name)}`;
+
+export const pause = millis => new Promise(resume => setTimeout(resume, millis));
+
+export async function call(method, path, body) {
+  const reply = await request(path, {method, body: JSON.stringify(body), signal: AbortSignal.timeout(PATIENCE_MILLIS)});
+  return reply.status === 204 ? null : parse(await reply.text());
+}
+
+/** Hands over each answer of one stream. It ends by throwing. EventSource would do, but cannot send a token. */
+export async function stream(path, signal, onAnswer) {
+  const silence = new AbortController();
+  const reply = await request(path, {signal: AbortSignal.any([signal, silence.signal])});
+  const reader = reply.body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let unfinished = ''; ;) {
+    const timer = setTimeout(() => silence.abort(), SILENCE_MILLIS);
+    const {value: text, done} = await reader.read().finally(() => clearTimeout(timer));
+    if (done) throw new Error('the stream ended');
+    const events = (unfinished + text).split('\n\n');
+    unfinished = events.pop();
+    for (const event of events.filter(each => each.startsWith('event: answer'))) {
+      onAnswer(parse(event.slice(event.indexOf('{'))));
+    }
+  }
+}
+
+async function request(path, options) {
+  const headers = {Authorization: `Bearer ${sessionStorage.token}`, 'Content-Type': 'application/json'};
+  const reply = await fetch(path, {...options, headers});
+  if (!reply.ok) throw new Problem(await reply.json());
+  return reply;
+}
+
+/** A day's bytes can pass 2^53, beyond which a plain parse would show an exact sum with wrong digits. */
+function parse(text) {
+  const keepDigits = (_, cell, context) => /^-?\d{16,}$/.test(context?.source) ? BigInt(context.source) : cell;
+  return JSON.parse(text, /:-?\d{16}|,\d{16}/.test(text) ? keepDigits : undefined);
+}

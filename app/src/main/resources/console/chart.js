@@ -1,0 +1,72 @@
+// One value of a few rows, window by window. Each window has a step of its own and nothing joins them, so where a row
+// or a window is not known nothing is drawn: a gap can never be read as a zero, or as a slope between its neighbours.
+
+import {byId, classes, show, svg} from './dom.js';
+import {clock, compact, day} from './format.js';
+import {stateOf} from './table.js';
+
+const HEIGHT = 230;
+const [LEFT, RIGHT, TOP, BOTTOM] = [56, 28, 8, 30];
+const MIN_SLOTS = 8;
+const LABEL_WIDTH = 90;
+const STRIP_HEIGHT = 4;
+
+export function drawChart({windows, shown, series, keyOf, column, slide, onWindow}) {
+  const width = byId('chart').clientWidth;
+  const first = windows[0].window.start;
+  const slots = Math.max(MIN_SLOTS, (windows.at(-1).window.start - first) / slide + 1);
+  const slotWidth = (width - LEFT - RIGHT) / slots;
+  const x = start => LEFT + (start - first) / slide * slotWidth;
+  const points = windows.flatMap(answer => pointsOf(answer, series, keyOf, column));
+  const scale = scaleOf(points.flatMap(point => [point.value, point.low, point.high]).filter(Number.isFinite));
+  const labelEvery = Math.ceil(LABEL_WIDTH / slotWidth);
+  const labelled = Array.from({length: Math.floor(slots / labelEvery) + 1}, (_, i) => first + i * labelEvery * slide);
+  show('chart', svg('svg', {width, height: HEIGHT, role: 'img', 'aria-label': `${column} by window`},
+    scale.ticks.map(tick => gridLine(tick, scale.y(tick), width)),
+    labelled.map(start => svg('text', {x: x(start), y: HEIGHT - 6, 'text-anchor': 'middle'}, slide < 864e5 ? clock(start) : day(start))),
+    windows.map(answer => slot(answer, x(answer.window.start), slotWidth, answer === shown, onWindow)),
+    points.map(point => step(point, x(point.answer.window.start) + 1, slotWidth - 2, scale.y))));
+}
+
+function pointsOf(answer, series, keyOf, column) {
+  return answer.rows.flatMap(row => {
+    const index = series.indexOf(keyOf(row));
+    const [low, high] = Object.hasOwn(row._bounds ?? {}, column) ? row._bounds[column] : [row[column], row[column]];
+    return index < 0 || row[column] === null ? []
+      : [{answer, index, value: Number(row[column]), low: Number(low ?? -Infinity), high: Number(high ?? Infinity)}];
+  });
+}
+
+/** Round ticks that take in zero and every value. An open end runs to the edge. */
+function scaleOf(values) {
+  const least = Math.min(0, ...values);
+  const span = Math.max(0, ...values) - least || 1;
+  const power = 10 ** Math.floor(Math.log10(span / 5));
+  const stride = [1, 2, 5, 10].map(factor => factor * power).find(each => span / each <= 5);
+  const [from, to] = [Math.floor(least / stride), Math.ceil((least + span) / stride)];
+  const share = number => Math.min(1, Math.max(0, (number / stride - from) / (to - from)));
+  return {
+    ticks: Array.from({length: to - from + 1}, (_, i) => (from + i) * stride),
+    y: number => HEIGHT - BOTTOM - share(number) * (HEIGHT - BOTTOM - TOP),
+  };
+}
+
+const gridLine = (tick, y, width) => [
+  svg('line', {class: 'grid', x1: LEFT, x2: width - RIGHT, y1: y, y2: y}),
+  svg('text', {x: LEFT - 6, y: y + 4, 'text-anchor': 'end'}, compact(tick)),
+];
+
+function slot(answer, x, width, isShown, onWindow) {
+  const about = `${clock(answer.window.start)}: ${stateOf(answer)} ${answer.missing.join(', ')}`;
+  return [
+    svg('rect', {class: classes('window', stateOf(answer), isShown && 'shown'), x, width, y: TOP, height: HEIGHT - BOTTOM - TOP,
+      mousedown: () => onWindow(answer.window.start)}, svg('title', {}, about)),
+    svg('rect', {class: `strip ${stateOf(answer)}`, x: x + 1, width: Math.max(1, width - 2), y: HEIGHT - BOTTOM + 3, height: STRIP_HEIGHT}),
+  ];
+}
+
+function step({answer, index, value, low, high}, x, width, y) {
+  return svg('g', {class: `series-${index}`},
+    low < high && svg('rect', {class: 'band', x, width: Math.max(1, width), y: y(high), height: y(low) - y(high)}),
+    svg('line', {class: classes('value', !answer.final && 'unsettled'), x1: x, x2: x + width, y1: y(value), y2: y(value)}));
+}

@@ -1,0 +1,79 @@
+// The SQL editor. The hub checks the text as it is typed, and says where it is wrong or what it would cost.
+
+import {call, queryPath} from './api.js';
+import {byId, html, show} from './dom.js';
+import {bytes, counted} from './format.js';
+
+const CHECK_AFTER_MILLIS = 250;
+/** The last minute ends this long ago, since healthy sites have sealed that much. */
+const SEALED_MILLIS = 10_000;
+const SLICE_MILLIS = 5_000;
+const NAMES_SHOWN = 3;
+
+const examples = table => [
+  ['top_sections', ['section', 'bytes'], `SELECT section, sum(bytes) AS total\nFROM ${table}\nGROUP BY section\nORDER BY total DESC\nLIMIT 10`],
+  ['failing_domains', ['domain', 'status'],
+    `SELECT domain, count(*) AS errors\nFROM ${table}\nWHERE status >= 500\nGROUP BY domain\nHAVING errors >= 10\nORDER BY errors DESC`],
+  ['p99_by_site', ['latency_us'],
+    `SELECT site,\n  percentile_disc(0.99) WITHIN GROUP\n    (ORDER BY latency_us) AS p99\nFROM ${table}\nGROUP BY site`],
+  ['records_by_site', [], `SELECT site, count(*) AS records\nFROM ${table}\nGROUP BY site`],
+];
+
+const text = () => byId('sql').value;
+let checking;
+
+export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
+  const fitting = examples(table).filter(([, needs]) => needs.every(column => columns.includes(column)));
+  show('examples', fitting.map(([name]) => html('option', {}, name)));
+  byId('examples').onchange = () => {
+    [byId('name').value, , byId('sql').value] = fitting[byId('examples').selectedIndex];
+    onEdit();
+  };
+  byId('examples').onchange();
+  byId('sql').oninput = onEdit;
+  byId('editor').onsubmit = event => {
+    event.preventDefault();
+    press('add', async sql => onAdded(await call('PUT', queryPath(byId('name').value), {sql, window: byId('window').value, live: byId('live').value})));
+  };
+  byId('look-back').onclick = () => press('look-back', async sql => {
+    const to = Math.floor((hubTime() - SEALED_MILLIS) / SLICE_MILLIS) * SLICE_MILLIS;
+    onLookBack(sql, await call('POST', '/v1/explain', {sql}), await call('POST', '/v1/sql', {sql, from: to - 60_000, to}));
+  });
+}
+
+function onEdit() {
+  show('sql-marks', `${text()}\n`);
+  clearTimeout(checking);
+  checking = setTimeout(check, CHECK_AFTER_MILLIS);
+}
+
+async function check() {
+  const sql = text();
+  const verdict = await call('POST', '/v1/explain', {sql}).catch(trouble => trouble);
+  if (sql !== text()) return;
+  if (verdict instanceof Error) showError(verdict);
+  else show('verdict', html('span', {class: 'quiet'}, cost(verdict)));
+}
+
+async function press(button, action) {
+  byId(button).disabled = true;
+  await action(text()).catch(showError);
+  byId(button).disabled = false;
+}
+
+function cost({sites, shared_with: sharers, view_bytes_per_minute: perMinute}) {
+  if (sharers.length === 0) {
+    return `Needs a new view at ${counted(sites.length, 'site')}. Its bytes are measured once it runs; LIMIT, HAVING and “bounded” all save some.`;
+  }
+  const others = sharers.length > NAMES_SHOWN ? ` and ${sharers.length - NAMES_SHOWN} more` : '';
+  return `Shares the view of ${sharers.slice(0, NAMES_SHOWN).join(', ')}${others}, which costs ${bytes(perMinute ?? 0)} a minute on the links now.`;
+}
+
+function showError({message, line, column}) {
+  show('verdict', html('span', {class: 'error'}, message));
+  if (line) {
+    const at = text().split('\n').slice(0, line - 1).reduce((sum, each) => sum + each.length + 1, column - 1);
+    const [word] = text().slice(at).match(/^(\w+|.?)/);
+    show('sql-marks', text().slice(0, at), html('mark', {}, word || ' '), `${text().slice(at + word.length)}\n`);
+  }
+}

@@ -1,0 +1,35 @@
+// Numbers, times and strangers' text, for people.
+
+const digits = roundingMode => new Intl.NumberFormat('en', {maximumSignificantDigits: 5, roundingMode});
+const [nearest, down, up] = ['halfEven', 'floor', 'ceil'].map(digits);
+
+export const compact = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 4}).format;
+
+/** Characters that are invisible, or that reorder their neighbours, are spelled out. */
+export function value(cell, rounding = nearest) {
+  if (typeof cell === 'string') {
+    return cell.replace(/[\p{Cc}\p{Cf}]/gu, found => `\\u${found.codePointAt(0).toString(16).padStart(4, '0')}`);
+  }
+  if (cell === null) return 'null';
+  return typeof cell === 'bigint' || Number.isInteger(cell) ? cell.toLocaleString('en') : rounding.format(cell);
+}
+
+/** Rounded outwards, so that what is shown still holds. */
+export const range = ([low, high]) =>
+  `${low === null ? '−∞' : value(low, down)} to ${high === null ? '∞' : value(high, up)}`;
+
+export const bytes = count =>
+  count < 1e3 ? `${count} B` : count < 1e6 ? `${compact(Math.round(count / 100) / 10)} kB` : `${(count / 1e6).toFixed(1)} MB`;
+
+export function duration(millis) {
+  const seconds = Math.round(millis / 1e3);
+  return seconds < 120 ? `${seconds} s` : seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}
+
+export const millisOf = text => parseInt(text) * {ms: 1, s: 1e3, m: 6e4, h: 36e5}[text.replace(/\d/g, '')];
+
+export const clock = millis => new Date(millis).toISOString().slice(11, 19);
+
+export const day = millis => new Date(millis).toISOString().slice(0, 10);
+
+export const counted = (count, one, many = `${one}s`) => `${value(count)} ${count === 1 ? one : many}`;

@@ -1,0 +1,55 @@
+// A tile for each site. Tiles keep their places, so that an eye or a pointer can rest on one.
+
+import {call} from './api.js';
+import {byId, html, show} from './dom.js';
+import {bytes, counted, duration} from './format.js';
+
+const FAULTS = ['squeeze', 'flood', 'cut'];
+const tiles = new Map();
+
+export async function showSites(sites) {
+  for (const site of sites) {
+    if (!tiles.has(site.site)) tiles.set(site.site, byId('sites').appendChild(newTile(site.site)));
+    tiles.get(site.site).className = `site ${stateOf(site)}`;
+    tiles.get(site.site).firstChild.replaceChildren(...facts(site));
+  }
+  const named = state => {
+    const names = sites.filter(site => stateOf(site) === state).map(site => site.site);
+    return names.length > 0 && ` · ${state}: ${names.join(', ')}`;
+  };
+  const total = sites.reduce((sum, site) => sum + site.bytes_per_minute, 0);
+  show('sites-summary', `${sites.filter(site => stateOf(site) === 'ok').length} of ${sites.length} well · ${bytes(total)} a minute in all`,
+    named('degraded'), named('missing'));
+  if (sessionStorage.demo) showFaults(await call('GET', `${sessionStorage.demo}/demo/sites`));
+}
+
+function stateOf(site) {
+  if (!site.reachable) return site.retired ? 'retired' : 'missing';
+  return site.degraded_by.length > 0 ? 'degraded' : 'ok';
+}
+
+function facts(site) {
+  const word = stateOf(site) === 'degraded' ? site.degraded_by.join(', ') : stateOf(site);
+  const heard = site.silent_ms === null ? 'never heard' : `heard ${duration(site.silent_ms)} ago`;
+  const rate = site.link_bytes_per_second > 0 ? `link ${bytes(site.link_bytes_per_second)}/s` : 'link unmeasured';
+  const final = site.ms_to_final === null || !site.reachable ? '' : `, final in ${duration(site.ms_to_final)}`;
+  const owed = site.windows_owed > 0 ? `owes ${counted(site.windows_owed, 'window')}${final}` : 'owes nothing';
+  return [
+    html('div', {}, html('b', {}, site.site), ' ', html('span', {class: 'quiet'}, site.region), ' ', html('span', {class: 'word'}, word)),
+    html('div', {class: 'quiet', title: site.route ? `by way of hub ${site.route}` : ''}, `${heard} · ${rate}`),
+    html('div', {class: 'quiet'}, `${bytes(site.bytes_per_minute)}/min · ${owed}`, site.backlog_bytes > 0 && ` · ${bytes(site.backlog_bytes)} behind`),
+  ];
+}
+
+function newTile(site) {
+  const toggle = async ({target}) => showFaults(await call(target.ariaPressed === 'true' ? 'DELETE' : 'PUT',
+    `${sessionStorage.demo}/demo/sites/${site}/${target.value}`));
+  return html('div', {'data-site': site}, html('div', {class: 'facts'}),
+    sessionStorage.demo && html('div', {}, FAULTS.map(fault => html('button', {value: fault, click: toggle}, fault))));
+}
+
+function showFaults(inForce) {
+  for (const [site, faults] of Object.entries(inForce)) {
+    tiles.get(site)?.querySelectorAll('button').forEach(button => button.ariaPressed = faults.includes(button.value));
+  }
+}
