@@ -1,22 +1,50 @@
 package skycube.site.uplink;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.CorruptException;
 import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.site.CatalogKeeper;
 import skycube.site.Cube;
+import skycube.wire.Catalog;
+import skycube.wire.Chain;
 import skycube.wire.Connection;
 import skycube.wire.Definition;
 import skycube.wire.Endpoint;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
+import skycube.wire.LinkBudget;
+import skycube.wire.Message.Ack;
+import skycube.wire.Message.Lost;
+import skycube.wire.Message.Orders;
+import skycube.wire.Message.Outlook;
+import skycube.wire.Message.Relayed;
+import skycube.wire.Message;
+import skycube.wire.Messages;
+import skycube.wire.Session;
 
 /** A site's side of the wide-area protocol. It runs on every node, and speaks only while that node leads. */
 public final class Uplink implements Endpoint {
+    private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
+    /** After this long without a hub the chain ends, and memory stays flat however long the outage lasts. */
+    private static final long ABANDON_MILLIS = 45_000;
+    /** A hub that keeps losing the chain must not keep the other from getting anything out of it. */
+    private static final long CHAIN_GAP_MILLIS = 2_000;
+    private static final long REMEMBER_MILLIS = 100;
+    /** Each hub sends its own news, and the other's soon after. Waiting for that saves sending it back. */
+    private static final long ECHO_MILLIS = 2_000;
+    private static final long TURN_MILLIS = 40;
+
     /**
      * @param demands what a definition asks of this site, if anything
      * @param leadingTerm see {@link SiteLog#leadingTerm}
@@ -37,18 +65,175 @@ public final class Uplink implements Endpoint {
     /** For metrics. Rates are in bytes a second. */
     public record Stats(long bytesSent, long framesSent, long chainsBegun, long linkRate, long backlogBytes) {}
 
-    public Uplink(Parts parts) {}
+    private record Broadcast(Feed feed, Delivery delivery, long beganAt) {}
+
+    private final Parts parts;
+    private final LinkBudget budget = new LinkBudget();
+    private final List<HubLine> lines;
+    private final DemandBook demands;
+    private OptionalLong term = OptionalLong.empty();
+    private @Nullable Broadcast broadcast;
+    private long catalogChangedAt;
+    private long rememberedAt = Now.LONG_AGO;
+    private List<Definition> remembering = List.of();
+    private long turnAt = Now.LONG_AGO;
+    private long chainsBegun;
+    private long framesSent;
+    private long bytesSent;
+    private volatile long neededFrom = Long.MIN_VALUE;
+
+    public Uplink(Parts parts) {
+        this.parts = parts;
+        demands = new DemandBook(parts.demands());
+        lines = parts.layout().hubs().stream()
+                .sorted(Comparator.comparing(hub -> !hub.equals(parts.site().home())))
+                .map(hub -> new HubLine(hub, parts.dialer(), budget))
+                .toList();
+    }
 
     @Override
-    public void onMessage(Connection from, byte[] message, Now now) {}
+    public void onMessage(Connection from, byte[] bytes, Now now) {
+        for (HubLine line : lines) {
+            Session session = line.dialing().sessionOn(from);
+            try {
+                Message message = session == null ? null : Messages.decode(bytes);
+                if (session != null && message != null && !session.handle(message)) {
+                    handle(line, message, now);
+                }
+            } catch (CorruptException e) {
+                LOG.warn("Hanging up on hub {}: {}", line.hub(), e.getMessage());
+                line.dialing().hangUp(now);
+            }
+        }
+    }
 
     @Override
-    public void onClose(Connection connection, Now now) {}
+    public void onClose(Connection connection, Now now) {
+        lines.stream().filter(line -> line.dialing().sessionOn(connection) != null).forEach(line -> line.dialing().hangUp(now));
+    }
 
     @Override
-    public void poll(Now now) {}
+    public void poll(Now now) {
+        OptionalLong leading = parts.leadingTerm().get();
+        if (!leading.equals(term)) {
+            term = leading;
+            endChain();
+            lines.forEach(line -> line.dialing().hangUp(now));
+        }
+        if (leading.isEmpty()) {
+            return;
+        }
+        Catalog catalog = parts.catalog().catalog();
+        lines.forEach(line -> line.poll(leading.getAsLong(), catalog, now));
+        shareCatalog(catalog, now);
+        renewChain(leading.getAsLong(), now);
+        if (broadcast != null) {
+            send(broadcast.feed(), broadcast.delivery(), now);
+        }
+    }
 
     public Stats stats() {
-        return new Stats(0, 0, 0, 0, 0);
+        return new Stats(bytesSent, framesSent, chainsBegun, budget.bytesPerSecond(), broadcast == null ? 0 : broadcast.feed().backlogBytes());
+    }
+
+    /** Records from this time on may still be needed for a final answer at some hub. Any thread may ask. */
+    public long neededFrom() {
+        return neededFrom;
+    }
+
+    private void handle(HubLine line, Message message, Now now) {
+        switch (message) {
+            case Outlook outlook -> {
+                line.onOutlook(outlook);
+                neededFrom = lines.stream().mapToLong(HubLine::neededFrom).min().orElseThrow();
+            }
+            case Relayed(var _, Message.ToSite inner) -> lines.stream().filter(other -> other != line).forEach(other -> onReply(other, inner, now));
+            case Message.ToSite reply -> onReply(line, reply, now);
+            default -> throw new CorruptException("a hub does not send " + message.getClass().getSimpleName());
+        }
+    }
+
+    private void onReply(HubLine hub, Message.ToSite reply, Now now) {
+        switch (reply) {
+            case Ack ack -> {
+                hub.onDelivered(ack.chain(), ack.next(), now);
+                inChain(ack.chain()).ifPresent(current -> current.delivery().onAck(hub, ack, now));
+            }
+            case Lost(Chain chain) -> {
+                hub.abandon(chain);
+                inChain(chain).ifPresent(current -> current.delivery().onLost());
+            }
+            case Orders orders -> inChain(orders.chain()).ifPresent(current -> current.feed().onOrders(orders, now));
+        }
+    }
+
+    private Optional<Broadcast> inChain(Chain chain) {
+        return Optional.ofNullable(broadcast).filter(current -> current.delivery().chain().equals(chain));
+    }
+
+    private void shareCatalog(Catalog catalog, Now now) {
+        if (demands.update(catalog)) {
+            catalogChangedAt = now.elapsed();
+            if (broadcast != null) {
+                broadcast.feed().demand(demands.byView());
+            }
+        }
+        var unstored = new ArrayList<Definition>();
+        for (HubLine line : lines) {
+            Session session = line.session();
+            if (session != null) {
+                session.confirm(catalog, now);
+                unstored.addAll(session.unstored());
+                if (now.since(catalogChangedAt) >= ECHO_MILLIS || !session.hasOffered()) {
+                    session.offer(catalog, now);
+                }
+            }
+        }
+        List<Definition> news = unstored.stream().filter(one -> !catalog.has(one)).distinct().toList();
+        if (!news.isEmpty() && now.since(rememberedAt) >= (news.equals(remembering) ? 10 : 1) * REMEMBER_MILLIS) {
+            parts.catalog().remember(news);
+            remembering = news;
+            rememberedAt = now.elapsed();
+        }
+    }
+
+    private void renewChain(long leadingTerm, Now now) {
+        if (broadcast != null) {
+            boolean broken = broadcast.delivery().isBroken() && now.since(broadcast.beganAt()) >= CHAIN_GAP_MILLIS;
+            if (broken || now.since(broadcast.delivery().heardAt()) > ABANDON_MILLIS) {
+                endChain();
+            }
+        }
+        if (broadcast == null && lines.stream().anyMatch(HubLine::isUp)) {
+            var chain = new Chain(leadingTerm, chainsBegun++);
+            LOG.info("Beginning {}", chain);
+            broadcast = new Broadcast(new Feed(parts), new Delivery(chain, lines, budget, now), now.elapsed());
+            broadcast.feed().demand(demands.byView());
+        }
+    }
+
+    private void endChain() {
+        if (broadcast != null) {
+            broadcast.feed().close();
+            broadcast = null;
+        }
+    }
+
+    private void send(Feed feed, Delivery delivery, Now now) {
+        delivery.poll(now);
+        // Looking over every view takes a while, and what gathers meanwhile shares a frame.
+        if (now.since(turnAt) < TURN_MILLIS) {
+            return;
+        }
+        turnAt = now.elapsed();
+        feed.poll(gone -> lines.forEach(line -> line.send(gone, now)), now);
+        if (delivery.hasRoom()) {
+            feed.build(delivery.nextNumber(), delivery.bytesPerSecond(), now).ifPresent(built -> {
+                delivery.add(built, now);
+                framesSent++;
+                bytesSent += built.frame().length;
+                turnAt = built.frame().length > 10_000 ? Now.LONG_AGO : turnAt;
+            });
+        }
     }
 }

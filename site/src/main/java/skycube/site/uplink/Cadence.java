@@ -1,0 +1,39 @@
+package skycube.site.uplink;
+
+import skycube.cube.Now;
+
+/** When a view's next report is due. Reporting less often is the first thing that a pressed view gives up. */
+final class Cadence {
+    /** Leaves half of the promised 15 s for a failover. */
+    private static final long LONGEST_MILLIS = 7_500;
+    /** Just after a slice is sealed, so that the seal goes out at once, and all sites' reports arrive together. */
+    private static final long PHASE_MILLIS = 2_600;
+    private static final long JITTER_MILLIS = 100;
+
+    private long refreshMillis = LONGEST_MILLIS;
+    private long intervalMillis;
+    private long dueAt = Now.LONG_AGO;
+
+    void refreshEvery(long millis) {
+        refreshMillis = Math.min(millis, LONGEST_MILLIS);
+    }
+
+    void hurry() {
+        dueAt = Now.LONG_AGO;
+    }
+
+    boolean isDue(Now now) {
+        return now.elapsed() >= dueAt;
+    }
+
+    boolean isSlowed() {
+        return intervalMillis > refreshMillis;
+    }
+
+    /** @param pressed whether the link has not even carried what the report before this one left over */
+    void onReport(boolean pressed, Now now) {
+        intervalMillis = pressed ? Math.clamp(2 * intervalMillis, refreshMillis, LONGEST_MILLIS) : refreshMillis;
+        long sincePhase = Math.floorMod(now.wall() - PHASE_MILLIS + JITTER_MILLIS, intervalMillis) - JITTER_MILLIS;
+        dueAt = now.elapsed() + intervalMillis - sincePhase;
+    }
+}

@@ -1,0 +1,174 @@
+package skycube.site.uplink;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import skycube.cube.Demand;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Schema;
+import skycube.cube.Series;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.site.Cube;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+import skycube.wire.Report;
+
+/**
+ * Reports one view. A <em>refresh</em> moves the view to the cube's latest cut. A <em>top-up</em> stays at the same
+ * position and sends more of what was withheld, so it can only tighten an answer.
+ */
+final class Channel {
+    private final long id;
+    private final Shape shape;
+    private final Windows windows;
+    private final Cadence cadence = new Cadence();
+    private final Price refreshPrice = new Price();
+    private final Price topUpPrice = new Price();
+    /** By slice, the increments of the cuts since the last refresh. */
+    private final SortedMap<Long, List<Partial>> pending = new TreeMap<>();
+
+    /** Whether the latest cut had this view. */
+    private boolean continuous;
+    private boolean hasNewSeries;
+    private long position;
+    private long wantedBytes;
+
+    Channel(Cube cube, View view, Schema schema) {
+        id = view.id();
+        shape = view.shape();
+        windows = new Windows(cube, view, schema);
+    }
+
+    Windows windows() {
+        return windows;
+    }
+
+    /** About what its last refresh would have cost, given room. */
+    long wantedBytes() {
+        return wantedBytes;
+    }
+
+    void demand(List<Demand> demands, long sealedBefore) {
+        windows.demand(demands);
+        cadence.refreshEvery(demands.stream().mapToLong(Demand::refreshMillis).min().orElseThrow());
+        if (windows.lacksSeries(sealedBefore)) {
+            cadence.hurry();
+        }
+    }
+
+    boolean isDue(Now now) {
+        return cadence.isDue(now);
+    }
+
+    boolean isInCut() {
+        return continuous;
+    }
+
+    void onCut(Cube.Cut cut) {
+        SortedMap<Long, Partial> increments = cut.increments().get(id);
+        if (increments != null && continuous) {
+            increments.forEach((slice, increment) -> pending.computeIfAbsent(slice, _ -> new ArrayList<>()).add(increment));
+        } else if (increments == null && continuous) {
+            pending.clear();
+            windows.close();
+            cadence.hurry();
+        }
+        continuous = increments != null;
+    }
+
+    void poll(boolean mayLoad, Consumer<Span> onGone, Now now) {
+        hasNewSeries |= windows.poll(mayLoad, onGone, now);
+    }
+
+    /** Whether a series has loaded and must be announced, before any other top-up. */
+    boolean hasNewSeries() {
+        return hasNewSeries;
+    }
+
+    long backlogBytes(Outbox outbox) {
+        return windows.isReportable(outbox) && outbox.backlog() > 0 ? 1 + topUpPrice.bytesOf(outbox.backlog()) : 0;
+    }
+
+    void refresh(Cube.Cut cut, long maxBytes, Draft draft, Now now) {
+        cadence.onReport(windows.all().stream().anyMatch(outbox -> outbox.isPressed() && !outbox.isSealed()), now);
+        int maxCells = refreshPrice.cellsWithin(maxBytes);
+        List<Block> blocks = handOutIncrements(maxCells);
+        position = cut.position();
+        windows.seal(cut.sealedBefore());
+        windows.follow(cut.sealedBefore());
+        long bytes = report(blocks, List.of(), maxCells, refreshPrice, draft, now);
+        wantedBytes = bytes + windows.all().stream().filter(outbox -> !outbox.isSealed()).mapToLong(this::backlogBytes).sum();
+    }
+
+    void topUp(List<Outbox> chosen, long maxBytes, Draft draft, Now now) {
+        report(new ArrayList<>(), chosen, topUpPrice.cellsWithin(maxBytes), topUpPrice, draft, now);
+    }
+
+    private long report(List<Block> blocks, List<Outbox> chosen, int maxCells, Price price, Draft draft, Now now) {
+        // A report speaks for every window of its series, so it cannot leave out one that has changed.
+        List<Series> series = windows.readySeries();
+        List<Outbox> named = windows.all().stream()
+                .filter(outbox -> chosen.contains(outbox) || (outbox.isChanged() && series.stream().anyMatch(one -> one.has(outbox.window()))))
+                .filter(windows::isReportable)
+                .toList();
+        hasNewSeries = false;
+        if (series.isEmpty() && named.isEmpty()) {
+            return 0;
+        }
+        var statuses = new ArrayList<Status>();
+        for (Outbox outbox : named.stream().sorted(Comparator.comparingInt(Outbox::withheldGroups)).toList()) {
+            long share = (maxCells - cellsIn(blocks)) / (named.size() - statuses.size());
+            statuses.add(outbox.drain((int) Math.max(Outbox.FEW_GROUPS, share), draft.number(), blocks, now));
+        }
+        statuses.sort(Comparator.comparing(Status::window));
+        int bytes = draft.add(new Report(id, shape, position, series, cadence.isSlowed(), blocks, statuses));
+        price.learn(cellsIn(blocks), bytes);
+        return bytes;
+    }
+
+    /** Increments that several windows want whole cross once, in shared blocks. The rest go into outboxes. */
+    private List<Block> handOutIncrements(int maxCells) {
+        List<Partial> all = pending.values().stream().flatMap(List::stream).toList();
+        boolean fits = all.stream().mapToLong(Partial::size).sum() <= maxCells;
+        int groups = all.stream().mapToInt(increment -> increment.groups().size()).max().orElse(0);
+        var panes = new LinkedHashMap<List<Outbox>, List<Partial>>();
+        pending.forEach((slice, increments) -> {
+            var passing = new ArrayList<Outbox>();
+            for (Outbox outbox : windows.containing(slice)) {
+                if (fits && windows.isReportable(outbox) && outbox.passesOn(groups)) {
+                    passing.add(outbox);
+                } else {
+                    increments.forEach(outbox::add);
+                }
+            }
+            if (!passing.isEmpty()) {
+                panes.computeIfAbsent(passing, _ -> new ArrayList<>()).addAll(increments);
+            }
+        });
+        pending.clear();
+        var blocks = new ArrayList<Block>();
+        panes.forEach((outboxes, increments) -> blocks.add(share(increments, outboxes)));
+        return blocks;
+    }
+
+    private Block share(List<Partial> increments, List<Outbox> outboxes) {
+        Partial pane = increments.size() == 1 ? increments.getFirst() : Partial.empty(shape);
+        if (increments.size() > 1) {
+            increments.forEach(pane::addAll);
+        }
+        long[] totals = Outbox.totalsOf(pane.groups(), shape);
+        outboxes.forEach(outbox -> outbox.passOn(totals));
+        return new Block(outboxes.stream().map(Outbox::window).toList(), pane);
+    }
+
+    private static long cellsIn(List<Block> blocks) {
+        return blocks.stream().mapToLong(block -> block.totals().size()).sum();
+    }
+}

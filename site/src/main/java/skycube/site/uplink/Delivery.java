@@ -1,0 +1,205 @@
+package skycube.site.uplink;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.wire.Chain;
+import skycube.wire.LinkBudget;
+import skycube.wire.Message.Ack;
+import skycube.wire.Message.Facts;
+import skycube.wire.Message.Role;
+import skycube.wire.Session;
+
+/**
+ * Gets one chain's frames to both hubs. They go to one hub, the lead, which relays them. While the relay is cut or
+ * slow they go to each hub directly. Either way both hubs read the same chain, so a change of route costs only the
+ * frames that were in flight. A hub that falls further behind than the frames kept here needs a new chain.
+ */
+final class Delivery {
+    /** For a hub that is away: about a minute of frames under 400 queries, and few seconds of a squeezed link. */
+    private static final long KEPT_BYTES = 1_000_000;
+    private static final long RELAY_LAG_MILLIS = 2_000;
+    private static final long RELAY_REST_MILLIS = 20_000;
+    private static final long PROBE_MILLIS = 2_000;
+
+    private static final class Reader {
+        final HubLine line;
+        long acknowledged;
+        long sent;
+        /** The session that its frames go out on, its own or the lead's. */
+        @Nullable Session way;
+        long waitingSince;
+        long stirredAt;
+
+        Reader(HubLine line) {
+            this.line = line;
+        }
+    }
+
+    private final Chain chain;
+    private final LinkBudget budget;
+    /** The home hub first. */
+    private final List<Reader> readers;
+    private final TreeMap<Long, Feed.Built> kept = new TreeMap<>();
+    private long keptBytes;
+    private long next;
+    private long relayRestsUntil = Now.LONG_AGO;
+    private long probedAt = Now.LONG_AGO;
+    private long heardAt;
+    private boolean broken;
+
+    Delivery(Chain chain, List<HubLine> lines, LinkBudget budget, Now now) {
+        this.chain = chain;
+        this.budget = budget;
+        this.readers = lines.stream().map(Reader::new).toList();
+        this.heardAt = now.elapsed();
+    }
+
+    Chain chain() {
+        return chain;
+    }
+
+    long nextNumber() {
+        return next;
+    }
+
+    /** When a hub last acknowledged anything. */
+    long heardAt() {
+        return heardAt;
+    }
+
+    /** Whether a hub that can be reached is unable to go on with this chain. */
+    boolean isBroken() {
+        return broken;
+    }
+
+    /** Whether the link can take a new frame, and none is waiting for it. */
+    boolean hasRoom() {
+        return budget.hasRoom()
+                && readers.stream().anyMatch(reader -> reader.way != null)
+                && readers.stream().allMatch(reader -> !canGoOn(reader) || reader.sent == next);
+    }
+
+    /** The share of the link that a frame gets: half, while it must cross twice. */
+    long bytesPerSecond() {
+        return budget.bytesPerSecond() / Math.max(1, readers.stream().filter(this::isDirect).count());
+    }
+
+    void add(Feed.Built frame, Now now) {
+        kept.put(next++, frame);
+        keptBytes += frame.frame().length;
+        readers.stream().filter(reader -> reader.sent == next - 1).forEach(reader -> send(reader, now));
+    }
+
+    void onAck(HubLine from, Ack ack, Now now) {
+        Reader reader = readers.stream().filter(one -> one.line == from).findFirst().orElseThrow();
+        heardAt = now.elapsed();
+        if (ack.next() > reader.acknowledged && ack.next() <= next) {
+            reader.acknowledged = ack.next();
+            reader.sent = Math.max(reader.sent, ack.next());
+            reader.waitingSince = now.elapsed();
+        }
+        // Each frame behind a gap reports it, so going back once is enough for a while.
+        if (ack.gap() && ack.next() == reader.acknowledged && now.since(reader.stirredAt) >= PROBE_MILLIS) {
+            from.abandon(chain);
+            rewind(reader, now);
+        }
+    }
+
+    void onLost() {
+        broken = true;
+    }
+
+    void poll(Now now) {
+        chooseWays(now);
+        trim();
+        for (Reader reader : readers) {
+            broken |= reader.way != null && !canGoOn(reader);
+            while (canGoOn(reader) && reader.sent < next && budget.hasRoom()) {
+                send(reader, now);
+            }
+        }
+        probe(now);
+    }
+
+    private void chooseWays(Now now) {
+        Reader lead = lead();
+        for (Reader reader : readers) {
+            if (reader.acknowledged >= lead.acknowledged) {
+                reader.waitingSince = now.elapsed();
+            } else if (reader.way != null && !isDirect(reader) && now.since(reader.waitingSince) > RELAY_LAG_MILLIS) {
+                relayRestsUntil = now.elapsed() + RELAY_REST_MILLIS;
+            }
+            boolean relayed = reader != lead && lead.line.relays() && (now.elapsed() >= relayRestsUntil || !reader.line.isUp());
+            // Frames on the direct way could be overtaken by relayed ones, so that change waits until they have arrived.
+            boolean busy = isDirect(reader) && reader.acknowledged < reader.sent;
+            Session way = relayed && !busy ? lead.line.session() : reader.line.session();
+            if (way != reader.way) {
+                reader.way = way;
+                rewind(reader, now);
+            }
+        }
+    }
+
+    private void rewind(Reader reader, Now now) {
+        reader.sent = reader.acknowledged;
+        reader.stirredAt = now.elapsed();
+        reader.waitingSince = now.elapsed();
+    }
+
+    /** Sends a reader its next frame. If that goes through the lead, one crossing serves both. */
+    private void send(Reader reader, Now now) {
+        if (!canGoOn(reader)) {
+            return;
+        }
+        long number = reader.sent;
+        List<Reader> served = readers.stream().filter(one -> one.way == reader.way && one.sent == number).toList();
+        Feed.Built built = requireNonNull(kept.get(number));
+        HubLine line = isDirect(reader) ? reader.line : lead().line;
+        line.send(new Facts(chain, number, roleOf(line, served), built.progress(), built.frame()), now);
+        served.forEach(one -> one.sent++);
+    }
+
+    /** The relay may drop the last frames, and then no later one would reveal the gap. */
+    private void probe(Now now) {
+        for (Reader reader : readers) {
+            boolean overdue = now.since(Math.max(reader.waitingSince, probedAt)) > PROBE_MILLIS;
+            if (canGoOn(reader) && !isDirect(reader) && reader.acknowledged < reader.sent && overdue) {
+                probedAt = now.elapsed();
+                Feed.Built last = kept.lastEntry().getValue();
+                lead().line.send(new Facts(chain, reader.sent, Role.LEAD_AND_RELAY, last.progress(), new byte[0]), now);
+            }
+        }
+    }
+
+    private Role roleOf(HubLine line, List<Reader> served) {
+        if (line != lead().line) {
+            return Role.FOLLOW;
+        }
+        return served.stream().allMatch(this::isDirect) ? Role.LEAD : Role.LEAD_AND_RELAY;
+    }
+
+    private void trim() {
+        long neededByAll = readers.stream().mapToLong(reader -> reader.acknowledged).min().orElseThrow();
+        long neededByLead = readers.stream().filter(this::isDirect).mapToLong(reader -> reader.acknowledged).min().orElse(neededByAll);
+        long budgetBytes = readers.stream().allMatch(reader -> reader.way != null) ? 64 * KEPT_BYTES : KEPT_BYTES;
+        while (!kept.isEmpty() && kept.firstKey() < (keptBytes > budgetBytes ? neededByLead : neededByAll)) {
+            keptBytes -= kept.pollFirstEntry().getValue().frame().length;
+        }
+    }
+
+    private boolean canGoOn(Reader reader) {
+        return reader.way != null && (reader.sent == next || kept.containsKey(reader.sent));
+    }
+
+    private boolean isDirect(Reader reader) {
+        return reader.way != null && reader.way == reader.line.session();
+    }
+
+    private Reader lead() {
+        return readers.stream().filter(reader -> reader.line.isUp()).findFirst().orElse(readers.getFirst());
+    }
+}

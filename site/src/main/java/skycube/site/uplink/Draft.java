@@ -1,0 +1,45 @@
+package skycube.site.uplink;
+
+import skycube.wire.FrameCodec;
+import skycube.wire.Report;
+
+/** A frame in the making. */
+final class Draft {
+    /** Coding and applying take time by the cell, however few bytes it needs, and both ends' loops must stay brisk. */
+    private static final int MAX_CELLS = 100_000;
+
+    private final FrameCodec.Encoder encoder;
+    private final long number;
+    private final long maxBytes;
+    private long bytes;
+    private long cells;
+    private boolean empty = true;
+
+    Draft(FrameCodec.Encoder encoder, long number, long maxBytes) {
+        this.encoder = encoder;
+        this.number = number;
+        this.maxBytes = maxBytes;
+    }
+
+    long number() {
+        return number;
+    }
+
+    boolean isEmpty() {
+        return empty;
+    }
+
+    /** In bytes; 0 once it is full. */
+    long room() {
+        return cells >= MAX_CELLS ? 0 : Math.max(0, maxBytes - bytes);
+    }
+
+    /** Returns about how many bytes the report took. */
+    int add(Report report) {
+        int size = encoder.add(report);
+        bytes += size;
+        cells += report.blocks().stream().mapToLong(block -> block.totals().size()).sum();
+        empty = false;
+        return size;
+    }
+}

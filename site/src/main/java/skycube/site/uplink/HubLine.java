@@ -1,0 +1,106 @@
+package skycube.site.uplink;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.wire.Catalog;
+import skycube.wire.Chain;
+import skycube.wire.Connection;
+import skycube.wire.Dialing;
+import skycube.wire.LinkBudget;
+import skycube.wire.Message.Facts;
+import skycube.wire.Message.Outlook;
+import skycube.wire.Message;
+import skycube.wire.Session;
+
+/** The site's connection to one hub, and the frames that are on it. */
+final class HubLine {
+    private static final long PULSE_MILLIS = 5_500;
+
+    private record Sent(Chain chain, long number, LinkBudget.Flight flight) {}
+
+    private final String hub;
+    private final Dialing dialing;
+    private final LinkBudget budget;
+    private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private @Nullable Session session;
+    private boolean relays;
+    private long neededFrom = Long.MIN_VALUE;
+
+    HubLine(String hub, Connection.Dialer dialer, LinkBudget budget) {
+        this.hub = hub;
+        this.dialing = new Dialing(dialer, hub);
+        this.budget = budget;
+    }
+
+    String hub() {
+        return hub;
+    }
+
+    Dialing dialing() {
+        return dialing;
+    }
+
+    /** Null while the hub cannot be reached directly. */
+    @Nullable Session session() {
+        return session;
+    }
+
+    boolean isUp() {
+        return session != null;
+    }
+
+    boolean relays() {
+        return isUp() && relays;
+    }
+
+    long neededFrom() {
+        return neededFrom;
+    }
+
+    void onOutlook(Outlook outlook) {
+        relays = outlook.relays();
+        neededFrom = outlook.neededFrom();
+    }
+
+    void poll(long term, Catalog catalog, Now now) {
+        dialing.poll(term, catalog, now);
+        if (session != dialing.session()) {
+            inFlight.forEach(sent -> budget.onAbandoned(sent.flight()));
+            inFlight.clear();
+            session = dialing.session();
+        }
+        if (session != null) {
+            session.keepAlive(PULSE_MILLIS, now);
+        }
+    }
+
+    void send(Message message, Now now) {
+        if (session == null) {
+            return;
+        }
+        session.send(message, now);
+        if (message instanceof Facts facts && facts.frame().length > 0) {
+            inFlight.add(new Sent(facts.chain(), facts.number(), budget.onSent(facts.frame().length, now)));
+        }
+    }
+
+    /** The hub has answered for that chain's frames before {@code next}, and so for all that were sent before them. */
+    void onDelivered(Chain chain, long next, Now now) {
+        for (Sent sent = inFlight.peek(); sent != null; sent = inFlight.peek()) {
+            int age = sent.chain().compareTo(chain);
+            if (age > 0 || (age == 0 && sent.number() >= next)) {
+                return;
+            }
+            budget.onDelivered(inFlight.remove().flight(), now);
+        }
+    }
+
+    /** Frames that the hub will not acknowledge as they are, since it could not apply them. */
+    void abandon(Chain chain) {
+        while (!inFlight.isEmpty() && inFlight.element().chain().compareTo(chain) <= 0) {
+            budget.onAbandoned(inFlight.remove().flight());
+        }
+    }
+}

@@ -1,0 +1,243 @@
+package skycube.site.uplink;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import skycube.cube.Cells;
+import skycube.cube.Coarsener;
+import skycube.cube.Fold;
+import skycube.cube.Name;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.wire.Message.Ask;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+import skycube.wire.Sieve;
+
+/** One window of one view: what the hub has not been sent, and which part of that it wants. */
+final class Outbox {
+    /** So few groups cost less to send than to withhold. */
+    static final int FEW_GROUPS = 32;
+
+    private final Span window;
+    private final Shape shape;
+    private final Wish wish;
+    private final Withholding withholding;
+    /** Of all the window's records, sent or not. */
+    private final long[] totals;
+
+    private final List<Sieve> askedSieves = new ArrayList<>();
+    private final Set<Name> askedGroups = new LinkedHashSet<>();
+    private final Deque<Split> splits = new ArrayDeque<>();
+
+    private long sealedAt = Status.OPEN;
+    private long late;
+    /** The frame that began the window, or -1 before that. */
+    private long firstFrame = -1;
+    /** Whether the hub's picture would be false, were the view's position to advance without a status. */
+    private boolean changed = true;
+    private boolean asked;
+    /** Wanted groups that the link had no room for. */
+    private int leftOver;
+    private long usedAt;
+
+    Outbox(Span window, Shape shape, Wish wish, Coarsener coarsener) {
+        this.window = window;
+        this.shape = shape;
+        this.wish = wish;
+        this.withholding = new Withholding(shape, coarsener);
+        this.totals = shape.identities();
+    }
+
+    Span window() {
+        return window;
+    }
+
+    boolean isSealed() {
+        return sealedAt != Status.OPEN;
+    }
+
+    boolean isChanged() {
+        return changed;
+    }
+
+    boolean isPressed() {
+        return leftOver > 0;
+    }
+
+    boolean beganBefore(long frame) {
+        return firstFrame >= 0 && firstFrame < frame;
+    }
+
+    int withheldGroups() {
+        return withholding.groups();
+    }
+
+    long usedAt() {
+        return usedAt;
+    }
+
+    long memoryBytes() {
+        return withholding.memoryBytes();
+    }
+
+    /** About how many cells are wanted and not yet sent; 0 if there is nothing to say. */
+    long backlog() {
+        long cells = (long) ((leftOver + askedGroups.size()) * withholding.cellsPerGroup()) + splits.size();
+        return Math.max(cells, changed || asked ? 1 : 0);
+    }
+
+    /** Whether an increment with that many groups would go out whole, so that it need not wait here first. */
+    boolean passesOn(int groups) {
+        return withholding.groups() == 0 && (groups <= FEW_GROUPS || sieves().contains(Sieve.OPEN));
+    }
+
+    /** Notes an increment that goes out in a block shared with other windows. */
+    void passOn(long[] incrementTotals) {
+        for (int measure = 0; measure < totals.length; measure++) {
+            totals[measure] = shape.folds().get(measure).merge(totals[measure], incrementTotals[measure]);
+        }
+    }
+
+    void add(Partial increment) {
+        passOn(totalsOf(increment.groups(), shape));
+        withholding.add(increment);
+        changed = true;
+    }
+
+    void adopt(Partial loaded) {
+        passOn(totalsOf(loaded.groups(), shape));
+        withholding.adopt(loaded);
+        changed = true;
+    }
+
+    void countLate(long records) {
+        changed |= records != late;
+        late = records;
+    }
+
+    void seal(long position) {
+        changed |= !isSealed();
+        sealedAt = position;
+    }
+
+    void onAsk(Ask ask, Now now) {
+        ask.sieves().stream().filter(sieve -> !askedSieves.contains(sieve)).forEach(askedSieves::add);
+        askedGroups.addAll(ask.groups());
+        asked |= ask.ranges().isEmpty() || !ask.sieves().isEmpty();
+        usedAt = now.elapsed();
+    }
+
+    /** The wish has changed, and now watches these groups too. */
+    void onSteer(List<Name> watch, boolean finer) {
+        if (withholding.groups() > 0 && !isSealed()) {
+            askedGroups.addAll(watch);
+            asked |= finer;
+        }
+    }
+
+    void onSplits(List<Split> more) {
+        splits.addAll(more);
+    }
+
+    /** Takes what is wanted, the largest groups first, up to about that many cells. */
+    Status drain(int maxCells, long frame, List<Block> blocks, Now now) {
+        int maxGroups = (int) Math.max(1, maxCells / withholding.cellsPerGroup());
+        BitSet wanted = wantedRows();
+        BitSet rows = Largest.of(wanted, maxGroups, this::weight);
+        leftOver = wanted.cardinality() - rows.cardinality();
+        Partial taken = withholding.take(rows, takeNames(maxGroups));
+        if (taken.size() > 0) {
+            blocks.add(new Block(List.of(window), taken));
+        }
+        if (withholding.groups() == 0) {
+            askedGroups.clear();
+            leftOver = 0;
+        }
+        List<Split> someSplits = Stream.generate(splits::poll).limit(Math.min(splits.size(), 1 + maxCells / Split.WAYS)).toList();
+        var status = new Status(window, firstFrame < 0, sealedAt, late, withholding.bounds(isPressed()), someSplits);
+        firstFrame = firstFrame < 0 ? frame : firstFrame;
+        changed = false;
+        asked = false;
+        usedAt = now.elapsed();
+        return status;
+    }
+
+    static long[] totalsOf(Cells cells, Shape shape) {
+        long[] totals = shape.identities();
+        for (int measure = 0; measure < totals.length; measure++) {
+            Fold fold = shape.folds().get(measure);
+            for (int row = 0; row < cells.size(); row++) {
+                totals[measure] = fold.merge(totals[measure], cells.get(row, measure));
+            }
+        }
+        return totals;
+    }
+
+    private List<Name> takeNames(int most) {
+        if (changed) {
+            askedGroups.addAll(wish.watched());
+        }
+        List<Name> names = askedGroups.stream().limit(most).toList();
+        names.forEach(askedGroups::remove);
+        return names;
+    }
+
+    private List<Sieve> sieves() {
+        return withholding.groups() > 0 && withholding.groups() <= FEW_GROUPS
+                ? List.of(Sieve.OPEN)
+                : Stream.concat(wish.sieves(isSealed()).stream(), askedSieves.stream()).toList();
+    }
+
+    private BitSet wantedRows() {
+        List<Sieve> sieves = sieves();
+        if (sieves.isEmpty()) {
+            return changed ? guess() : new BitSet();
+        }
+        var rows = new BitSet();
+        sieves.stream().filter(sieve -> sieve.measure() < shape.width()).forEach(sieve -> sift(sieve, rows));
+        return rows;
+    }
+
+    /** The site cannot tell which measure ranks the groups, so it sends the largest by each. */
+    private BitSet guess() {
+        var rows = new BitSet();
+        for (int measure = 0; measure < shape.width(); measure++) {
+            if (shape.folds().get(measure) != Fold.MIN) {
+                int by = measure;
+                rows.or(Largest.of(sift(new Sieve(by, 0, 0), new BitSet()), wish.guess(), row -> withholding.cells().get(row, by)));
+            }
+        }
+        return rows;
+    }
+
+    private BitSet sift(Sieve sieve, BitSet rows) {
+        Cells cells = withholding.cells();
+        long threshold = sieve.threshold(totals[sieve.measure()]);
+        for (int row = 0; row < cells.size(); row++) {
+            if (cells.get(row, sieve.measure()) > threshold && cells.get(row, 0) > 0) {
+                rows.set(row);
+            }
+        }
+        return rows;
+    }
+
+    /** How much sending a group would tighten the answer: its greatest share of the window's records or of any sum. */
+    private double weight(int row) {
+        double weight = 0;
+        for (int measure = 0; measure < totals.length; measure++) {
+            if (measure == 0 || shape.folds().get(measure) == Fold.SUM) {
+                weight = Math.max(weight, withholding.cells().get(row, measure) / (1.0 + totals[measure]));
+            }
+        }
+        return weight;
+    }
+}

@@ -1,0 +1,28 @@
+package skycube.site.uplink;
+
+/** Learns what cells cost on the link, so that a report can be sized before it is coded. */
+final class Price {
+    /** A cell under a name that the codec has never seen. */
+    private static final double NEW_CELL_BYTES = 9;
+
+    private double bytesPerCell = NEW_CELL_BYTES;
+    private long usualCells;
+
+    void learn(long cells, long bytes) {
+        if (cells >= Outbox.FEW_GROUPS) {
+            bytesPerCell = Math.max(0.25, (double) bytes / cells);
+            usualCells = cells + cells / 2;
+        }
+    }
+
+    long bytesOf(long cells) {
+        return (long) (cells * bytesPerCell);
+    }
+
+    /** Cells beyond the usual number are taken to be new, as they are when a flood begins. */
+    int cellsWithin(long bytes) {
+        double usualBytes = usualCells * bytesPerCell;
+        double cells = bytes <= usualBytes ? bytes / bytesPerCell : usualCells + (bytes - usualBytes) / Math.max(bytesPerCell, NEW_CELL_BYTES);
+        return (int) Math.max(Outbox.FEW_GROUPS, cells);
+    }
+}

@@ -1,0 +1,287 @@
+package skycube.site.uplink;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Coarsener;
+import skycube.cube.Demand;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Schema;
+import skycube.cube.Series;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.cube.View;
+import skycube.site.Cube;
+import skycube.site.views.ExpiredException;
+import skycube.wire.Message.Ask;
+import skycube.wire.Message.Steer;
+
+/**
+ * The outboxes of one view, and how they come and go.
+ *
+ * <p>A series that is <em>followed</em> gets every increment, so a window of it that has no outbox has no records. Any
+ * other window is loaded from the cube when a hub asks for it, and can be forgotten at any time: asking again starts it
+ * over.
+ */
+final class Windows {
+    private static final Logger LOG = LoggerFactory.getLogger(Windows.class);
+    private static final int PAST_LOADS_AT_ONCE = 3;
+
+    private static final class Followed {
+        final Series series;
+        /** The windows that have not been sealed here yet. */
+        Series open;
+        /** Whether its first windows have loaded, so that reports speak for it. */
+        boolean ready;
+
+        Followed(Series series) {
+            this.series = series;
+            this.open = series;
+        }
+    }
+
+    private record Splitting(Outbox outbox, CompletableFuture<List<Split>> splits) {}
+
+    private final Cube cube;
+    private final View view;
+    private final Shape shape;
+    private final Coarsener coarsener;
+    private final List<Followed> followed = new ArrayList<>();
+    private final Map<Long, Wish> wishes = new TreeMap<>();
+    private final SortedMap<Span, Outbox> outboxes = new TreeMap<>();
+    private final SortedMap<Span, CompletableFuture<Partial>> loads = new TreeMap<>();
+    private final SortedMap<Span, List<Ask>> waiting = new TreeMap<>();
+    private final List<Splitting> splittings = new ArrayList<>();
+    private List<Series> demanded = List.of();
+
+    Windows(Cube cube, View view, Schema schema) {
+        this.cube = cube;
+        this.view = view;
+        this.shape = view.shape();
+        this.coarsener = new Coarsener(schema, view.keys());
+    }
+
+    void demand(List<Demand> demands) {
+        demanded = demands.stream().map(Demand::windows).distinct().sorted(Comparator.comparingLong(Series::first)).toList();
+        demands.forEach(demand -> wish(demand.windows().length()));
+        wishes.forEach((length, wish) -> wish.demand(demands.stream().filter(demand -> demand.windows().length() == length).toList()));
+        if (followed.removeIf(one -> demanded.stream().noneMatch(series -> hasSameRhythm(series, one.series)))) {
+            List.copyOf(outboxes.values()).stream().filter(outbox -> !outbox.isSealed() && !isFollowed(outbox.window())).forEach(this::forget);
+        }
+    }
+
+    /** Whether some demand is not followed yet. */
+    boolean lacksSeries(long sealedBefore) {
+        return demanded.stream().anyMatch(series -> isNew(series.endingAfter(sealedBefore)));
+    }
+
+    /** Starts to follow what is demanded. All increments up to the cube's latest cut must have been handed out. */
+    void follow(long sealedBefore) {
+        for (Series demand : demanded) {
+            Series series = demand.endingAfter(sealedBefore);
+            if (isNew(series)) {
+                LongStream.concat(LongStream.of(sealedBefore - 1), Arrays.stream(cube.openSlices())).boxed()
+                        .flatMap(series::containing)
+                        .filter(window -> !isFollowed(window) && !outboxes.containsKey(window))
+                        .forEach(this::load);
+                followed.add(new Followed(series));
+            }
+        }
+    }
+
+    /** Gives up all that relies on an unbroken run of increments. */
+    void close() {
+        followed.clear();
+        waiting.clear();
+        List.copyOf(outboxes.values()).forEach(this::forget);
+    }
+
+    List<Series> readySeries() {
+        return followed.stream().filter(one -> one.ready).map(one -> one.series).toList();
+    }
+
+    /** The outboxes that an increment of that slice belongs in. */
+    List<Outbox> containing(long slice) {
+        return followed.stream().flatMap(one -> one.open.containing(slice)).distinct().sorted().map(this::outbox).toList();
+    }
+
+    /** Brings late counts and seals up to the cube's latest cut. */
+    void seal(long sealedBefore) {
+        for (Followed one : followed) {
+            one.open.begunBy(sealedBefore).forEach(window -> {
+                long late = cube.late(window);
+                if (late > 0 || window.end() <= sealedBefore) {
+                    outbox(window).countLate(late);
+                }
+                if (window.end() <= sealedBefore) {
+                    outbox(window).seal(cube.sealPosition(window.end()));
+                }
+            });
+            one.open = one.open.endingAfter(sealedBefore);
+        }
+    }
+
+    /** Whether a report may speak of it: it has loaded, and the hub can tell which position it is true for. */
+    boolean isReportable(Outbox outbox) {
+        Span window = outbox.window();
+        if (loads.containsKey(window)) {
+            return false;
+        }
+        boolean awaited = false;
+        for (Followed one : followed) {
+            if (one.series.has(window) && one.ready) {
+                return true;
+            }
+            awaited |= one.series.has(window);
+        }
+        return !awaited;
+    }
+
+    Collection<Outbox> all() {
+        return outboxes.values();
+    }
+
+    void onSteer(Steer steer) {
+        Wish wish = wishes.get(steer.length());
+        if (wish != null) {
+            boolean finer = !wish.sieves(false).equals(steer.sieves());
+            wish.steer(steer);
+            all().stream().filter(outbox -> outbox.window().length() == steer.length()).forEach(outbox -> outbox.onSteer(steer.watch(), finer));
+        }
+    }
+
+    /** @param seen the first frame that the hub had not applied when it asked */
+    void onAsk(Ask ask, long seen, long sealedBefore, Now now) {
+        Span window = ask.window();
+        Outbox outbox = outboxes.get(window);
+        if (outbox != null && outbox.isSealed() && ask.restart() && outbox.beganBefore(seen)) {
+            forget(outbox);
+            outbox = null;
+        }
+        if (outbox != null) {
+            serve(ask, outbox, now);
+        } else if (window.end() <= sealedBefore && !isFollowed(window)) {
+            List<Ask> asks = waiting.computeIfAbsent(window, _ -> new ArrayList<>());
+            if (!asks.contains(ask)) {
+                asks.add(ask);
+            }
+        }
+    }
+
+    /**
+     * Takes in what the cube has finished, and gives it more.
+     *
+     * @param mayLoad whether there is memory for more past windows
+     * @return whether a series became ready
+     */
+    boolean poll(boolean mayLoad, Consumer<Span> onGone, Now now) {
+        for (Span window : loads.isEmpty() ? List.<Span>of() : List.copyOf(loads.keySet())) {
+            finishLoad(window, onGone);
+        }
+        splittings.removeIf(one -> finish(one.splits(), one.outbox()::onSplits, _ -> {}));
+        while (mayLoad && !waiting.isEmpty() && loads.size() < PAST_LOADS_AT_ONCE) {
+            Span window = waiting.firstKey();
+            Outbox outbox = load(window);
+            outbox.countLate(cube.late(window));
+            outbox.seal(cube.sealPosition(window.end()));
+            waiting.remove(window).forEach(ask -> serve(ask, outbox, now));
+        }
+        boolean becameReady = false;
+        for (Followed one : followed) {
+            if (!one.ready && loads.keySet().stream().noneMatch(one.series::has)) {
+                one.ready = true;
+                becameReady = true;
+            }
+        }
+        return becameReady;
+    }
+
+    /** Forgets the sealed windows that nobody has wanted anything of since then. */
+    void forgetIdle(long since, long largerThanBytes) {
+        outboxes.values().removeIf(outbox -> outbox.isSealed() && outbox.backlog() == 0 && outbox.usedAt() < since
+                && outbox.memoryBytes() > largerThanBytes && splittings.stream().noneMatch(one -> one.outbox() == outbox));
+    }
+
+    private void finishLoad(Span window, Consumer<Span> onGone) {
+        CompletableFuture<Partial> load = loads.get(window);
+        Outbox outbox = outboxes.get(window);
+        if (load == null || outbox == null || !load.isDone()) {
+            return;
+        }
+        loads.remove(window);
+        finish(load, outbox::adopt, failure -> {
+            // A followed window must never pass for empty, so its series starts over.
+            if (followed.stream().anyMatch(one -> !one.ready && one.series.has(window))) {
+                close();
+            }
+            forget(outbox);
+            if (failure instanceof ExpiredException) {
+                onGone.accept(window);
+            }
+        });
+    }
+
+    private <T> boolean finish(CompletableFuture<T> work, Consumer<T> onResult, Consumer<Throwable> onFailure) {
+        boolean done = work.isDone();
+        if (done && work.isCompletedExceptionally()) {
+            Throwable failure = work.isCancelled() ? new IllegalStateException("cancelled") : work.exceptionNow();
+            LOG.warn("The cube could not give a window of {}: {}", view.canonical(), failure.toString());
+            onFailure.accept(failure);
+        } else if (done) {
+            onResult.accept(work.resultNow());
+        }
+        return done;
+    }
+
+    private void serve(Ask ask, Outbox outbox, Now now) {
+        outbox.onAsk(ask, now);
+        if (outbox.isSealed() && !ask.ranges().isEmpty()) {
+            splittings.add(new Splitting(outbox, cube.split(view, outbox.window(), ask.ranges())));
+        }
+    }
+
+    private Outbox load(Span window) {
+        loads.put(window, cube.load(view, window));
+        return outbox(window);
+    }
+
+    private Outbox outbox(Span window) {
+        return outboxes.computeIfAbsent(window, _ -> new Outbox(window, shape, wish(window.length()), coarsener));
+    }
+
+    private void forget(Outbox outbox) {
+        outboxes.remove(outbox.window());
+        CompletableFuture<Partial> load = loads.remove(outbox.window());
+        if (load != null) {
+            load.cancel(false);
+        }
+    }
+
+    private Wish wish(long length) {
+        return wishes.computeIfAbsent(length, _ -> new Wish());
+    }
+
+    private boolean isFollowed(Span window) {
+        return followed.stream().anyMatch(one -> one.open.has(window));
+    }
+
+    private boolean isNew(Series series) {
+        return followed.stream().noneMatch(one -> hasSameRhythm(series, one.series) && one.series.first() <= series.first());
+    }
+
+    private static boolean hasSameRhythm(Series a, Series b) {
+        return a.length() == b.length() && a.slide() == b.slide() && (a.first() - b.first()) % a.slide() == 0;
+    }
+}

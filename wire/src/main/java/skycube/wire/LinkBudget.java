@@ -1,0 +1,62 @@
+package skycube.wire;
+
+import skycube.cube.Now;
+
+/**
+ * Finds what a link can carry from how fast it acknowledges, and keeps little more than a round trip's worth on it, so
+ * that a tenfold drop costs seconds.
+ *
+ * <p>When a message is acknowledged, it and all that was in flight before it have been delivered in the time it took.
+ * If that time was longer than a round trip and the {@linkplain #QUEUE_MILLIS allowed queue}, the link was the limit,
+ * and the sample is its rate. If it was shorter, the link is at least that fast. A full window therefore grows while
+ * the link has room and shrinks when it has not, with no separate probing: backfill is the probe.
+ */
+public final class LinkBudget {
+    private static final long QUEUE_MILLIS = 200;
+    /** The thinnest usual link, 20 Mbit/s, less a margin. */
+    private static final double FIRST_RATE = 2_000_000;
+    private static final double LEAST_RATE = 4_000;
+    /** The delay of less than this says more about the far end's disk than about the link. */
+    private static final long TELLING_BYTES = 8_000;
+
+    /** One message on its way. */
+    public record Flight(long bytes, long bytesAhead, long sentAt) {}
+
+    private double rate = FIRST_RATE;
+    private long roundTripMillis = 400;
+    private long inFlight;
+
+    public long bytesPerSecond() {
+        return (long) rate;
+    }
+
+    public boolean hasRoom() {
+        return inFlight < rate * (roundTripMillis + QUEUE_MILLIS) / 1_000;
+    }
+
+    public Flight onSent(long bytes, Now now) {
+        inFlight += bytes;
+        return new Flight(bytes, inFlight - bytes, now.elapsed());
+    }
+
+    public void onDelivered(Flight flight, Now now) {
+        inFlight -= flight.bytes();
+        long millis = Math.max(1, now.since(flight.sentAt()));
+        long bytes = flight.bytes() + flight.bytesAhead();
+        // A small message on an idle link measures the round trip. Drifting up lets a longer path be learned.
+        roundTripMillis = Math.min(millis, roundTripMillis + (bytes < TELLING_BYTES ? 10 : 0));
+        long queued = millis - roundTripMillis;
+        if (queued <= QUEUE_MILLIS) {
+            double sending = flight.bytesAhead() == 0 ? queued + QUEUE_MILLIS / 4.0 : millis;
+            rate = Math.clamp(bytes * 1_000 / sending, rate, 2 * rate);
+        } else if (bytes >= Math.min(TELLING_BYTES, rate / 2)) {
+            double sample = bytes * 1_000.0 / (flight.bytesAhead() == 0 ? queued : millis);
+            rate = Math.max(LEAST_RATE, sample < rate / 2 ? sample : (rate + sample) / 2);
+        }
+    }
+
+    /** The message went down with its connection, which says nothing of the link's rate. */
+    public void onAbandoned(Flight flight) {
+        inFlight -= flight.bytes();
+    }
+}

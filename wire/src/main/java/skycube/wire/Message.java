@@ -1,0 +1,113 @@
+package skycube.wire;
+
+import java.util.List;
+import skycube.cube.Name;
+import skycube.cube.Range;
+import skycube.cube.Span;
+
+/** Everything that crosses a link. {@link Messages} has the bytes. */
+public sealed interface Message {
+    /**
+     * Opens a {@link Session}, in both directions.
+     *
+     * @param term a site leader's term; 0 from a hub
+     */
+    record Hello(long term, long catalogDigest) implements Message {}
+
+    /** Keeps a session alive, when there is nothing else to say. */
+    record Pulse() implements Message {}
+
+    /** Definitions that the receiver may lack. */
+    record Definitions(List<Definition> definitions) implements Message {}
+
+    /** How many {@link Definitions} messages of this session are wholly on the sender's disk. */
+    record Stored(long messages) implements Message {}
+
+    /** From a site to a hub, directly or through the other hub. */
+    sealed interface FromSite extends Message {}
+
+    /** From a hub to a site, by the way that the site's frames came. */
+    sealed interface ToSite extends Message {}
+
+    /** What the hub that gets a frame directly is to do. The one that leads is the one that steers and asks first. */
+    enum Role {
+        LEAD,
+        LEAD_AND_RELAY,
+        FOLLOW
+    }
+
+    /**
+     * A coded frame.
+     *
+     * @param frame empty in a probe, which only asks whether all frames before {@code number} have come
+     */
+    record Facts(Chain chain, long number, Role role, Progress progress, byte[] frame) implements FromSite {}
+
+    /**
+     * How a site was doing when it built a frame.
+     *
+     * @param position of its latest cut; no report of a chain is older than its first frame's
+     */
+    record Progress(long position, long sealedBefore, long kilobytesPerSecond, long backlogKilobytes) {}
+
+    /** The site no longer has the records of a window that was asked for. */
+    record Gone(long view, Span window) implements FromSite {}
+
+    /**
+     * The hub has all frames before {@code next} on its disk.
+     *
+     * @param gap whether it has since been sent a later one, so that some were lost on the way
+     */
+    record Ack(Chain chain, long next, boolean gap) implements ToSite {}
+
+    /** The hub cannot follow that chain, and needs a new one. */
+    record Lost(Chain chain) implements ToSite {}
+
+    /**
+     * What a hub wants. Orders may be lost; a hub that still lacks something says so again.
+     *
+     * @param seen the number of the first frame that the hub had not yet applied
+     */
+    record Orders(Chain chain, long seen, List<Steer> steers, List<Ask> asks) implements ToSite {}
+
+    /**
+     * What to send of a view's windows of one length, from now on.
+     *
+     * @param sieves replace the earlier ones; with none, the site sends its largest groups
+     * @param anew whether to forget the watched groups first
+     * @param watch groups to keep current in every report
+     * @param unwatch by {@link #tagOf}; a clash of tags costs only a repeated order
+     */
+    record Steer(long view, long length, List<Sieve> sieves, boolean anew, List<Name> watch, List<Integer> unwatch) {
+        public static int tagOf(Name group) {
+            return group.hashCode() * 0x9e3779b9 >>> 11;
+        }
+    }
+
+    /**
+     * What to send of one window, which need not be one that the site follows.
+     *
+     * @param restart whether the hub lacks this chain's earlier reports of the window
+     */
+    record Ask(long view, Span window, boolean restart, List<Sieve> sieves, List<Name> groups, List<Range> ranges) {}
+
+    /**
+     * From a hub to its sites, whenever it changes.
+     *
+     * @param relays whether it reaches the other hub, with room to spare
+     * @param neededFrom the hub has final answers for all windows that start before this
+     */
+    record Outlook(boolean relays, long neededFrom) implements Message {}
+
+    /** Between hubs: a message of a site, or one for it. */
+    record Relayed(String site, Message message) implements Message {}
+
+    /** Between hubs: how many bytes of this session have been dealt with. */
+    record Taken(long bytes) implements Message {}
+
+    /** Between hubs: asks for one part of a final answer. */
+    record FinalWanted(long plan, Span window, int part) implements Message {}
+
+    /** @param bytes empty if the hub does not have it */
+    record FinalPart(long plan, Span window, int part, byte[] bytes) implements Message {}
+}

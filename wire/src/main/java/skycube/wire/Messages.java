@@ -1,0 +1,130 @@
+package skycube.wire;
+
+import com.github.luben.zstd.Zstd;
+import java.util.function.Consumer;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
+import skycube.cube.Span;
+import skycube.wire.Message.Ack;
+import skycube.wire.Message.Definitions;
+import skycube.wire.Message.Facts;
+import skycube.wire.Message.FinalPart;
+import skycube.wire.Message.FinalWanted;
+import skycube.wire.Message.Gone;
+import skycube.wire.Message.Hello;
+import skycube.wire.Message.Lost;
+import skycube.wire.Message.Orders;
+import skycube.wire.Message.Outlook;
+import skycube.wire.Message.Progress;
+import skycube.wire.Message.Pulse;
+import skycube.wire.Message.Relayed;
+import skycube.wire.Message.Role;
+import skycube.wire.Message.Stored;
+import skycube.wire.Message.Taken;
+
+/**
+ * Messages as bytes: a tag, then the fields in their order as varints and strings. TLS guards them against damage, and
+ * {@link Hello} carries the protocol's version. Lists of definitions and orders are compressed.
+ */
+public final class Messages {
+    private static final int VERSION = 1;
+
+    private Messages() {}
+
+    public static byte[] encode(Message message) {
+        return write(message, new ByteWriter()).toArray();
+    }
+
+    /** @throws CorruptException if the bytes are no message */
+    public static Message decode(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        int tag = in.oneByte();
+        return tag == 10 ? new Relayed(in.text(), read(in.oneByte(), in)) : read(tag, in);
+    }
+
+    private static ByteWriter write(Message message, ByteWriter out) {
+        return switch (message) {
+            case Hello(long term, long digest) -> out.oneByte(0).varint(VERSION).varint(term).fixed(digest);
+            case Pulse() -> out.oneByte(1);
+            case Definitions(var all) -> pack(out.oneByte(2), body -> body.list(all, one -> one.write(body)));
+            case Stored(long messages) -> out.oneByte(3).varint(messages);
+            case Facts facts -> write(facts, begin(4, facts.chain(), out));
+            case Gone(long view, Span window) -> write(view, window, out.oneByte(5));
+            case Ack(Chain chain, long next, boolean gap) -> begin(6, chain, out).varint(next).flag(gap);
+            case Lost(Chain chain) -> begin(7, chain, out);
+            case Orders orders -> pack(begin(8, orders.chain(), out), body -> OrderFormat.write(orders, body));
+            case Outlook(boolean relays, long neededFrom) -> out.oneByte(9).flag(relays).signed(neededFrom);
+            case Relayed(String site, Message inner) -> write(inner, out.oneByte(10).text(site));
+            case Taken(long bytes) -> out.oneByte(11).varint(bytes);
+            case FinalWanted(long plan, Span window, int part) -> write(plan, window, out.oneByte(12)).varint(part);
+            case FinalPart(long plan, Span window, int part, byte[] bytes) -> write(plan, window, out.oneByte(13)).varint(part).bytes(bytes);
+        };
+    }
+
+    private static Message read(int tag, ByteReader in) {
+        return switch (tag) {
+            case 0 -> readHello(in);
+            case 1 -> new Pulse();
+            case 2 -> readDefinitions(unpack(in));
+            case 3 -> new Stored(in.varint());
+            case 4 -> readFacts(in);
+            case 5 -> new Gone(in.fixed(), Plain.readSpan(in));
+            case 6 -> new Ack(Chain.read(in), in.varint(), in.flag());
+            case 7 -> new Lost(Chain.read(in));
+            case 8 -> OrderFormat.read(Chain.read(in), unpack(in));
+            case 9 -> new Outlook(in.flag(), in.signed());
+            case 11 -> new Taken(in.varint());
+            case 12 -> new FinalWanted(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE));
+            case 13 -> new FinalPart(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE), in.bytes());
+            default -> throw new CorruptException("no message has the tag " + tag + " here");
+        };
+    }
+
+    private static Hello readHello(ByteReader in) {
+        long version = in.varint();
+        if (version != VERSION) {
+            throw new CorruptException("expected version " + VERSION + " of the link protocol, found " + version);
+        }
+        return new Hello(in.varint(), in.fixed());
+    }
+
+    private static Definitions readDefinitions(ByteReader in) {
+        return new Definitions(in.list(() -> Definition.read(in)));
+    }
+
+    private static ByteWriter write(Facts facts, ByteWriter out) {
+        Progress progress = facts.progress();
+        return out.varint(facts.number()).varint(facts.role().ordinal())
+                .varint(progress.position()).signed(progress.sealedBefore() / Span.SLICE_MILLIS)
+                .varint(progress.kilobytesPerSecond()).varint(progress.backlogKilobytes())
+                .raw(facts.frame(), 0, facts.frame().length);
+    }
+
+    private static Facts readFacts(ByteReader in) {
+        return new Facts(Chain.read(in), in.varint(), Role.values()[in.below(Role.values().length)],
+                new Progress(in.varint(), in.signed() * Span.SLICE_MILLIS, in.varint(), in.varint()), in.raw(in.remaining()));
+    }
+
+    private static ByteWriter begin(int tag, Chain chain, ByteWriter out) {
+        chain.write(out.oneByte(tag));
+        return out;
+    }
+
+    private static ByteWriter write(long id, Span window, ByteWriter out) {
+        Plain.write(window, out.fixed(id));
+        return out;
+    }
+
+    private static ByteWriter pack(ByteWriter out, Consumer<ByteWriter> writeBody) {
+        var body = new ByteWriter();
+        writeBody.accept(body);
+        byte[] plain = body.toArray();
+        byte[] packed = Zstd.compress(plain, 6);
+        return packed.length < plain.length ? out.flag(true).bytes(packed) : out.flag(false).bytes(plain);
+    }
+
+    private static ByteReader unpack(ByteReader in) {
+        return new ByteReader(in.flag() ? Plain.decompress(in.bytes()) : in.bytes());
+    }
+}
