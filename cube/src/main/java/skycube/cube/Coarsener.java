@@ -45,7 +45,8 @@ public final class Coarsener {
             result.integer(rule.apply(Key.integerAt(key, from)));
         } else {
             // Separators are never escaped, so the rule can cut the encoded text. Its terminator follows.
-            result.encoded(key, rule.start(key, from, to - 1), rule.end(key, from, to - 1)).encoded(key, to - 1, to);
+            result.encoded(key, rule.start(key, from, to - 1), rule.end(key, from, to - 1))
+                    .encoded(key, to - 1, to);
         }
     }
 }

@@ -7,6 +7,7 @@ import skycube.cube.Now;
 public final class Dialing {
     /** A hub says something this often, so silence soon tells a dead way from a slow one. */
     public static final long HUB_PULSE_MILLIS = 1_500;
+
     public static final long HUB_SILENCE_MILLIS = 4_000;
 
     private static final long HANDSHAKE_MILLIS = 6_000;
@@ -33,7 +34,8 @@ public final class Dialing {
     }
 
     public void poll(long term, Catalog catalog, Now now) {
-        if (session != null && session.silentMillis(now) > (session.isGreeted() ? HUB_SILENCE_MILLIS : HANDSHAKE_MILLIS)) {
+        if (session != null
+                && session.silentMillis(now) > (session.isGreeted() ? HUB_SILENCE_MILLIS : HANDSHAKE_MILLIS)) {
             hangUp(now);
         }
         if (session == null && now.since(closedAt) >= REDIAL_MILLIS) {

@@ -16,7 +16,7 @@ public interface FrameCodec {
         /** Appends a report to the frame in the making, and returns about how many bytes it took. */
         int add(Report report);
 
-        /** Ends the frame. */
+        /** Ends the frame, which takes a byte or more even without reports. */
         byte[] finish();
     }
 

@@ -15,6 +15,7 @@ public final class LinkBudget {
     private static final long QUEUE_MILLIS = 200;
     /** The thinnest usual link, 20 Mbit/s, less a margin. */
     private static final double FIRST_RATE = 2_000_000;
+
     private static final double LEAST_RATE = 4_000;
     /** The delay of less than this says more about the far end's disk than about the link. */
     private static final long TELLING_BYTES = 8_000;

@@ -45,20 +45,26 @@ public final class Messages {
 
     private static ByteWriter write(Message message, ByteWriter out) {
         return switch (message) {
-            case Hello(long term, long digest) -> out.oneByte(0).varint(VERSION).varint(term).fixed(digest);
+            case Hello(long term, long digest) ->
+                out.oneByte(0).varint(VERSION).varint(term).fixed(digest);
             case Pulse() -> out.oneByte(1);
             case Definitions(var all) -> pack(out.oneByte(2), body -> body.list(all, one -> one.write(body)));
             case Stored(long messages) -> out.oneByte(3).varint(messages);
             case Facts facts -> write(facts, begin(4, facts.chain(), out));
             case Gone(long view, Span window) -> write(view, window, out.oneByte(5));
-            case Ack(Chain chain, long next, boolean gap) -> begin(6, chain, out).varint(next).flag(gap);
+            case Ack(Chain chain, long next, boolean gap) ->
+                begin(6, chain, out).varint(next).flag(gap);
             case Lost(Chain chain) -> begin(7, chain, out);
             case Orders orders -> pack(begin(8, orders.chain(), out), body -> OrderFormat.write(orders, body));
-            case Outlook(boolean relays, long neededFrom) -> out.oneByte(9).flag(relays).signed(neededFrom);
-            case Relayed(String site, Message inner) -> write(inner, out.oneByte(10).text(site));
+            case Outlook(boolean relays, long neededFrom) ->
+                out.oneByte(9).flag(relays).signed(neededFrom);
+            case Relayed(String site, Message inner) ->
+                write(inner, out.oneByte(10).text(site));
             case Taken(long bytes) -> out.oneByte(11).varint(bytes);
-            case FinalWanted(long plan, Span window, int part) -> write(plan, window, out.oneByte(12)).varint(part);
-            case FinalPart(long plan, Span window, int part, byte[] bytes) -> write(plan, window, out.oneByte(13)).varint(part).bytes(bytes);
+            case FinalWanted(long plan, Span window, int part) ->
+                write(plan, window, out.oneByte(12)).varint(part);
+            case FinalPart(long plan, Span window, int part, byte[] bytes) ->
+                write(plan, window, out.oneByte(13)).varint(part).bytes(bytes);
         };
     }
 
@@ -95,15 +101,22 @@ public final class Messages {
 
     private static ByteWriter write(Facts facts, ByteWriter out) {
         Progress progress = facts.progress();
-        return out.varint(facts.number()).varint(facts.role().ordinal())
-                .varint(progress.position()).signed(progress.sealedBefore() / Span.SLICE_MILLIS)
-                .varint(progress.kilobytesPerSecond()).varint(progress.backlogKilobytes())
+        return out.varint(facts.number())
+                .varint(facts.role().ordinal())
+                .varint(progress.position())
+                .signed(progress.sealedBefore() / Span.SLICE_MILLIS)
+                .varint(progress.kilobytesPerSecond())
+                .varint(progress.backlogKilobytes())
                 .raw(facts.frame(), 0, facts.frame().length);
     }
 
     private static Facts readFacts(ByteReader in) {
-        return new Facts(Chain.read(in), in.varint(), Role.values()[in.below(Role.values().length)],
-                new Progress(in.varint(), in.signed() * Span.SLICE_MILLIS, in.varint(), in.varint()), in.raw(in.remaining()));
+        return new Facts(
+                Chain.read(in),
+                in.varint(),
+                Role.values()[in.below(Role.values().length)],
+                new Progress(in.varint(), in.signed() * Span.SLICE_MILLIS, in.varint(), in.varint()),
+                in.raw(in.remaining()));
     }
 
     private static ByteWriter begin(int tag, Chain chain, ByteWriter out) {
@@ -121,7 +134,9 @@ public final class Messages {
         writeBody.accept(body);
         byte[] plain = body.toArray();
         byte[] packed = Zstd.compress(plain, 6);
-        return packed.length < plain.length ? out.flag(true).bytes(packed) : out.flag(false).bytes(plain);
+        return packed.length < plain.length
+                ? out.flag(true).bytes(packed)
+                : out.flag(false).bytes(plain);
     }
 
     private static ByteReader unpack(ByteReader in) {

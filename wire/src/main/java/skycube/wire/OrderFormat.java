@@ -18,26 +18,45 @@ final class OrderFormat {
         out.list(orders.steers(), steer -> {
             out.fixed(steer.view()).varint(steer.length() / Span.SLICE_MILLIS);
             writeSieves(steer.sieves(), out);
-            out.flag(steer.anew()).list(steer.watch(), name -> out.bytes(name.bytes())).list(steer.unwatch(), out::varint);
+            out.flag(steer.anew())
+                    .list(steer.watch(), name -> out.bytes(name.bytes()))
+                    .list(steer.unwatch(), tag -> out.varint(tag));
         });
         out.list(orders.asks(), ask -> {
             Plain.write(ask.window(), out.fixed(ask.view()));
             writeSieves(ask.sieves(), out.flag(ask.restart()));
-            out.list(ask.groups(), name -> out.bytes(name.bytes())).list(ask.ranges(), range -> Plain.write(range, out));
+            out.list(ask.groups(), name -> out.bytes(name.bytes()))
+                    .list(ask.ranges(), range -> Plain.write(range, out));
         });
     }
 
     static Orders read(Chain chain, ByteReader in) {
-        return new Orders(chain, in.varint(),
-                in.list(() -> new Steer(in.fixed(), in.varint() * Span.SLICE_MILLIS, readSieves(in), in.flag(), readNames(in),
+        return new Orders(
+                chain,
+                in.varint(),
+                in.list(() -> new Steer(
+                        in.fixed(),
+                        in.varint() * Span.SLICE_MILLIS,
+                        readSieves(in),
+                        in.flag(),
+                        readNames(in),
                         in.list(() -> in.below(Integer.MAX_VALUE)))),
-                in.list(() -> new Ask(in.fixed(), Plain.readSpan(in), in.flag(), readSieves(in), readNames(in),
+                in.list(() -> new Ask(
+                        in.fixed(),
+                        Plain.readSpan(in),
+                        in.flag(),
+                        readSieves(in),
+                        readNames(in),
                         in.list(() -> Plain.readRange(in)))));
     }
 
     /** A share keeps its exponent and six bits, which rounds it down by under 2%. */
     private static void writeSieves(List<Sieve> sieves, ByteWriter out) {
-        out.list(sieves, sieve -> out.varint(sieve.measure()).varint(sieve.floor()).varint(Float.floatToIntBits(sieve.share()) >>> 17));
+        out.list(
+                sieves,
+                sieve -> out.varint(sieve.measure())
+                        .varint(sieve.floor())
+                        .varint(Float.floatToIntBits(sieve.share()) >>> 17));
     }
 
     private static List<Sieve> readSieves(ByteReader in) {

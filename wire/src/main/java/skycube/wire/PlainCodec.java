@@ -22,7 +22,7 @@ public final class PlainCodec implements FrameCodec {
 
             @Override
             public byte[] finish() {
-                byte[] bytes = frame.toArray();
+                byte[] bytes = frame.varint(0).toArray();
                 frame = new ByteWriter();
                 return bytes;
             }
@@ -33,7 +33,7 @@ public final class PlainCodec implements FrameCodec {
     public Decoder decoder() {
         return frame -> {
             var reports = new ArrayList<Report>();
-            for (var in = new ByteReader(frame); in.remaining() > 0; ) {
+            for (var in = new ByteReader(frame); in.remaining() > 1; ) {
                 reports.add(Plain.readReport(new ByteReader(Plain.decompress(in.bytes()))));
             }
             return new Frame(reports);

@@ -26,6 +26,7 @@ public final class Session {
     private @Nullable Hello greeting;
     /** What the peer has or is being sent, and what it surely has on disk. */
     private Catalog theirs = Catalog.EMPTY;
+
     private Catalog confirmed = Catalog.EMPTY;
     private @Nullable Catalog offered;
     private boolean hasTheirCatalog;
@@ -125,7 +126,8 @@ public final class Session {
         if (greeting == null || durable == offered) {
             return;
         }
-        List<Definition> news = durable.all().stream().filter(one -> !theirs.has(one)).toList();
+        List<Definition> news =
+                durable.all().stream().filter(one -> !theirs.has(one)).toList();
         // A peer whose catalog differed waits for one message, even an empty one, to know that it has ours.
         if (!news.isEmpty() || offered == null) {
             send(new Definitions(news), now);

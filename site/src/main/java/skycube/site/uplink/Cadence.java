@@ -8,6 +8,7 @@ final class Cadence {
     private static final long LONGEST_MILLIS = 7_500;
     /** Just after a slice is sealed, so that the seal goes out at once, and all sites' reports arrive together. */
     private static final long PHASE_MILLIS = 2_600;
+
     private static final long JITTER_MILLIS = 100;
 
     private long refreshMillis = LONGEST_MILLIS;

@@ -16,9 +16,9 @@ import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.Cube;
+import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
-import skycube.wire.Report;
 
 /**
  * Reports one view. A <em>refresh</em> moves the view to the cube's latest cut. A <em>top-up</em> stays at the same
@@ -36,6 +36,7 @@ final class Channel {
 
     /** Whether the latest cut had this view. */
     private boolean continuous;
+
     private boolean hasNewSeries;
     private long position;
     private long wantedBytes;
@@ -57,7 +58,8 @@ final class Channel {
 
     void demand(List<Demand> demands, long sealedBefore) {
         windows.demand(demands);
-        cadence.refreshEvery(demands.stream().mapToLong(Demand::refreshMillis).min().orElseThrow());
+        cadence.refreshEvery(
+                demands.stream().mapToLong(Demand::refreshMillis).min().orElseThrow());
         if (windows.lacksSeries(sealedBefore)) {
             cadence.hurry();
         }
@@ -74,7 +76,8 @@ final class Channel {
     void onCut(Cube.Cut cut) {
         SortedMap<Long, Partial> increments = cut.increments().get(id);
         if (increments != null && continuous) {
-            increments.forEach((slice, increment) -> pending.computeIfAbsent(slice, _ -> new ArrayList<>()).add(increment));
+            increments.forEach((slice, increment) ->
+                    pending.computeIfAbsent(slice, _ -> new ArrayList<>()).add(increment));
         } else if (increments == null && continuous) {
             pending.clear();
             windows.close();
@@ -104,7 +107,11 @@ final class Channel {
         windows.seal(cut.sealedBefore());
         windows.follow(cut.sealedBefore());
         long bytes = report(blocks, List.of(), maxCells, refreshPrice, draft, now);
-        wantedBytes = bytes + windows.all().stream().filter(outbox -> !outbox.isSealed()).mapToLong(this::backlogBytes).sum();
+        wantedBytes = bytes
+                + windows.all().stream()
+                        .filter(outbox -> !outbox.isSealed())
+                        .mapToLong(this::backlogBytes)
+                        .sum();
     }
 
     void topUp(List<Outbox> chosen, long maxBytes, Draft draft, Now now) {
@@ -115,7 +122,8 @@ final class Channel {
         // A report speaks for every window of its series, so it cannot leave out one that has changed.
         List<Series> series = windows.readySeries();
         List<Outbox> named = windows.all().stream()
-                .filter(outbox -> chosen.contains(outbox) || (outbox.isChanged() && series.stream().anyMatch(one -> one.has(outbox.window()))))
+                .filter(outbox -> chosen.contains(outbox)
+                        || (outbox.isChanged() && series.stream().anyMatch(one -> one.has(outbox.window()))))
                 .filter(windows::isReportable)
                 .toList();
         hasNewSeries = false;
@@ -123,7 +131,9 @@ final class Channel {
             return 0;
         }
         var statuses = new ArrayList<Status>();
-        for (Outbox outbox : named.stream().sorted(Comparator.comparingInt(Outbox::withheldGroups)).toList()) {
+        for (Outbox outbox : named.stream()
+                .sorted(Comparator.comparingInt(Outbox::withheldGroups))
+                .toList()) {
             long share = (maxCells - cellsIn(blocks)) / (named.size() - statuses.size());
             statuses.add(outbox.drain((int) Math.max(Outbox.FEW_GROUPS, share), draft.number(), blocks, now));
         }
@@ -137,7 +147,10 @@ final class Channel {
     private List<Block> handOutIncrements(int maxCells) {
         List<Partial> all = pending.values().stream().flatMap(List::stream).toList();
         boolean fits = all.stream().mapToLong(Partial::size).sum() <= maxCells;
-        int groups = all.stream().mapToInt(increment -> increment.groups().size()).max().orElse(0);
+        int groups = all.stream()
+                .mapToInt(increment -> increment.groups().size())
+                .max()
+                .orElse(0);
         var panes = new LinkedHashMap<List<Outbox>, List<Partial>>();
         pending.forEach((slice, increments) -> {
             var passing = new ArrayList<Outbox>();

@@ -21,6 +21,7 @@ import skycube.wire.Session;
 final class Delivery {
     /** For a hub that is away: about a minute of frames under 400 queries, and few seconds of a squeezed link. */
     private static final long KEPT_BYTES = 1_000_000;
+
     private static final long RELAY_LAG_MILLIS = 2_000;
     private static final long RELAY_REST_MILLIS = 20_000;
     private static final long PROBE_MILLIS = 2_000;
@@ -30,7 +31,9 @@ final class Delivery {
         long acknowledged;
         long sent;
         /** The session that its frames go out on, its own or the lead's. */
-        @Nullable Session way;
+        @Nullable
+        Session way;
+
         long waitingSince;
         long stirredAt;
 
@@ -43,6 +46,7 @@ final class Delivery {
     private final LinkBudget budget;
     /** The home hub first. */
     private final List<Reader> readers;
+
     private final TreeMap<Long, Feed.Built> kept = new TreeMap<>();
     private long keptBytes;
     private long next;
@@ -85,7 +89,8 @@ final class Delivery {
 
     /** The share of the link that a frame gets: half, while it must cross twice. */
     long bytesPerSecond() {
-        return budget.bytesPerSecond() / Math.max(1, readers.stream().filter(this::isDirect).count());
+        return budget.bytesPerSecond()
+                / Math.max(1, readers.stream().filter(this::isDirect).count());
     }
 
     void add(Feed.Built frame, Now now) {
@@ -95,13 +100,15 @@ final class Delivery {
     }
 
     void onAck(HubLine from, Ack ack, Now now) {
-        Reader reader = readers.stream().filter(one -> one.line == from).findFirst().orElseThrow();
+        Reader reader =
+                readers.stream().filter(one -> one.line == from).findFirst().orElseThrow();
         heardAt = now.elapsed();
         if (ack.next() > reader.acknowledged && ack.next() <= next) {
             reader.acknowledged = ack.next();
             reader.sent = Math.max(reader.sent, ack.next());
             reader.waitingSince = now.elapsed();
         }
+        broken |= ack.gap() && ack.next() < reader.acknowledged;
         // Each frame behind a gap reports it, so going back once is enough for a while.
         if (ack.gap() && ack.next() == reader.acknowledged && now.since(reader.stirredAt) >= PROBE_MILLIS) {
             from.abandon(chain);
@@ -133,8 +140,10 @@ final class Delivery {
             } else if (reader.way != null && !isDirect(reader) && now.since(reader.waitingSince) > RELAY_LAG_MILLIS) {
                 relayRestsUntil = now.elapsed() + RELAY_REST_MILLIS;
             }
-            boolean relayed = reader != lead && lead.line.relays() && (now.elapsed() >= relayRestsUntil || !reader.line.isUp());
-            // Frames on the direct way could be overtaken by relayed ones, so that change waits until they have arrived.
+            boolean relayed =
+                    reader != lead && lead.line.relays() && (now.elapsed() >= relayRestsUntil || !reader.line.isUp());
+            // Frames on the direct way could be overtaken by relayed ones, so that change waits until they have
+            // arrived.
             boolean busy = isDirect(reader) && reader.acknowledged < reader.sent;
             Session way = relayed && !busy ? lead.line.session() : reader.line.session();
             if (way != reader.way) {
@@ -156,7 +165,9 @@ final class Delivery {
             return;
         }
         long number = reader.sent;
-        List<Reader> served = readers.stream().filter(one -> one.way == reader.way && one.sent == number).toList();
+        List<Reader> served = readers.stream()
+                .filter(one -> one.way == reader.way && one.sent == number)
+                .toList();
         Feed.Built built = requireNonNull(kept.get(number));
         HubLine line = isDirect(reader) ? reader.line : lead().line;
         line.send(new Facts(chain, number, roleOf(line, served), built.progress(), built.frame()), now);
@@ -183,8 +194,13 @@ final class Delivery {
     }
 
     private void trim() {
-        long neededByAll = readers.stream().mapToLong(reader -> reader.acknowledged).min().orElseThrow();
-        long neededByLead = readers.stream().filter(this::isDirect).mapToLong(reader -> reader.acknowledged).min().orElse(neededByAll);
+        long neededByAll =
+                readers.stream().mapToLong(reader -> reader.acknowledged).min().orElseThrow();
+        long neededByLead = readers.stream()
+                .filter(this::isDirect)
+                .mapToLong(reader -> reader.acknowledged)
+                .min()
+                .orElse(neededByAll);
         long budgetBytes = readers.stream().allMatch(reader -> reader.way != null) ? 64 * KEPT_BYTES : KEPT_BYTES;
         while (!kept.isEmpty() && kept.firstKey() < (keptBytes > budgetBytes ? neededByLead : neededByAll)) {
             keptBytes -= kept.pollFirstEntry().getValue().frame().length;

@@ -32,7 +32,12 @@ final class DemandBook {
         var entries = new LinkedHashMap<Long, Optional<Entry>>();
         for (Definition definition : newest.live()) {
             Optional<Entry> known = byDefinition.get(definition.id());
-            entries.put(definition.id(), known != null ? known : compile.apply(definition).map(demand -> new Entry(demand.view().id(), demand)));
+            entries.put(
+                    definition.id(),
+                    known != null
+                            ? known
+                            : compile.apply(definition)
+                                    .map(demand -> new Entry(demand.view().id(), demand)));
         }
         byDefinition = entries;
         catalog = newest;
@@ -40,7 +45,9 @@ final class DemandBook {
     }
 
     SortedMap<Long, List<Demand>> byView() {
-        return byDefinition.values().stream().flatMap(Optional::stream)
-                .collect(Collectors.groupingBy(Entry::view, TreeMap::new, Collectors.mapping(Entry::demand, Collectors.toList())));
+        return byDefinition.values().stream()
+                .flatMap(Optional::stream)
+                .collect(Collectors.groupingBy(
+                        Entry::view, TreeMap::new, Collectors.mapping(Entry::demand, Collectors.toList())));
     }
 }

@@ -38,7 +38,9 @@ final class Draft {
     int add(Report report) {
         int size = encoder.add(report);
         bytes += size;
-        cells += report.blocks().stream().mapToLong(block -> block.totals().size()).sum();
+        cells += report.blocks().stream()
+                .mapToLong(block -> block.totals().size())
+                .sum();
         empty = false;
         return size;
     }

@@ -1,5 +1,7 @@
 package skycube.site.uplink;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,9 +28,11 @@ final class Feed {
     private static final long CUT_GAP_MILLIS = 200;
     /** With no view to report, an empty frame still shows the hubs the site and its time. */
     private static final long LONGEST_SILENCE_MILLIS = 8_000;
+
     private static final long IDLE_MILLIS = 45_000;
     /** Long enough for the hub's next ask to arrive. */
     private static final long IDLE_WHEN_SHORT_MILLIS = 3_000;
+
     private static final long SMALL_BYTES = 1 << 20;
 
     record Built(byte[] frame, Progress progress) {}
@@ -63,30 +67,40 @@ final class Feed {
     void demand(SortedMap<Long, List<Demand>> byView) {
         for (long view : List.copyOf(channels.keySet())) {
             if (!byView.containsKey(view)) {
-                Channel channel = channels.remove(view);
+                Channel channel = requireNonNull(channels.remove(view));
                 channel.windows().close();
                 due.remove(channel);
             }
         }
-        byView.forEach((view, demands) -> channels
-                .computeIfAbsent(view, _ -> new Channel(parts.cube(), demands.getFirst().view(), parts.layout().schema()))
+        byView.forEach((view, demands) -> channels.computeIfAbsent(
+                        view,
+                        _ -> new Channel(
+                                parts.cube(),
+                                demands.getFirst().view(),
+                                parts.layout().schema()))
                 .demand(demands, cut.sealedBefore()));
     }
 
     void onOrders(Orders orders, Now now) {
         orders.steers().forEach(steer -> withView(steer.view(), windows -> windows.onSteer(steer)));
-        orders.asks().forEach(ask -> withView(ask.view(), windows -> windows.onAsk(ask, orders.seen(), cut.sealedBefore(), now)));
+        orders.asks()
+                .forEach(ask ->
+                        withView(ask.view(), windows -> windows.onAsk(ask, orders.seen(), cut.sealedBefore(), now)));
     }
 
     /** Keeps loads going, and memory within its budget. Views that hold little are never kept waiting by the others. */
     void poll(Consumer<Gone> onGone, Now now) {
-        boolean isShort = channels.values().stream().mapToLong(Feed::sealedBytes).sum() > parts.memoryBytes();
+        boolean isShort =
+                channels.values().stream().mapToLong(Feed::sealedBytes).sum() > parts.memoryBytes();
         channels.forEach((view, channel) -> {
             channel.windows().forgetIdle(now.elapsed() - IDLE_MILLIS, 0);
             if (isShort) {
                 channel.windows().forgetIdle(now.elapsed() - IDLE_WHEN_SHORT_MILLIS, SMALL_BYTES / 4);
             }
-            channel.poll(!isShort || sealedBytes(channel) < SMALL_BYTES, window -> onGone.accept(new Gone(view, window)), now);
+            channel.poll(
+                    !isShort || sealedBytes(channel) < SMALL_BYTES,
+                    window -> onGone.accept(new Gone(view, window)),
+                    now);
         });
     }
 
@@ -98,7 +112,9 @@ final class Feed {
         long maxBytes = reportBytes(bytesPerSecond);
         var draft = new Draft(encoder, number, maxBytes);
         // A costly refresh does not share a frame with the cheap ones before it, which would wait for it.
-        while (!due.isEmpty() && draft.room() > 0 && (draft.isEmpty() || due.element().wantedBytes() < draft.room())) {
+        while (!due.isEmpty()
+                && draft.room() > 0
+                && (draft.isEmpty() || due.element().wantedBytes() < draft.room())) {
             due.remove().refresh(cut, Math.min(fairBytes, maxBytes), draft, now);
         }
         if (due.isEmpty()) {
@@ -108,7 +124,9 @@ final class Feed {
             return Optional.empty();
         }
         builtAt = now.elapsed();
-        return Optional.of(new Built(encoder.finish(), new Progress(cut.position(), cut.sealedBefore(), bytesPerSecond / 1_000, backlogBytes / 1_000)));
+        return Optional.of(new Built(
+                encoder.finish(),
+                new Progress(cut.position(), cut.sealedBefore(), bytesPerSecond / 1_000, backlogBytes / 1_000)));
     }
 
     void close() {
@@ -117,7 +135,8 @@ final class Feed {
     }
 
     private void cutIfDue(long bytesPerSecond, Now now) {
-        boolean wanted = now.since(cutAt) >= LONGEST_SILENCE_MILLIS || channels.values().stream().anyMatch(channel -> channel.isDue(now));
+        boolean wanted = now.since(cutAt) >= LONGEST_SILENCE_MILLIS
+                || channels.values().stream().anyMatch(channel -> channel.isDue(now));
         if (!wanted || now.since(cutAt) < CUT_GAP_MILLIS) {
             return;
         }

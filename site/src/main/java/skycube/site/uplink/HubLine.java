@@ -9,9 +9,9 @@ import skycube.wire.Chain;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
 import skycube.wire.LinkBudget;
+import skycube.wire.Message;
 import skycube.wire.Message.Facts;
 import skycube.wire.Message.Outlook;
-import skycube.wire.Message;
 import skycube.wire.Session;
 
 /** The site's connection to one hub, and the frames that are on it. */
@@ -43,7 +43,8 @@ final class HubLine {
     }
 
     /** Null while the hub cannot be reached directly. */
-    @Nullable Session session() {
+    @Nullable
+    Session session() {
         return session;
     }
 

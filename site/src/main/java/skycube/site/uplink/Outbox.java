@@ -44,9 +44,11 @@ final class Outbox {
     private long firstFrame = -1;
     /** Whether the hub's picture would be false, were the view's position to advance without a status. */
     private boolean changed = true;
+
     private boolean asked;
     /** Wanted groups that the link had no room for. */
     private int leftOver;
+
     private long usedAt;
 
     Outbox(Span window, Shape shape, Wish wish, Coarsener coarsener) {
@@ -162,7 +164,9 @@ final class Outbox {
             askedGroups.clear();
             leftOver = 0;
         }
-        List<Split> someSplits = Stream.generate(splits::poll).limit(Math.min(splits.size(), 1 + maxCells / Split.WAYS)).toList();
+        List<Split> someSplits = Stream.generate(splits::poll)
+                .limit(Math.min(splits.size(), 1 + maxCells / Split.WAYS))
+                .toList();
         var status = new Status(window, firstFrame < 0, sealedAt, late, withholding.bounds(isPressed()), someSplits);
         firstFrame = firstFrame < 0 ? frame : firstFrame;
         changed = false;
@@ -194,7 +198,8 @@ final class Outbox {
     private List<Sieve> sieves() {
         return withholding.groups() > 0 && withholding.groups() <= FEW_GROUPS
                 ? List.of(Sieve.OPEN)
-                : Stream.concat(wish.sieves(isSealed()).stream(), askedSieves.stream()).toList();
+                : Stream.concat(wish.sieves(isSealed()).stream(), askedSieves.stream())
+                        .toList();
     }
 
     private BitSet wantedRows() {
@@ -213,7 +218,10 @@ final class Outbox {
         for (int measure = 0; measure < shape.width(); measure++) {
             if (shape.folds().get(measure) != Fold.MIN) {
                 int by = measure;
-                rows.or(Largest.of(sift(new Sieve(by, 0, 0), new BitSet()), wish.guess(), row -> withholding.cells().get(row, by)));
+                rows.or(Largest.of(
+                        sift(new Sieve(by, 0, 0), new BitSet()),
+                        wish.guess(),
+                        row -> withholding.cells().get(row, by)));
             }
         }
         return rows;

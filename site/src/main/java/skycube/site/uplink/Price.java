@@ -22,7 +22,9 @@ final class Price {
     /** Cells beyond the usual number are taken to be new, as they are when a flood begins. */
     int cellsWithin(long bytes) {
         double usualBytes = usualCells * bytesPerCell;
-        double cells = bytes <= usualBytes ? bytes / bytesPerCell : usualCells + (bytes - usualBytes) / Math.max(bytesPerCell, NEW_CELL_BYTES);
+        double cells = bytes <= usualBytes
+                ? bytes / bytesPerCell
+                : usualCells + (bytes - usualBytes) / Math.max(bytesPerCell, NEW_CELL_BYTES);
         return (int) Math.max(Outbox.FEW_GROUPS, cells);
     }
 }

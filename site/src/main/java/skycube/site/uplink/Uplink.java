@@ -24,12 +24,12 @@ import skycube.wire.Endpoint;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
+import skycube.wire.Message;
 import skycube.wire.Message.Ack;
 import skycube.wire.Message.Lost;
 import skycube.wire.Message.Orders;
 import skycube.wire.Message.Outlook;
 import skycube.wire.Message.Relayed;
-import skycube.wire.Message;
 import skycube.wire.Messages;
 import skycube.wire.Session;
 
@@ -40,9 +40,11 @@ public final class Uplink implements Endpoint {
     private static final long ABANDON_MILLIS = 45_000;
     /** A hub that keeps losing the chain must not keep the other from getting anything out of it. */
     private static final long CHAIN_GAP_MILLIS = 2_000;
+
     private static final long REMEMBER_MILLIS = 100;
     /** Each hub sends its own news, and the other's soon after. Waiting for that saves sending it back. */
     private static final long ECHO_MILLIS = 2_000;
+
     private static final long TURN_MILLIS = 40;
 
     /**
@@ -109,7 +111,9 @@ public final class Uplink implements Endpoint {
 
     @Override
     public void onClose(Connection connection, Now now) {
-        lines.stream().filter(line -> line.dialing().sessionOn(connection) != null).forEach(line -> line.dialing().hangUp(now));
+        lines.stream()
+                .filter(line -> line.dialing().sessionOn(connection) != null)
+                .forEach(line -> line.dialing().hangUp(now));
     }
 
     @Override
@@ -133,7 +137,12 @@ public final class Uplink implements Endpoint {
     }
 
     public Stats stats() {
-        return new Stats(bytesSent, framesSent, chainsBegun, budget.bytesPerSecond(), broadcast == null ? 0 : broadcast.feed().backlogBytes());
+        return new Stats(
+                bytesSent,
+                framesSent,
+                chainsBegun,
+                budget.bytesPerSecond(),
+                broadcast == null ? 0 : broadcast.feed().backlogBytes());
     }
 
     /** Records from this time on may still be needed for a final answer at some hub. Any thread may ask. */
@@ -147,9 +156,12 @@ public final class Uplink implements Endpoint {
                 line.onOutlook(outlook);
                 neededFrom = lines.stream().mapToLong(HubLine::neededFrom).min().orElseThrow();
             }
-            case Relayed(var _, Message.ToSite inner) -> lines.stream().filter(other -> other != line).forEach(other -> onReply(other, inner, now));
+            case Relayed(var _, Message.ToSite inner) ->
+                lines.stream().filter(other -> other != line).forEach(other -> onReply(other, inner, now));
             case Message.ToSite reply -> onReply(line, reply, now);
-            default -> throw new CorruptException("a hub does not send " + message.getClass().getSimpleName());
+            default ->
+                throw new CorruptException(
+                        "a hub does not send " + message.getClass().getSimpleName());
         }
     }
 
@@ -163,12 +175,14 @@ public final class Uplink implements Endpoint {
                 hub.abandon(chain);
                 inChain(chain).ifPresent(current -> current.delivery().onLost());
             }
-            case Orders orders -> inChain(orders.chain()).ifPresent(current -> current.feed().onOrders(orders, now));
+            case Orders orders ->
+                inChain(orders.chain()).ifPresent(current -> current.feed().onOrders(orders, now));
         }
     }
 
     private Optional<Broadcast> inChain(Chain chain) {
-        return Optional.ofNullable(broadcast).filter(current -> current.delivery().chain().equals(chain));
+        return Optional.ofNullable(broadcast)
+                .filter(current -> current.delivery().chain().equals(chain));
     }
 
     private void shareCatalog(Catalog catalog, Now now) {
@@ -189,7 +203,8 @@ public final class Uplink implements Endpoint {
                 }
             }
         }
-        List<Definition> news = unstored.stream().filter(one -> !catalog.has(one)).distinct().toList();
+        List<Definition> news =
+                unstored.stream().filter(one -> !catalog.has(one)).distinct().toList();
         if (!news.isEmpty() && now.since(rememberedAt) >= (news.equals(remembering) ? 10 : 1) * REMEMBER_MILLIS) {
             parts.catalog().remember(news);
             remembering = news;

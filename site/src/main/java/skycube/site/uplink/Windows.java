@@ -1,5 +1,7 @@
 package skycube.site.uplink;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -74,11 +76,19 @@ final class Windows {
     }
 
     void demand(List<Demand> demands) {
-        demanded = demands.stream().map(Demand::windows).distinct().sorted(Comparator.comparingLong(Series::first)).toList();
+        demanded = demands.stream()
+                .map(Demand::windows)
+                .distinct()
+                .sorted(Comparator.comparingLong(Series::first))
+                .toList();
         demands.forEach(demand -> wish(demand.windows().length()));
-        wishes.forEach((length, wish) -> wish.demand(demands.stream().filter(demand -> demand.windows().length() == length).toList()));
+        wishes.forEach((length, wish) -> wish.demand(demands.stream()
+                .filter(demand -> demand.windows().length() == length)
+                .toList()));
         if (followed.removeIf(one -> demanded.stream().noneMatch(series -> hasSameRhythm(series, one.series)))) {
-            List.copyOf(outboxes.values()).stream().filter(outbox -> !outbox.isSealed() && !isFollowed(outbox.window())).forEach(this::forget);
+            List.copyOf(outboxes.values()).stream()
+                    .filter(outbox -> !outbox.isSealed() && !isFollowed(outbox.window()))
+                    .forEach(this::forget);
         }
     }
 
@@ -92,7 +102,8 @@ final class Windows {
         for (Series demand : demanded) {
             Series series = demand.endingAfter(sealedBefore);
             if (isNew(series)) {
-                LongStream.concat(LongStream.of(sealedBefore - 1), Arrays.stream(cube.openSlices())).boxed()
+                LongStream.concat(LongStream.of(sealedBefore - 1), Arrays.stream(cube.openSlices()))
+                        .boxed()
                         .flatMap(series::containing)
                         .filter(window -> !isFollowed(window) && !outboxes.containsKey(window))
                         .forEach(this::load);
@@ -114,7 +125,12 @@ final class Windows {
 
     /** The outboxes that an increment of that slice belongs in. */
     List<Outbox> containing(long slice) {
-        return followed.stream().flatMap(one -> one.open.containing(slice)).distinct().sorted().map(this::outbox).toList();
+        return followed.stream()
+                .flatMap(one -> one.open.containing(slice))
+                .distinct()
+                .sorted()
+                .map(this::outbox)
+                .toList();
     }
 
     /** Brings late counts and seals up to the cube's latest cut. */
@@ -158,7 +174,9 @@ final class Windows {
         if (wish != null) {
             boolean finer = !wish.sieves(false).equals(steer.sieves());
             wish.steer(steer);
-            all().stream().filter(outbox -> outbox.window().length() == steer.length()).forEach(outbox -> outbox.onSteer(steer.watch(), finer));
+            all().stream()
+                    .filter(outbox -> outbox.window().length() == steer.length())
+                    .forEach(outbox -> outbox.onSteer(steer.watch(), finer));
         }
     }
 
@@ -196,7 +214,7 @@ final class Windows {
             Outbox outbox = load(window);
             outbox.countLate(cube.late(window));
             outbox.seal(cube.sealPosition(window.end()));
-            waiting.remove(window).forEach(ask -> serve(ask, outbox, now));
+            requireNonNull(waiting.remove(window)).forEach(ask -> serve(ask, outbox, now));
         }
         boolean becameReady = false;
         for (Followed one : followed) {
@@ -210,8 +228,12 @@ final class Windows {
 
     /** Forgets the sealed windows that nobody has wanted anything of since then. */
     void forgetIdle(long since, long largerThanBytes) {
-        outboxes.values().removeIf(outbox -> outbox.isSealed() && outbox.backlog() == 0 && outbox.usedAt() < since
-                && outbox.memoryBytes() > largerThanBytes && splittings.stream().noneMatch(one -> one.outbox() == outbox));
+        outboxes.values()
+                .removeIf(outbox -> outbox.isSealed()
+                        && outbox.backlog() == 0
+                        && outbox.usedAt() < since
+                        && outbox.memoryBytes() > largerThanBytes
+                        && splittings.stream().noneMatch(one -> one.outbox() == outbox));
     }
 
     private void finishLoad(Span window, Consumer<Span> onGone) {
@@ -278,7 +300,8 @@ final class Windows {
     }
 
     private boolean isNew(Series series) {
-        return followed.stream().noneMatch(one -> hasSameRhythm(series, one.series) && one.series.first() <= series.first());
+        return followed.stream()
+                .noneMatch(one -> hasSameRhythm(series, one.series) && one.series.first() <= series.first());
     }
 
     private static boolean hasSameRhythm(Series a, Series b) {

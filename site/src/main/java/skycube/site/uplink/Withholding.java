@@ -91,7 +91,10 @@ final class Withholding {
             }
         }
         for (int i = 0; i < shape.distributions(); i++) {
-            moveBuckets(unsent.histograms().get(i), taken.groups().keys(), taken.histograms().get(i));
+            moveBuckets(
+                    unsent.histograms().get(i),
+                    taken.groups().keys(),
+                    taken.histograms().get(i));
         }
         if (groups == 0) {
             unsent = Partial.empty(shape);
@@ -101,7 +104,8 @@ final class Withholding {
     }
 
     /** Null if nothing is withheld. */
-    @Nullable Withheld bounds(boolean pressed) {
+    @Nullable
+    Withheld bounds(boolean pressed) {
         if (groups == 0) {
             return null;
         }
@@ -115,9 +119,11 @@ final class Withholding {
             }
         }
         // A saturated sum cannot be subtracted from, so it has no coarse totals.
-        boolean saturated = IntStream.range(0, totals.length).anyMatch(m -> shape.folds().get(m) == Fold.SUM && totals[m] == Fold.UNBOUNDED);
+        boolean saturated = IntStream.range(0, totals.length)
+                .anyMatch(m -> shape.folds().get(m) == Fold.SUM && totals[m] == Fold.UNBOUNDED);
         coarse = saturated ? null : coarse;
-        return new Withheld(caps, totals, pressed, pressed && !saturated && coarsener.coarsens() ? largestCoarse() : null);
+        return new Withheld(
+                caps, totals, pressed, pressed && !saturated && coarsener.coarsens() ? largestCoarse() : null);
     }
 
     private void move(int row, Cells target) {

@@ -1,0 +1,67 @@
+package skycube.hub;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import skycube.cube.Now;
+
+/** Lends the hub's one thread more hands. Results come back to that thread, in an order that timing does not change. */
+public final class Crew {
+    private static final int MOST_HELPERS = 3;
+
+    private final Executor workers;
+    private final Queue<Consumer<Now>> finished = new ConcurrentLinkedQueue<>();
+
+    Crew(Executor workers) {
+        this.workers = workers;
+    }
+
+    /** Works through the items side by side. The caller joins in, so it never waits for a worker to become free. */
+    public <T, R> List<R> map(List<T> items, Function<T, R> work) {
+        List<CompletableFuture<R>> results =
+                Stream.generate(CompletableFuture<R>::new).limit(items.size()).toList();
+        var next = new AtomicInteger();
+        Runnable hand = () -> {
+            for (int item = next.getAndIncrement(); item < items.size(); item = next.getAndIncrement()) {
+                try {
+                    results.get(item).complete(work.apply(items.get(item)));
+                } catch (RuntimeException | Error e) {
+                    results.get(item).completeExceptionally(e);
+                }
+            }
+        };
+        for (int helper = 0; helper < Math.min(MOST_HELPERS, items.size() - 1); helper++) {
+            workers.execute(hand);
+        }
+        hand.run();
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Does the work in the background. Its result, or its failure, comes up in a later {@link #collect}. */
+    public <R> void later(Supplier<R> work, BiConsumer<R, Now> then) {
+        workers.execute(() -> {
+            try {
+                R result = work.get();
+                finished.add(now -> then.accept(result, now));
+            } catch (RuntimeException | Error e) {
+                finished.add(_ -> {
+                    throw e;
+                });
+            }
+        });
+    }
+
+    void collect(Now now) {
+        for (Consumer<Now> next = finished.poll(); next != null; next = finished.poll()) {
+            next.accept(now);
+        }
+    }
+}

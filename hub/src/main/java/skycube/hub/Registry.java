@@ -1,0 +1,101 @@
+package skycube.hub;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
+
+/**
+ * The hub's copy of the catalog. Besides standing queries it holds two kinds of definition under names that no operator
+ * can give, because they too must reach everyone: a look back while it lasts, and the write-off of a site.
+ */
+final class Registry {
+    static final String LOOK_BACK = "~look-back";
+    static final String WRITE_OFF = "~write-off ";
+
+    private static final char TABLE = 'q';
+
+    private final Store store;
+    private Catalog catalog;
+    private SortedMap<String, Definition> byName = new TreeMap<>();
+
+    Registry(Store store) {
+        this.store = store;
+        var stored = new ArrayList<Definition>();
+        store.scan(new byte[] {TABLE}, (_, value) -> stored.add(Definition.read(new ByteReader(value))));
+        catalog = Catalog.EMPTY.with(stored);
+        name();
+    }
+
+    /** All of it is on disk. */
+    Catalog catalog() {
+        return catalog;
+    }
+
+    SortedMap<String, Definition> byName() {
+        return byName;
+    }
+
+    /** Those that have answers. */
+    List<Definition> queries() {
+        return catalog.live().stream()
+                .filter(definition -> !definition.name().startsWith(WRITE_OFF))
+                .toList();
+    }
+
+    Stream<Definition> lookBacksBefore(long millis) {
+        return catalog.live().stream()
+                .filter(definition -> definition.name().equals(LOOK_BACK) && definition.createdAt() < millis);
+    }
+
+    /** By site, the earliest time from which it was written off. */
+    Map<String, Long> writeOffs() {
+        return catalog.live().stream()
+                .filter(definition -> definition.name().startsWith(WRITE_OFF))
+                .collect(Collectors.toMap(
+                        one -> one.name().substring(WRITE_OFF.length()),
+                        one -> one.windows().first(),
+                        Math::min,
+                        TreeMap::new));
+    }
+
+    /** Returns whether any of them was news. */
+    boolean add(List<Definition> definitions) {
+        Catalog before = catalog;
+        catalog = before.with(definitions);
+        if (catalog == before) {
+            return false;
+        }
+        store.write(catalog.all().stream()
+                .filter(definition -> !before.has(definition))
+                .<Store.Change>map(Registry::save)
+                .toList());
+        store.sync();
+        name();
+        return true;
+    }
+
+    private void name() {
+        byName = new TreeMap<>();
+        catalog.live().stream()
+                .filter(definition -> !definition.name().startsWith("~"))
+                .sorted(Comparator.comparingLong(Definition::createdAt).thenComparingLong(Definition::id))
+                .forEach(one ->
+                        byName.put(byName.containsKey(one.name()) ? one.name() + "~" + one.idText() : one.name(), one));
+    }
+
+    private static Store.Put save(Definition definition) {
+        var out = new ByteWriter();
+        definition.write(out);
+        return new Store.Put(
+                new ByteWriter().oneByte(TABLE).fixed(definition.id()).toArray(), out.toArray());
+    }
+}

@@ -1,0 +1,320 @@
+package skycube.hub.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.CorruptException;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.hub.Crew;
+import skycube.hub.Hub;
+import skycube.hub.ledger.Board;
+import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.Witness;
+import skycube.hub.links.Links;
+import skycube.hub.links.SiteLine;
+import skycube.sql.Plan;
+import skycube.wire.Definition;
+import skycube.wire.Layout;
+import skycube.wire.Message;
+import skycube.wire.Message.FinalPart;
+import skycube.wire.Message.FinalWanted;
+
+/** Keeps every question moving: evaluates those that have changed and that someone needs, and acts on the results. */
+public final class Answers implements Links.Listener {
+    private static final long SWEEP_MILLIS = 40;
+    private static final long TIDY_MILLIS = 2_000;
+    /** Gathering holds up the hub's thread, and each result holds memory until it is taken. */
+    private static final int EVALUATIONS_AT_ONCE = 256;
+    /** Sites are told what is still needed in steps this coarse, so that it is seldom news. */
+    private static final long NEEDED_STEP_MILLIS = 600_000;
+
+    private final Hub.Parts parts;
+    private final Ledger ledger;
+    private final Links links;
+    private final Crew crew;
+    private final Finals finals;
+    private final Topics topics;
+    private final Copier copier;
+    private final Chaser chaser;
+    private final Map<String, List<Object>> siteStates = new HashMap<>();
+    private final Set<BoardId> gone = new HashSet<>();
+    private Map<String, Long> writeOffs = Map.of();
+    private int evaluating;
+    private long time;
+    private long sweptAt = Now.LONG_AGO;
+    private long tidiedAt = Now.LONG_AGO;
+    private long neededFrom;
+
+    public Answers(Hub.Parts parts, Ledger ledger, Links links, Crew crew) {
+        this.parts = parts;
+        this.ledger = ledger;
+        this.links = links;
+        this.crew = crew;
+        finals = new Finals(parts.store());
+        topics = new Topics(parts.layout(), parts.store(), finals);
+        copier = new Copier(finals, links.peer());
+        chaser = new Chaser(links, ledger, copier);
+    }
+
+    /** @param lostSites by site, the time from which it is written off */
+    public void onCatalog(List<Definition> queries, Map<String, Long> lostSites) {
+        topics.update(queries);
+        if (!lostSites.equals(writeOffs)) {
+            writeOffs = lostSites;
+            lostSites.keySet().forEach(site -> topics.all().forEach(topic -> topic.onChangeOf(site)));
+        }
+    }
+
+    public void onNews(Ledger.News news) {
+        topics.ofView(news.view()).forEach(topic -> topic.onNews(news));
+    }
+
+    /** A site has let a window's records go, so it can never be final unless the other hub has it. */
+    @Override
+    public void onGone(BoardId board) {
+        if (topics.needs(board)) {
+            gone.add(board);
+        }
+    }
+
+    @Override
+    public void onPeerMessage(Message message, Now now) {
+        switch (message) {
+            case FinalWanted wanted -> copier.onWanted(wanted);
+            case FinalPart part -> copier.onPart(part, now).ifPresent(this::finish);
+            default ->
+                throw new CorruptException(
+                        "a hub does not send " + message.getClass().getSimpleName());
+        }
+    }
+
+    /** @param clusterTime what time the sites hold it to be */
+    public void poll(long clusterTime, Now now) {
+        time = clusterTime;
+        copier.poll(now);
+        if (now.since(sweptAt) >= SWEEP_MILLIS) {
+            sweptAt = now.elapsed();
+            sweep(now);
+        }
+        if (now.since(tidiedAt) >= TIDY_MILLIS) {
+            tidiedAt = now.elapsed();
+            neededFrom = Math.floorDiv(Math.min(topics.saveProgress(), time), NEEDED_STEP_MILLIS) * NEEDED_STEP_MILLIS;
+            ledger.tidy(
+                    board -> board.window().end() > time - Ledger.LINGER_MILLIS || topics.needs(board),
+                    topics::neededFrom,
+                    parts.memoryBytes(),
+                    now);
+            finals.expire(time - parts.finalsMillis());
+        }
+    }
+
+    /** All windows that start before this are final. */
+    public long neededFrom() {
+        return neededFrom;
+    }
+
+    public int views() {
+        return topics.views();
+    }
+
+    public Optional<Plan> planOf(Definition definition) {
+        return topics.query(definition).map(query -> query.topic().plan());
+    }
+
+    public List<Definition> usersOf(long view) {
+        return topics.ofView(view).stream()
+                .flatMap(topic -> topic.queries().stream())
+                .map(Query::definition)
+                .toList();
+    }
+
+    /** By site, how many ended windows wait for it. */
+    public Map<String, Integer> windowsOwed() {
+        var owed = new HashMap<String, Integer>();
+        topics.all().stream()
+                .flatMap(topic -> topic.questions().values().stream())
+                .filter(question -> question.window().end() <= time)
+                .forEach(question -> question.wants().keySet().forEach(site -> owed.merge(site, 1, Integer::sum)));
+        return owed;
+    }
+
+    public CompletableFuture<Hub.Lookup> read(Definition definition, long start, @Nullable String after, Now now) {
+        Revision revision = after == null ? null : Revision.parse(after);
+        if (revision != null && revision.start() != start) {
+            throw new IllegalArgumentException("that is a revision of the window that starts at " + revision.start());
+        }
+        Query query = topics.query(definition).orElse(null);
+        Span window = definition.windows().window(start);
+        if (query == null || !definition.windows().has(window)) {
+            return CompletableFuture.completedFuture(new Hub.NotFound(
+                    "the query's windows start at " + definition.windows().first() + " and then every "
+                            + definition.windows().slide() + " ms"));
+        }
+        Question question = query.topic().questions().get(window);
+        Optional<Hub.Lookup> known = question != null ? Optional.empty() : lookUp(query, window, revision);
+        return known.map(CompletableFuture::completedFuture)
+                .orElseGet(() -> requireNonNull(query.open(window)).read(revision, now));
+    }
+
+    /** Whether the definition's first window has its final answer, or never will. */
+    public boolean isOver(Definition definition) {
+        Span window = definition.windows().window(definition.windows().first());
+        return topics.query(definition)
+                .filter(query ->
+                        query.hasUnopened(window) || query.topic().questions().containsKey(window))
+                .isEmpty();
+    }
+
+    public boolean follow(Definition definition, OptionalLong from, @Nullable String after, Hub.Follower follower) {
+        Revision revision = after == null ? null : Revision.parse(after);
+        Optional<Query> query = topics.query(definition);
+        query.ifPresent(found -> found.follow(follower, from, revision, time));
+        return query.isPresent();
+    }
+
+    /** For a window that is no question: empty if it should be one. */
+    private Optional<Hub.Lookup> lookUp(Query query, Span window, @Nullable Revision after) {
+        if (window.end() <= time - parts.finalsMillis()) {
+            return Optional.of(new Hub.Expired("final answers are kept for " + parts.finalsMillis() + " ms"));
+        }
+        return query.topic()
+                .finalAnswer(window, finals)
+                .<Hub.Lookup>map(Hub.Found::new)
+                .or(() -> {
+                    if (window.start() > time) {
+                        return Optional.of(
+                                after == null
+                                        ? new Hub.NotFound("that window has not begun")
+                                        : new Hub.NotYet("that window has not begun here"));
+                    }
+                    return gone.contains(new BoardId(query.topic().view(), window))
+                            ? Optional.of(new Hub.Expired("the sites no longer keep that window's records"))
+                            : Optional.empty();
+                });
+    }
+
+    private void sweep(Now now) {
+        for (SiteLine line : links.lines()) {
+            List<Object> state = List.of(line.chain(), line.isReachable(now));
+            if (!state.equals(siteStates.put(line.site().name(), state))) {
+                topics.all().forEach(topic -> topic.onChangeOf(line.site().name()));
+            }
+        }
+        for (Query query : topics.queries()) {
+            query.openWindows(time, time - parts.finalsMillis());
+            query.serveFollowers(now);
+        }
+        var due = new ArrayList<Question>();
+        for (Topic topic : topics.all()) {
+            for (Question question : List.copyOf(topic.questions().values())) {
+                question.poll(now);
+                if (!gone.isEmpty()
+                        && gone.contains(question.board())
+                        && question.wasCopyTried()
+                        && !copier.isCopying(question)) {
+                    topic.questions().remove(question.window());
+                    question.close(new Hub.Expired("the sites no longer keep that window's records"));
+                } else if (question.isDue(now) && isNeeded(question, now)) {
+                    due.add(question);
+                }
+            }
+            chaser.chase(topic, time, now);
+        }
+        // Live windows go first, whatever the backlog.
+        due.sort(Comparator.comparingLong(
+                question -> -Math.min(time, question.window().end())));
+        evaluate(due.subList(0, Math.min(due.size(), EVALUATIONS_AT_ONCE - evaluating)), now);
+    }
+
+    /** An open window that nobody reads is still evaluated if the sites withhold from it, in order to steer them. */
+    private boolean isNeeded(Question question, Now now) {
+        return question.window().end() <= time
+                || question.hasReaders()
+                || question.isSharpened(now)
+                || question.topic().isFollowed(question.window())
+                || ledger.withholds(question.board());
+    }
+
+    private void evaluate(List<Question> questions, Now now) {
+        var gatherings = new ArrayList<Supplier<Evaluation>>();
+        for (Question question : questions) {
+            Board found = ledger.board(question.board());
+            Board board = found != null && found.shape().equals(question.topic().shape()) ? found : null;
+            Evaluation.Roll roll = callRoll(question, board, now);
+            question.onEvaluating();
+            gatherings.add(() -> Evaluation.gather(question, parts.layout().schema(), board, roll));
+        }
+        for (Evaluation evaluation : crew.map(gatherings, Supplier::get)) {
+            evaluating++;
+            crew.later(() -> evaluation.conclude(finals), (conclusion, later) -> act(evaluation, conclusion, later));
+        }
+    }
+
+    private Evaluation.Roll callRoll(Question question, @Nullable Board board, Now now) {
+        var roll = new Evaluation.Roll(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        for (Layout.Site site : question.topic().sites()) {
+            if (!site.existsIn(question.window())) {
+                continue;
+            }
+            if (question.window().end() > writeOffs.getOrDefault(site.name(), Long.MAX_VALUE)) {
+                roll.writtenOff().add(site.name());
+                continue;
+            }
+            Optional<Witness> witness = ledger.witness(site.place(), question.board(), board);
+            witness.ifPresentOrElse(roll.witnesses()::add, () -> roll.unheard().add(site.name()));
+            if (witness.filter(Witness::isComplete).isEmpty()
+                    && !links.line(site.name()).isReachable(now)) {
+                roll.unreachable().add(site.name());
+            }
+        }
+        return roll;
+    }
+
+    private void act(Evaluation evaluation, Evaluation.Conclusion conclusion, Now now) {
+        evaluating--;
+        Question question = evaluation.question();
+        if (question.topic().questions().get(question.window()) != question) {
+            return;
+        }
+        if (conclusion.shown().answer().isFinal()) {
+            finish(question);
+            return;
+        }
+        evaluation.wishes(conclusion).forEach((site, wish) -> {
+            if (links.line(site).leads()) {
+                links.line(site).orders().steer(wish, now);
+            }
+        });
+        question.want(evaluation.asks(conclusion, question.isSharpened(now)), now);
+        boolean wasExact =
+                question.latest().filter(shown -> shown.answer().exact()).isPresent();
+        boolean blurred = conclusion.focus().blurred()
+                || (wasExact
+                        && evaluation.isPressed()
+                        && !conclusion.shown().answer().exact());
+        question.onEvaluated(conclusion.shown(), blurred, evaluation.workMillis(), now);
+    }
+
+    private void finish(Question question) {
+        Topic topic = question.topic();
+        if (topic.questions().remove(question.window(), question)) {
+            Answer answer = topic.finalAnswer(question.window(), finals).orElseThrow();
+            topic.publish(Shown.ofFinal(answer));
+            question.close(new Hub.Found(answer));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package skycube.hub.answers;
+
+import java.util.HashMap;
+import skycube.cube.Now;
+import skycube.hub.asks.OrderBook;
+import skycube.hub.ledger.Board;
+import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.Sheet;
+import skycube.hub.links.Links;
+import skycube.hub.links.SiteLine;
+import skycube.wire.Message.Ask;
+
+/** Decides when a question's asks go out, and gives the other hub the first chance to make them needless. */
+final class Chaser {
+    /** Both hubs read the same frames and want the same things, so the one that does not lead waits for the other to ask. */
+    private static final long PATIENCE_MILLIS = 4_000;
+
+    private static final long REPEAT_MILLIS = OrderBook.MEMORY_MILLIS + 1_000;
+    /** Of one plan's windows, how many a site is asked about at a time. The newest go first. */
+    private static final int WINDOWS_AT_ONCE = 12;
+    /** A window that is not final this long after its end has met a fault, which the other hub may have been spared. */
+    private static final long OVERDUE_MILLIS = 30_000;
+
+    private final Links links;
+    private final Ledger ledger;
+    private final Copier copier;
+
+    Chaser(Links links, Ledger ledger, Copier copier) {
+        this.links = links;
+        this.ledger = ledger;
+        this.copier = copier;
+    }
+
+    void chase(Topic topic, long time, Now now) {
+        var inWork = new HashMap<String, Integer>();
+        for (Question question : topic.questions().descendingMap().values()) {
+            boolean overdue = time - question.window().end() > OVERDUE_MILLIS;
+            if (overdue && question.isCopyDue(now) && copier.begin(question, now)) {
+                question.onCopyTried(now);
+            }
+            if ((time < question.window().end() && !question.isSharpened(now)) || copier.isCopying(question)) {
+                continue;
+            }
+            question.wants().forEach((site, want) -> {
+                SiteLine line = links.line(site);
+                if (line.isSpeaking(now)
+                        && isWorthAsking(line, question, want.ask)
+                        && inWork.merge(site, 1, Integer::sum) <= WINDOWS_AT_ONCE) {
+                    send(
+                            line,
+                            question,
+                            want,
+                            overdue && !question.wasCopyTried() && links.peer().isUp(),
+                            now);
+                }
+            });
+        }
+    }
+
+    /** To open a window, the site must have sealed it and must not be about to report it anyway. */
+    private boolean isWorthAsking(SiteLine line, Question question, Ask ask) {
+        return !ask.restart()
+                || (line.progress().sealedBefore() >= question.window().end()
+                        && !ledger.isFollowed(line.site().name(), line.chain(), question.board()));
+    }
+
+    private void send(SiteLine line, Question question, Question.Want want, boolean mayBeCopied, Now now) {
+        long waited = now.since(Math.max(want.since, line.chainBeganAt()));
+        boolean waits = mayBeCopied
+                ? waited < 2 * PATIENCE_MILLIS && !line.leads()
+                : !line.leads() && !question.isSharpened(now) && waited < PATIENCE_MILLIS;
+        if (waits || now.since(want.sentAt) < REPEAT_MILLIS) {
+            return;
+        }
+        Board board = ledger.board(question.board());
+        Sheet sheet = board == null ? null : board.sheet(line.site().name());
+        Ask ask = want.ask;
+        line.orders()
+                .ask(
+                        new Ask(
+                                ask.view(),
+                                ask.window(),
+                                sheet == null || !sheet.follows(line.chain()),
+                                ask.sieves(),
+                                ask.groups(),
+                                ask.ranges()),
+                        now);
+        want.sentAt = now.elapsed();
+    }
+}

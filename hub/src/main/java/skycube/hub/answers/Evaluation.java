@@ -1,0 +1,212 @@
+package skycube.hub.answers;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Keys;
+import skycube.cube.Schema;
+import skycube.hub.Answer;
+import skycube.hub.Answer.Coverage;
+import skycube.hub.Answer.Degradation;
+import skycube.hub.asks.Focus;
+import skycube.hub.asks.Refinement;
+import skycube.hub.asks.Steering;
+import skycube.hub.evidence.Evidence;
+import skycube.hub.evidence.Rollups;
+import skycube.hub.ledger.Board;
+import skycube.hub.ledger.Sheet;
+import skycube.hub.ledger.Witness;
+import skycube.sql.Groups;
+import skycube.sql.Plan;
+import skycube.sql.Result;
+import skycube.sql.Row;
+import skycube.wire.Message.Ask;
+import skycube.wire.Report.Withheld;
+import skycube.wire.Sieve;
+
+/**
+ * One look at one question, in three steps: {@link #gather} reads the ledger while nothing changes it, {@link #conclude}
+ * works on that copy in the background, and {@link #asks} says what is still needed.
+ */
+final class Evaluation {
+    /** A rough measure of work that reads no clock. */
+    private static final long CELLS_PER_MILLISECOND = 20_000;
+
+    /**
+     * The sites that the window is about.
+     *
+     * @param unheard those that have said nothing of it
+     * @param unreachable those, heard or not, that are not complete and have fallen silent
+     */
+    record Roll(List<Witness> witnesses, List<String> unheard, List<String> unreachable, List<String> writtenOff) {
+        List<String> missing() {
+            return Stream.concat(unheard.stream(), unreachable.stream())
+                    .distinct()
+                    .sorted()
+                    .toList();
+        }
+
+        /** Whether all that can be heard has been, so that asks will not be overtaken by more records. */
+        boolean isSettled() {
+            return unreachable.containsAll(unheard)
+                    && witnesses.stream().allMatch(one -> one.isComplete() || unreachable.contains(one.site()));
+        }
+    }
+
+    record Conclusion(Shown shown, Result result, Focus focus) {}
+
+    private final Question question;
+    private final Plan plan;
+    private final Roll roll;
+    private final Evidence evidence;
+    private final Optional<Groups> rollups;
+    private final List<Coverage> coverage;
+    private final Revision revision;
+    private final long records;
+    private final long cells;
+    private final boolean pressed;
+
+    private Evaluation(Question question, Schema schema, Keys keys, Roll roll) {
+        this.question = question;
+        this.roll = roll;
+        plan = question.topic().plan();
+        evidence = new Evidence(plan, keys, roll.witnesses);
+        rollups = Rollups.of(schema, plan, question.topic().rolledUp(), keys, roll.witnesses);
+        coverage = roll.witnesses.stream().map(this::coverageOf).toList();
+        revision = Revision.of(question.window(), roll.witnesses);
+        records = roll.witnesses.stream()
+                .mapToLong(witness -> Steering.totalOf(witness, 0))
+                .sum();
+        List<Sheet> sheets = roll.witnesses.stream()
+                .map(Witness::sheet)
+                .filter(Objects::nonNull)
+                .toList();
+        cells = keys.size() * (rollups.isPresent() ? 4L : 2L)
+                + sheets.stream().mapToLong(Sheet::cells).sum() / 4;
+        pressed = sheets.stream().map(Sheet::withheld).filter(Objects::nonNull).anyMatch(Withheld::pressed);
+    }
+
+    static Evaluation gather(Question question, Schema schema, @Nullable Board board, Roll roll) {
+        return new Evaluation(question, schema, board == null ? new Keys() : board.keys(), roll);
+    }
+
+    Question question() {
+        return question;
+    }
+
+    long workMillis() {
+        return cells / CELLS_PER_MILLISECOND;
+    }
+
+    boolean isPressed() {
+        return pressed;
+    }
+
+    /** Any thread may call it. A final answer is stored before it returns. */
+    Conclusion conclude(Finals finals) {
+        Result result = plan.evaluate(evidence.groups());
+        boolean exact = result.exact();
+        boolean isFinal = exact && roll.unheard.isEmpty() && coverage.stream().allMatch(Coverage::complete);
+        Plan rolledUp = question.topic().rolledUp();
+        List<Row> rollupRows = exact
+                ? List.of()
+                : rollups.map(rolledUp::evaluate)
+                        .map(rows -> rows.page(0, rolledUp.limit().orElseThrow()))
+                        .orElse(List.of());
+        var answer = new Answer(
+                question.window(),
+                revision.text(),
+                isFinal,
+                exact,
+                exact ? coverage.stream().map(Evaluation::undegraded).toList() : coverage,
+                roll.missing(),
+                roll.writtenOff,
+                plan.outputs(),
+                result,
+                result.unlisted(),
+                rolledUp.outputs(),
+                rollupRows);
+        if (isFinal) {
+            finals.put(plan, answer);
+        }
+        Focus focus = isFinal ? Focus.NONE : Focus.of(plan, evidence.groups(), result, records);
+        return new Conclusion(
+                new Shown(answer, revision, !plan.listsAll() && focus.candidates().length == 0 && hasExactRows(result)),
+                result,
+                focus);
+    }
+
+    /** By site. */
+    Map<String, Steering.Wish> wishes(Conclusion conclusion) {
+        return Steering.of(question.board(), plan, evidence, conclusion.result, conclusion.focus);
+    }
+
+    /** By site. A site that has yet to complete the window is asked for it, in case it is not about to by itself. */
+    Map<String, Ask> asks(Conclusion conclusion, boolean sharpen) {
+        var asks = new TreeMap<String, Ask>();
+        if (roll.isSettled() && !conclusion.result.exact()) {
+            asks.putAll(Refinement.of(question.board(), plan, evidence, conclusion.result, conclusion.focus));
+        }
+        var opening = new Ask(
+                question.topic().view(),
+                question.window(),
+                true,
+                plan.listsAll() ? List.of(Sieve.OPEN) : List.of(),
+                List.of(),
+                List.of());
+        roll.unheard.forEach(site -> asks.put(site, opening));
+        for (Witness witness : roll.witnesses) {
+            if (sharpen && witness.caps() != null) {
+                asks.put(
+                        witness.site(),
+                        new Ask(opening.view(), opening.window(), false, List.of(Sieve.OPEN), List.of(), List.of()));
+            } else if (!witness.isComplete()) {
+                asks.put(witness.site(), opening);
+            }
+        }
+        return asks;
+    }
+
+    private static boolean hasExactRows(Result result) {
+        return result.count() <= 1_000
+                && result.page(0, result.count()).stream()
+                        .flatMap(row -> row.values().stream())
+                        .allMatch(Row.Exact.class::isInstance);
+    }
+
+    private Coverage coverageOf(Witness witness) {
+        var degradedBy = EnumSet.noneOf(Degradation.class);
+        if (witness.slowed()) {
+            degradedBy.add(Degradation.TIME);
+        }
+        if (witness.caps() != null && Rollups.coarseOf(witness).isPresent()) {
+            degradedBy.add(Degradation.DIMENSIONS);
+        }
+        if (witness.caps() != null
+                || (witness.sheet() != null && !plan.percentiles().isEmpty())) {
+            degradedBy.add(Degradation.SKETCH);
+        }
+        return new Coverage(
+                witness.site(),
+                witness.through(),
+                witness.isComplete(),
+                witness.sheet() == null ? 0 : witness.sheet().late(),
+                degradedBy);
+    }
+
+    /** What a site withheld from an exact answer made no difference to it. */
+    private static Coverage undegraded(Coverage site) {
+        return new Coverage(
+                site.site(),
+                site.through(),
+                site.complete(),
+                site.late(),
+                site.degradedBy().contains(Degradation.TIME) ? Set.of(Degradation.TIME) : Set.of());
+    }
+}

@@ -1,0 +1,198 @@
+package skycube.hub.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.hub.Answer.Coverage;
+import skycube.hub.Store;
+import skycube.sql.Plan;
+import skycube.sql.Row;
+import skycube.sql.Rows;
+import skycube.wire.Plain;
+
+/**
+ * Final answers on disk, by plan and window. Part 0 is the heading and is written last, so an answer is there whole or
+ * not at all. Safe for any thread.
+ *
+ * <pre>
+ * key     'f', the hour of the window's end, plan, start, end, part
+ * part 0  the number of rows; the sites (name, through, late); the sites written off
+ * part n  {@value #ROWS_IN_PART} rows, column after column, each value a tag and its bytes, under zstd
+ * </pre>
+ */
+final class Finals {
+    private static final char TABLE = 'f';
+    private static final byte[] EXPIRED_UP_TO = {'e'};
+    private static final int ROWS_IN_PART = 2_048;
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    private final Store store;
+
+    Finals(Store store) {
+        this.store = store;
+    }
+
+    boolean has(long plan, Span window) {
+        return part(plan, window, 0) != null;
+    }
+
+    byte @Nullable [] part(long plan, Span window, int part) {
+        return store.get(key(plan, window, part));
+    }
+
+    void putPart(long plan, Span window, int part, byte[] bytes) {
+        store.write(List.of(new Store.Put(key(plan, window, part), bytes)));
+    }
+
+    /** How many parts follow that heading. */
+    static int partsAfter(byte[] heading) {
+        return Math.ceilDiv(new ByteReader(heading).below(Integer.MAX_VALUE), ROWS_IN_PART);
+    }
+
+    void put(Plan plan, Answer answer) {
+        Rows rows = answer.rows();
+        for (int first = 0; first < rows.count(); first += ROWS_IN_PART) {
+            putPart(
+                    plan.fingerprint(),
+                    answer.window(),
+                    1 + first / ROWS_IN_PART,
+                    encode(rows.page(first, ROWS_IN_PART)));
+        }
+        var heading = new ByteWriter().varint(rows.count());
+        heading.list(
+                answer.sites(),
+                site -> heading.text(site.site()).varint(site.through()).varint(site.late()));
+        putPart(
+                plan.fingerprint(),
+                answer.window(),
+                0,
+                heading.list(answer.writtenOff(), heading::text).toArray());
+    }
+
+    /** Its rows are read when they are asked for. */
+    Optional<Answer> get(Plan plan, Span window) {
+        return Optional.ofNullable(part(plan.fingerprint(), window, 0))
+                .map(ByteReader::new)
+                .map(in -> {
+                    var rows = new StoredRows(plan, window, in.below(Integer.MAX_VALUE));
+                    List<Coverage> sites =
+                            in.list(() -> new Coverage(in.text(), in.varint(), true, in.varint(), Set.of()));
+                    return new Answer(
+                            window,
+                            Revision.ofFinal(window).text(),
+                            true,
+                            true,
+                            sites,
+                            List.of(),
+                            in.list(in::text),
+                            plan.outputs(),
+                            rows,
+                            null,
+                            List.of(),
+                            List.of());
+                });
+    }
+
+    /** Deletes, by the hour and a day's worth at a time, the answers of windows that ended before then. */
+    void expire(long millis) {
+        long hour = Math.floorDiv(millis, HOUR_MILLIS);
+        byte[] saved = store.get(EXPIRED_UP_TO);
+        long from = saved == null ? hour - 1 : new ByteReader(saved).signed();
+        long to = Math.min(hour, from + 24);
+        var changes = new ArrayList<Store.Change>();
+        LongStream.range(from, to)
+                .forEach(old -> changes.add(new Store.Delete(
+                        new ByteWriter().oneByte(TABLE).fixed(old).toArray())));
+        if (!changes.isEmpty()) {
+            changes.add(new Store.Put(EXPIRED_UP_TO, new ByteWriter().signed(to).toArray()));
+            store.write(changes);
+        }
+    }
+
+    private final class StoredRows implements Rows {
+        private final Plan plan;
+        private final Span window;
+        private final int count;
+
+        StoredRows(Plan plan, Span window, int count) {
+            this.plan = plan;
+            this.window = window;
+            this.count = count;
+        }
+
+        @Override
+        public int count() {
+            return count;
+        }
+
+        @Override
+        public List<Row> page(int offset, int limit) {
+            var page = new ArrayList<Row>();
+            for (int next = offset; next < count && page.size() < limit; next = offset + page.size()) {
+                byte[] part = requireNonNull(
+                        part(plan.fingerprint(), window, 1 + next / ROWS_IN_PART), "the answer has expired");
+                decode(part, plan.outputs().size()).stream()
+                        .skip(next % ROWS_IN_PART)
+                        .limit(limit - page.size())
+                        .forEach(page::add);
+            }
+            return page;
+        }
+    }
+
+    private static byte[] key(long plan, Span window, int part) {
+        return new ByteWriter()
+                .oneByte(TABLE)
+                .fixed(Math.floorDiv(window.end(), HOUR_MILLIS))
+                .fixed(plan)
+                .fixed(window.start())
+                .fixed(window.end())
+                .fixed(part)
+                .toArray();
+    }
+
+    private static byte[] encode(List<Row> rows) {
+        var out = new ByteWriter().varint(rows.size());
+        for (int column = 0; column < rows.getFirst().values().size(); column++) {
+            for (Row row : rows) {
+                switch (((Row.Exact) row.values().get(column)).value()) {
+                    case null -> out.oneByte(0);
+                    case String text -> out.oneByte(1).text(text);
+                    case Long integer -> out.oneByte(2).signed(integer);
+                    case Double real -> out.oneByte(3).varint(Long.reverseBytes(Double.doubleToLongBits(real)));
+                    case Object huge -> out.oneByte(4).bytes(((BigInteger) huge).toByteArray());
+                }
+            }
+        }
+        return Plain.compress(out.toArray());
+    }
+
+    private static List<Row> decode(byte[] part, int columns) {
+        var in = new ByteReader(Plain.decompress(part));
+        var values = new Row.Value[in.below(ROWS_IN_PART + 1)][columns];
+        for (int column = 0; column < columns; column++) {
+            for (Row.Value[] row : values) {
+                row[column] = new Row.Exact(
+                        switch (in.below(5)) {
+                            case 0 -> null;
+                            case 1 -> in.text();
+                            case 2 -> (Object) in.signed();
+                            case 3 -> (Object) Double.longBitsToDouble(Long.reverseBytes(in.varint()));
+                            default -> new BigInteger(in.bytes());
+                        });
+            }
+        }
+        return Arrays.stream(values).map(row -> new Row(List.of(row), false)).toList();
+    }
+}

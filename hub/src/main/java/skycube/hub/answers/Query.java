@@ -1,0 +1,200 @@
+package skycube.hub.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.wire.Definition;
+
+/** One live definition: which of its windows have been opened as questions, and who follows it. */
+final class Query {
+    /** After a start, windows older than this are opened a few at a time, so that a month of them costs no memory. */
+    private static final long RECENT_MILLIS = 600_000;
+
+    private static final int OLD_AT_ONCE = 64;
+    private static final int REPLAYED_AT_ONCE = 16;
+    private static final int LOOK_BACK_WINDOWS = 1_000;
+
+    private static final class Feed {
+        final Hub.Follower follower;
+        /** The windows that it has yet to be shown the present answer of, up to those that had begun when it came. */
+        Series owed;
+
+        final long owedUpTo;
+
+        @Nullable
+        Revision after;
+
+        Feed(Hub.Follower follower, Series owed, long owedUpTo, @Nullable Revision after) {
+            this.follower = follower;
+            this.owed = owed;
+            this.owedUpTo = owedUpTo;
+            this.after = after;
+        }
+
+        void show(Shown shown) {
+            if (after != null && after.start() == shown.answer().window().start()) {
+                if (!shown.follows(after)) {
+                    return;
+                }
+                after = null;
+            }
+            follower.onAnswer(shown.answer());
+        }
+    }
+
+    private final Definition definition;
+    private final Topic topic;
+    private final Finals finals;
+    private final List<Feed> feeds = new ArrayList<>();
+    /** The windows not yet opened: old ones, up to where the recent ones began, and those that have not begun. */
+    private Series old;
+
+    private @Nullable Series coming;
+    private long recentFrom = Long.MAX_VALUE;
+
+    /** @param finalBefore all windows that start before this are final */
+    Query(Definition definition, Topic topic, Finals finals, long finalBefore) {
+        this.definition = definition;
+        this.topic = topic;
+        this.finals = finals;
+        old = from(definition.windows(), finalBefore);
+    }
+
+    Definition definition() {
+        return definition;
+    }
+
+    Topic topic() {
+        return topic;
+    }
+
+    Series windows() {
+        return definition.windows();
+    }
+
+    boolean hasFollowers() {
+        return !feeds.isEmpty();
+    }
+
+    /** The start of the oldest window that may not be final. */
+    long neededFrom() {
+        long unopened = coming == null || old.first() < recentFrom ? old.first() : coming.first();
+        return topic.questions().keySet().stream()
+                .filter(windows()::has)
+                .findFirst()
+                .map(window -> Math.min(window.start(), unopened))
+                .orElse(unopened);
+    }
+
+    boolean hasUnopened(Span window) {
+        return (old.has(window) && window.start() < recentFrom) || (coming != null && coming.has(window));
+    }
+
+    /** @param keptFrom windows that ended by then have expired */
+    void openWindows(long time, long keptFrom) {
+        if (coming == null) {
+            coming = old.endingAfter(time - RECENT_MILLIS);
+            recentFrom = coming.first();
+        }
+        for (; coming.first() <= time; coming = next(coming)) {
+            open(coming.window(coming.first()));
+        }
+        old = old.endingAfter(keptFrom);
+        for (int tried = 0; old.first() < recentFrom && tried < OLD_AT_ONCE && oldQuestions() < OLD_AT_ONCE; tried++) {
+            open(old.window(old.first()));
+            old = next(old);
+        }
+    }
+
+    /** Null if the window is final. */
+    @Nullable
+    Question open(Span window) {
+        return topic.questions()
+                .computeIfAbsent(
+                        window,
+                        _ -> finals.has(topic.plan().fingerprint(), window) ? null : new Question(topic, window));
+    }
+
+    void follow(Hub.Follower follower, OptionalLong from, @Nullable Revision after, long time) {
+        var feed = new Feed(follower, from(windows(), from.orElse(time + 1)), time, after);
+        feeds.add(feed);
+        if (from.isEmpty()) {
+            newestFinal(time).ifPresent(answer -> feed.show(Shown.ofFinal(answer)));
+            topic.questions().values().stream()
+                    .filter(question -> windows().has(question.window()))
+                    .forEach(question -> greet(feed, question));
+        }
+    }
+
+    /** Forgets the followers that have gone, and shows the others some more of what they are owed. */
+    void serveFollowers(Now now) {
+        feeds.removeIf(feed -> !feed.follower.isOpen());
+        for (Feed feed : feeds) {
+            for (int shown = 0; feed.owed.first() <= feed.owedUpTo && shown < REPLAYED_AT_ONCE; shown++) {
+                Span window = feed.owed.window(feed.owed.first());
+                feed.owed = next(feed.owed);
+                Optional.ofNullable(topic.questions().get(window))
+                        .ifPresentOrElse(
+                                question -> greet(feed, question),
+                                () -> topic.finalAnswer(window, finals)
+                                        .map(Shown::ofFinal)
+                                        .ifPresent(feed::show));
+            }
+            Question awaited =
+                    feed.after == null ? null : topic.questions().get(windows().window(feed.after.start()));
+            if (awaited != null) {
+                awaited.sharpenFor(requireNonNull(feed.after), now);
+            }
+        }
+    }
+
+    void publish(Shown shown) {
+        long start = shown.answer().window().start();
+        feeds.stream()
+                .filter(feed -> start < feed.owed.first() || start > feed.owedUpTo)
+                .forEach(feed -> feed.show(shown));
+    }
+
+    void end() {
+        feeds.forEach(feed -> feed.follower.onEnd());
+    }
+
+    private void greet(Feed feed, Question question) {
+        question.current().ifPresentOrElse(feed::show, question::touch);
+    }
+
+    private Optional<Answer> newestFinal(long time) {
+        long newest = windows().endingAfter(time).first() - windows().slide();
+        return LongStream.iterate(
+                        newest,
+                        start -> start >= windows().first(),
+                        start -> start - windows().slide())
+                .limit(LOOK_BACK_WINDOWS)
+                .mapToObj(windows()::window)
+                .filter(window -> !topic.questions().containsKey(window))
+                .flatMap(window -> topic.finalAnswer(window, finals).stream())
+                .findFirst();
+    }
+
+    private int oldQuestions() {
+        return topic.questions().headMap(windows().window(recentFrom)).size();
+    }
+
+    private static Series from(Series series, long start) {
+        return start <= series.first() ? series : series.endingAfter(start + series.length() - 1);
+    }
+
+    private static Series next(Series series) {
+        return series.endingAfter(series.first() + series.length());
+    }
+}

@@ -1,0 +1,201 @@
+package skycube.hub.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.hub.ledger.BoardId;
+import skycube.wire.Message.Ask;
+
+/** One window of one plan, until its answer is final: when to evaluate it, what was last shown, and who waits. */
+final class Question {
+    /** Sites' frames come close together, and one evaluation can serve several. */
+    private static final long LEAST_GAP_MILLIS = 250;
+    /** An evaluation is followed by a rest this many times as long, so that a costly query cannot crowd out the others. */
+    private static final int REST_FACTOR = 4;
+
+    private static final long LONGEST_GAP_MILLIS = 4_000;
+    /** How long a blurred answer is kept back for the sites' replies, which usually sharpen it. */
+    private static final long HOLD_MILLIS = 900;
+
+    private static final long SHARPEN_MILLIS = 20_000;
+    private static final long FORGET_MILLIS = 30_000;
+
+    /** An ask, and when it was first wanted and last sent. */
+    static final class Want {
+        final Ask ask;
+        final long since;
+        long sentAt = Now.LONG_AGO;
+
+        Want(Ask ask, Now now) {
+            this.ask = ask;
+            this.since = now.elapsed();
+        }
+    }
+
+    private record Reader(@Nullable Revision after, CompletableFuture<Hub.Lookup> reply) {}
+
+    private final Topic topic;
+    private final Span window;
+    private final List<Reader> readers = new ArrayList<>();
+    private Map<String, Want> wants = Map.of();
+    private @Nullable Shown shown;
+    private @Nullable Shown held;
+    private long heldSince;
+    private long shownAt;
+    private boolean stale = true;
+    private boolean evaluating;
+    private long restsUntil = Now.LONG_AGO;
+    private long sharpensUntil = Now.LONG_AGO;
+    private long copyAt = Now.LONG_AGO;
+    private int copies;
+
+    Question(Topic topic, Span window) {
+        this.topic = topic;
+        this.window = window;
+    }
+
+    Topic topic() {
+        return topic;
+    }
+
+    Span window() {
+        return window;
+    }
+
+    BoardId board() {
+        return new BoardId(topic.view(), window);
+    }
+
+    /** By site. */
+    Map<String, Want> wants() {
+        return wants;
+    }
+
+    void want(Map<String, Ask> asks, Now now) {
+        var next = new TreeMap<String, Want>();
+        asks.forEach((site, ask) -> {
+            Want old = wants.get(site);
+            next.put(site, old != null && old.ask.equals(ask) ? old : new Want(ask, now));
+        });
+        wants = next;
+    }
+
+    /** Something has changed that its answer depends on. */
+    void touch() {
+        stale = true;
+    }
+
+    Optional<Shown> current() {
+        return stale || evaluating || held != null ? Optional.empty() : Optional.ofNullable(shown);
+    }
+
+    Optional<Shown> latest() {
+        return Optional.ofNullable(held != null ? held : shown);
+    }
+
+    boolean isDue(Now now) {
+        return stale && !evaluating && now.elapsed() >= restsUntil;
+    }
+
+    boolean hasReaders() {
+        return !readers.isEmpty();
+    }
+
+    boolean isSharpened(Now now) {
+        return now.elapsed() < sharpensUntil;
+    }
+
+    void onEvaluating() {
+        stale = false;
+        evaluating = true;
+    }
+
+    /** @param workMillis about how long it took */
+    void onEvaluated(Shown result, boolean blurred, long workMillis, Now now) {
+        evaluating = false;
+        restsUntil = now.elapsed() + Math.clamp(REST_FACTOR * workMillis, LEAST_GAP_MILLIS, LONGEST_GAP_MILLIS);
+        heldSince = held == null ? now.elapsed() : heldSince;
+        held = result;
+        if (!blurred) {
+            release(now);
+        }
+    }
+
+    void poll(Now now) {
+        if (held != null && now.since(heldSince) >= HOLD_MILLIS) {
+            release(now);
+        }
+        // In a long outage there are thousands of these, and each answer pins its board's keys.
+        if (shown != null && now.since(shownAt) > FORGET_MILLIS) {
+            shown = null;
+        }
+    }
+
+    /** A followed answer is kept fresh, so a reader need not wait for a new one. */
+    CompletableFuture<Hub.Lookup> read(@Nullable Revision after, Now now) {
+        var reader = new Reader(after, new CompletableFuture<>());
+        boolean fresh = current().isPresent() || topic.isFollowed(window);
+        if (shown != null && (current().isPresent() || (fresh && shown.follows(after)))) {
+            reply(reader, shown, now);
+        } else {
+            readers.add(reader);
+            stale |= !evaluating && held == null;
+        }
+        return reader.reply;
+    }
+
+    /** Where this hub has the coverage but not the frames behind a revision, only exact totals are sure not to regress. */
+    void sharpenFor(Revision after, Now now) {
+        if (shown != null && shown.revision().covers(after) && !shown.follows(after) && !isSharpened(now)) {
+            sharpensUntil = now.elapsed() + SHARPEN_MILLIS;
+            stale = true;
+        }
+    }
+
+    /** Whether it is time to see if the other hub has the final answer. The pauses between tries double. */
+    boolean isCopyDue(Now now) {
+        return now.elapsed() >= copyAt;
+    }
+
+    boolean wasCopyTried() {
+        return copies > 0;
+    }
+
+    void onCopyTried(Now now) {
+        copyAt = now.elapsed() + (10_000L << Math.min(copies++, 5));
+    }
+
+    void close(Hub.Lookup outcome) {
+        readers.forEach(reader -> reader.reply.complete(outcome));
+        readers.clear();
+    }
+
+    private void release(Now now) {
+        Shown result = requireNonNull(held);
+        shown = result;
+        held = null;
+        shownAt = now.elapsed();
+        topic.publish(result);
+        List<Reader> waiting = List.copyOf(readers);
+        readers.clear();
+        waiting.forEach(reader -> reply(reader, result, now));
+    }
+
+    private void reply(Reader reader, Shown result, Now now) {
+        if (result.follows(reader.after)) {
+            reader.reply.complete(new Hub.Found(result.answer()));
+        } else {
+            sharpenFor(requireNonNull(reader.after), now);
+            reader.reply.complete(new Hub.NotYet("this hub has not yet caught up with that revision"));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package skycube.hub.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Base64;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
+import skycube.cube.Span;
+import skycube.hub.ledger.Sheet;
+import skycube.hub.ledger.Source;
+import skycube.hub.ledger.Witness;
+
+/**
+ * What an answer was made of, so that any hub can tell whether its own answer is at least as good.
+ *
+ * @param sites empty for a final answer, which only the final answer can follow
+ */
+record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites) {
+    /** @param whole whether the site withheld nothing; not written, since only a hub's own revision needs it */
+    record Knowledge(long through, boolean whole, List<Source> sources) {}
+
+    static Revision of(Span window, List<Witness> witnesses) {
+        var sites = new TreeMap<String, Knowledge>();
+        for (Witness witness : witnesses) {
+            Sheet sheet = witness.sheet();
+            sites.put(
+                    witness.site(),
+                    new Knowledge(
+                            witness.through(), witness.caps() == null, sheet == null ? List.of() : sheet.sources()));
+        }
+        return new Revision(window.start(), false, sites);
+    }
+
+    static Revision ofFinal(Span window) {
+        return new Revision(window.start(), true, new TreeMap<>());
+    }
+
+    /** @throws IllegalArgumentException if the text is no revision */
+    static Revision parse(String text) {
+        try {
+            var in = new ByteReader(Base64.getUrlDecoder().decode(text));
+            var revision = new Revision(in.signed() * Span.SLICE_MILLIS, in.flag(), new TreeMap<>());
+            for (int left = in.count(); left > 0; left--) {
+                revision.sites.put(in.text(), new Knowledge(in.varint(), false, in.list(() -> Source.read(in))));
+            }
+            if (in.remaining() > 0) {
+                throw new CorruptException("it goes on after its end");
+            }
+            return revision;
+        } catch (CorruptException | IllegalArgumentException e) {
+            throw new IllegalArgumentException("that is not the revision of an answer", e);
+        }
+    }
+
+    String text() {
+        var out = new ByteWriter().signed(start / Span.SLICE_MILLIS).flag(isFinal);
+        out.list(
+                sites.entrySet(),
+                site -> out.text(site.getKey())
+                        .varint(site.getValue().through)
+                        .list(site.getValue().sources, source -> source.write(out)));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
+    }
+
+    boolean covers(Revision other) {
+        return !other.isFinal
+                && other.sites.entrySet().stream().allMatch(site -> through(site.getKey()) >= site.getValue().through);
+    }
+
+    /**
+     * Whether an answer of this revision cannot regress from one of the other. Exact values are as high as any lower
+     * bound ever was, and as narrow as any bounds; short of that, this hub must have had all the same frames.
+     *
+     * @param exact whether this revision's answer is exact
+     * @param rowsExact whether its listed rows are, in a query that need not go on listing a row
+     */
+    boolean follows(Revision other, boolean exact, boolean rowsExact) {
+        if (isFinal || !covers(other)) {
+            return isFinal;
+        }
+        boolean isLater =
+                sites.entrySet().stream().anyMatch(site -> site.getValue().through > other.through(site.getKey()));
+        return exact
+                || (isLater && rowsExact)
+                || other.sites.entrySet().stream().allMatch(site -> {
+                    Knowledge mine = requireNonNull(sites.get(site.getKey()));
+                    return (isLater && mine.whole)
+                            || site.getValue().sources.stream()
+                                    .allMatch(theirs ->
+                                            mine.sources.stream().anyMatch(source -> source.includes(theirs)));
+                });
+    }
+
+    private long through(String site) {
+        Knowledge knowledge = sites.get(site);
+        return knowledge == null ? -1 : knowledge.through;
+    }
+}

@@ -1,0 +1,111 @@
+package skycube.hub.answers;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.hub.ledger.Ledger;
+import skycube.sql.Plan;
+import skycube.wire.Layout;
+
+/** One plan, and its windows that are not final. All queries with that plan share them. */
+final class Topic {
+    private static final int ROLLUP_ROWS = 20;
+    private static final int RECENT_FINALS = 4;
+
+    private final Plan plan;
+    private final Plan rolledUp;
+    private final long view;
+    private final Shape shape;
+    private final List<Layout.Site> sites;
+    private final Set<String> siteNames;
+    private final List<Query> queries = new ArrayList<>();
+    private final NavigableMap<Span, Question> questions = new TreeMap<>();
+    /** Readers come for the newest, and share the pages that were rendered from one object. */
+    private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
+
+    Topic(Plan plan, Layout layout) {
+        this.plan = plan;
+        rolledUp = plan.rolledUp(layout.schema(), ROLLUP_ROWS);
+        view = plan.view().id();
+        shape = plan.view().shape();
+        sites = layout.sites().stream()
+                .filter(site -> plan.covers(site.place()))
+                .toList();
+        siteNames = sites.stream().map(Layout.Site::name).collect(Collectors.toSet());
+    }
+
+    Plan plan() {
+        return plan;
+    }
+
+    Plan rolledUp() {
+        return rolledUp;
+    }
+
+    long view() {
+        return view;
+    }
+
+    Shape shape() {
+        return shape;
+    }
+
+    List<Layout.Site> sites() {
+        return sites;
+    }
+
+    List<Query> queries() {
+        return queries;
+    }
+
+    NavigableMap<Span, Question> questions() {
+        return questions;
+    }
+
+    Optional<Answer> finalAnswer(Span window, Finals finals) {
+        Optional<Answer> answer = Optional.ofNullable(recentFinals.get(window)).or(() -> finals.get(plan, window));
+        answer.ifPresent(found -> recentFinals.put(window, found));
+        if (recentFinals.size() > RECENT_FINALS) {
+            recentFinals.pollFirstEntry();
+        }
+        return answer;
+    }
+
+    void onNews(Ledger.News news) {
+        if (!siteNames.contains(news.site())) {
+            return;
+        }
+        news.named().stream().map(questions::get).filter(Objects::nonNull).forEach(Question::touch);
+        for (Question question :
+                questions.tailMap(new Span(Long.MIN_VALUE, news.grownFrom())).values()) {
+            if (question.window().start() >= news.grownFrom()) {
+                question.touch();
+            }
+        }
+    }
+
+    void onChangeOf(String site) {
+        if (siteNames.contains(site)) {
+            questions.values().forEach(Question::touch);
+        }
+    }
+
+    boolean isFollowed(Span window) {
+        return queries.stream()
+                .anyMatch(query -> query.hasFollowers() && query.windows().has(window));
+    }
+
+    void publish(Shown shown) {
+        queries.stream()
+                .filter(query -> query.windows().has(shown.answer().window()))
+                .forEach(query -> query.publish(shown));
+    }
+}

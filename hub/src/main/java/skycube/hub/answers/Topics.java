@@ -1,0 +1,156 @@
+package skycube.hub.answers;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.hub.Hub;
+import skycube.hub.Store;
+import skycube.hub.ledger.BoardId;
+import skycube.sql.Plan;
+import skycube.sql.SqlException;
+import skycube.wire.Definition;
+import skycube.wire.Layout;
+
+/** The catalog's queries, compiled and sorted by plan and view. It notes on disk how far each has become final. */
+final class Topics {
+    private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
+    private static final char PROGRESS = 'p';
+
+    private final Layout layout;
+    private final Store store;
+    private final Finals finals;
+    private final SortedMap<Long, Query> queries = new TreeMap<>();
+    private final SortedMap<Long, Topic> byPlan = new TreeMap<>();
+    private final Map<Long, List<Topic>> byView = new HashMap<>();
+    private final Map<Long, Long> savedProgress = new HashMap<>();
+    private final Set<Long> unfit = new HashSet<>();
+
+    Topics(Layout layout, Store store, Finals finals) {
+        this.layout = layout;
+        this.store = store;
+        this.finals = finals;
+    }
+
+    Collection<Topic> all() {
+        return byPlan.values();
+    }
+
+    Collection<Query> queries() {
+        return queries.values();
+    }
+
+    List<Topic> ofView(long view) {
+        return byView.getOrDefault(view, List.of());
+    }
+
+    int views() {
+        return byView.size();
+    }
+
+    Optional<Query> query(Definition definition) {
+        return Optional.ofNullable(queries.get(definition.id()));
+    }
+
+    void update(List<Definition> live) {
+        Set<Long> ids = live.stream().map(Definition::id).collect(Collectors.toSet());
+        List.copyOf(queries.values()).stream()
+                .filter(query -> !ids.contains(query.definition().id()))
+                .forEach(this::remove);
+        live.stream()
+                .filter(definition -> !queries.containsKey(definition.id()) && !unfit.contains(definition.id()))
+                .forEach(this::add);
+    }
+
+    /** Whether some window that is not final rests on that board. */
+    boolean needs(BoardId board) {
+        return ofView(board.view()).stream()
+                .anyMatch(topic -> topic.questions().containsKey(board.window())
+                        || topic.queries().stream().anyMatch(query -> query.hasUnopened(board.window())));
+    }
+
+    OptionalLong neededFrom(long view) {
+        return ofView(view).stream()
+                .flatMap(topic -> topic.queries().stream())
+                .mapToLong(Query::neededFrom)
+                .min();
+    }
+
+    /** Returns the start of the oldest window that is not final. */
+    long saveProgress() {
+        var changes = new ArrayList<Store.Change>();
+        long oldest = Long.MAX_VALUE;
+        for (Query query : queries.values()) {
+            long from = query.neededFrom();
+            oldest = Math.min(oldest, from);
+            if (!Objects.equals(savedProgress.put(query.definition().id(), from), from)) {
+                changes.add(new Store.Put(
+                        key(query.definition()), new ByteWriter().signed(from).toArray()));
+            }
+        }
+        if (!changes.isEmpty()) {
+            store.write(changes);
+        }
+        return oldest;
+    }
+
+    private void add(Definition definition) {
+        Plan plan;
+        try {
+            plan = Plan.compile(layout.schema(), definition.sql());
+        } catch (SqlException e) {
+            LOG.warn(
+                    "The query {} does not fit this hub's schema, and is not answered: {}",
+                    definition.name(),
+                    e.getMessage());
+            unfit.add(definition.id());
+            return;
+        }
+        Topic topic = byPlan.computeIfAbsent(plan.fingerprint(), _ -> new Topic(plan, layout));
+        if (topic.queries().isEmpty()) {
+            byView.computeIfAbsent(topic.view(), _ -> new ArrayList<>()).add(topic);
+        }
+        byte[] progress = store.get(key(definition));
+        var query = new Query(
+                definition, topic, finals, progress == null ? Long.MIN_VALUE : new ByteReader(progress).signed());
+        topic.queries().add(query);
+        queries.put(definition.id(), query);
+    }
+
+    private void remove(Query query) {
+        Topic topic = query.topic();
+        queries.remove(query.definition().id());
+        savedProgress.remove(query.definition().id());
+        store.write(List.of(new Store.Delete(key(query.definition()))));
+        query.end();
+        topic.queries().remove(query);
+        for (Question question : List.copyOf(topic.questions().values())) {
+            if (topic.queries().stream().noneMatch(other -> other.windows().has(question.window()))) {
+                topic.questions().remove(question.window());
+                question.close(new Hub.NotFound("the query has been deleted"));
+            }
+        }
+        if (topic.queries().isEmpty()) {
+            byPlan.remove(topic.plan().fingerprint());
+            byView.computeIfPresent(
+                    topic.view(), (_, topics) -> topics.remove(topic) && topics.isEmpty() ? null : topics);
+        }
+    }
+
+    private static byte[] key(Definition definition) {
+        return new ByteWriter().oneByte(PROGRESS).fixed(definition.id()).toArray();
+    }
+}

@@ -1,0 +1,111 @@
+package skycube.hub.asks;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import skycube.cube.Fold;
+import skycube.hub.evidence.Evidence;
+import skycube.sql.Groups;
+import skycube.sql.Plan;
+import skycube.sql.Result;
+
+/**
+ * Which groups an answer turns on, and how little the sites must withhold of all others for those not to matter.
+ *
+ * @param candidates rows that may be in the answer and are not exact
+ * @param watch rows worth keeping exact while the window is open
+ * @param blurred whether a row that readers will look at has a count that is not exact
+ * @param limit if the caps on one measure add up to no more than this, no unnamed group can be in the answer
+ */
+public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Limit> limit) {
+    /** A listing promises every group with this share of the records. */
+    static final double LISTED_SHARE = 0.0002;
+    /** Groups are watched from half of that on, and sites withhold less than the other half, so none can slip between. */
+    private static final double WATCHED_SHARE = LISTED_SHARE / 2;
+
+    static final float WITHHELD_SHARE = (float) (0.9 * WATCHED_SHARE);
+    private static final int MOST_WATCHED = 4_000;
+
+    public static final Focus NONE = new Focus(new int[0], new int[0], false, Optional.empty());
+
+    public record Limit(int measure, long total) {}
+
+    /** Takes time in proportion to the groups; any thread may call it. */
+    public static Focus of(Plan plan, Groups groups, Result result, long records) {
+        long[] counts = groups.low()[0];
+        long[] mostCounts = groups.high()[0];
+        if (plan.listsAll()) {
+            int[] large = groups.unseen() == null
+                    ? new int[0]
+                    : IntStream.range(0, counts.length)
+                            .filter(row -> counts[row] > WATCHED_SHARE * records)
+                            .toArray();
+            boolean blurred = Arrays.stream(large)
+                    .anyMatch(row -> counts[row] < mostCounts[row] && mostCounts[row] >= LISTED_SHARE * records);
+            int[] candidates = plan.percentiles().isEmpty() || result.exact() ? new int[0] : result.undecided();
+            return new Focus(candidates, large, blurred, Optional.of(new Limit(0, (long) (WITHHELD_SHARE * records))));
+        }
+        int shown = Math.min(plan.limit().orElse(MOST_WATCHED), MOST_WATCHED);
+        int[] leaders = result.leaders(2 * shown);
+        int[] candidates = result.exact() ? new int[0] : result.undecided();
+        int[] watch = IntStream.concat(
+                        Arrays.stream(leaders).limit(shown + shown / 5 + 2L),
+                        Arrays.stream(candidates).limit(2L * shown + 32))
+                .distinct()
+                .limit(MOST_WATCHED)
+                .toArray();
+        boolean blurred = plan.limit().isPresent()
+                && Arrays.stream(leaders).limit(shown).anyMatch(row -> counts[row] < mostCounts[row]);
+        return new Focus(candidates, watch, blurred, limitOf(plan, groups, result, leaders));
+    }
+
+    /**
+     * Of the measures that can rule a group out by themselves, the one that lets the most groups be withheld. Caps right
+     * at the limit would make every known group a candidate, so they are kept to the gap between the last row shown and
+     * the one twice as far down, which leaves about as many candidates as rows.
+     */
+    private static Optional<Limit> limitOf(Plan plan, Groups groups, Result result, int[] leaders) {
+        Limit best = null;
+        long fewestAbove = Long.MAX_VALUE;
+        for (int measure = 0; measure < plan.view().measures().size(); measure++) {
+            long most = mostExcluded(plan, result, measure);
+            long above = Arrays.stream(groups.low()[measure])
+                    .filter(total -> total > most)
+                    .count();
+            if (most >= 0 && above < fewestAbove) {
+                long runnerUp = leaders.length == 2L * plan.limit().orElse(0) && leaders.length > 0
+                        ? groups.low()[measure][leaders[leaders.length - 1]]
+                        : 0;
+                best = new Limit(measure, Math.clamp(most - runnerUp, most / 16, most / 2));
+                fewestAbove = above;
+            }
+        }
+        return Optional.ofNullable(best);
+    }
+
+    /** The greatest total of that measure that keeps a group out, whatever its other totals; -1 if there is none. */
+    private static long mostExcluded(Plan plan, Result result, int measure) {
+        List<Fold> folds = plan.view().shape().folds();
+        long[] caps = folds.stream()
+                .mapToLong(fold -> fold == Fold.MIN ? 0 : Fold.UNBOUNDED)
+                .toArray();
+        LongPredicate excludes = cap -> {
+            caps[measure] = cap;
+            return result.excludes(Evidence.within(plan, caps));
+        };
+        long most = measure == 0 ? 1 : 0;
+        if (folds.get(measure) == Fold.MIN || !excludes.test(most)) {
+            return -1;
+        }
+        long step = 1;
+        for (; step < 1L << 60 && excludes.test(most + step); step *= 2) {
+            most += step;
+        }
+        for (step /= 2; step > most / 64; step /= 2) {
+            most += excludes.test(most + step) ? step : 0;
+        }
+        return most;
+    }
+}

@@ -1,0 +1,75 @@
+package skycube.hub.asks;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import skycube.cube.Now;
+import skycube.hub.ledger.BoardId;
+import skycube.wire.Chain;
+import skycube.wire.Message.Ask;
+import skycube.wire.Message.Orders;
+import skycube.wire.Message.Steer;
+
+/** Gathers the orders for one site into few messages, and leaves out what several plans ask alike. */
+public final class OrderBook {
+    /** An ask is not repeated within this time. Whoever still needs it then asks again. */
+    public static final long MEMORY_MILLIS = 5_000;
+
+    private record Rhythm(long view, long length) {}
+
+    private record Asked(long at, Set<Object> items) {}
+
+    private final Map<Rhythm, StandingOrders> standing = new LinkedHashMap<>();
+    private final Set<StandingOrders> touched = new LinkedHashSet<>();
+    private final Map<BoardId, Asked> asked = new HashMap<>();
+    private final List<Ask> asks = new ArrayList<>();
+
+    public void steer(Steering.Wish wish, Now now) {
+        var rhythm = new Rhythm(wish.board().view(), wish.board().window().length());
+        StandingOrders orders = standing.computeIfAbsent(rhythm, _ -> new StandingOrders(rhythm.view, rhythm.length));
+        orders.add(wish, now);
+        touched.add(orders);
+    }
+
+    public void ask(Ask ask, Now now) {
+        Set<Object> items = asked.compute(
+                        new BoardId(ask.view(), ask.window()),
+                        (_, old) -> old == null || now.since(old.at) > MEMORY_MILLIS
+                                ? new Asked(now.elapsed(), new HashSet<>())
+                                : old)
+                .items;
+        boolean restarts = ask.restart() && items.add(Boolean.TRUE);
+        var news = new Ask(
+                ask.view(),
+                ask.window(),
+                ask.restart(),
+                ask.sieves().stream().filter(items::add).toList(),
+                ask.groups().stream().filter(items::add).sorted().toList(),
+                ask.ranges().stream().filter(items::add).toList());
+        if (restarts
+                || !news.sieves().isEmpty()
+                || !news.groups().isEmpty()
+                || !news.ranges().isEmpty()) {
+            asks.add(news);
+        }
+    }
+
+    public Optional<Orders> take(Chain chain, long seen, Now now) {
+        List<Steer> steers =
+                touched.stream().flatMap(orders -> orders.news(now).stream()).toList();
+        touched.clear();
+        if (steers.isEmpty() && asks.isEmpty()) {
+            return Optional.empty();
+        }
+        var orders = new Orders(chain, seen, steers, List.copyOf(asks));
+        asks.clear();
+        asked.values().removeIf(old -> now.since(old.at) > MEMORY_MILLIS);
+        return Optional.of(orders);
+    }
+}

@@ -1,0 +1,167 @@
+package skycube.hub.asks;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import skycube.cube.Buckets;
+import skycube.cube.Name;
+import skycube.cube.Range;
+import skycube.cube.Split.Piece;
+import skycube.hub.evidence.Evidence;
+import skycube.hub.evidence.Percentiles;
+import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.Witness;
+import skycube.sql.Groups;
+import skycube.sql.Plan;
+import skycube.sql.Result;
+import skycube.wire.Message.Ask;
+import skycube.wire.Sieve;
+
+/**
+ * The next round of asks for a sealed window. In order: lower the caps until no unnamed group can be in the answer;
+ * fetch the candidates by name; split the buckets that hold a percentile. Where no cap rules anything out (a ranking
+ * by a ratio, the smallest groups, a listing) the sites send all. Each round asks for something new, so it ends.
+ */
+public final class Refinement {
+    /** Beyond this many, lowering the caps is cheaper than naming the candidates. */
+    private static final int MOST_NAMES = 4_000;
+
+    private static final int MOST_RANGES = 20_000;
+
+    private final Plan plan;
+    private final Evidence evidence;
+    private final Focus focus;
+    private final Map<String, Draft> drafts = new TreeMap<>();
+
+    private record Draft(List<Sieve> sieves, Set<Name> groups, Set<Range> ranges) {}
+
+    private Refinement(Plan plan, Evidence evidence, Focus focus) {
+        this.plan = plan;
+        this.evidence = evidence;
+        this.focus = focus;
+    }
+
+    /** By site. It reads the sheets as they are now, so that what has come meanwhile is not asked for again. */
+    public static Map<String, Ask> of(BoardId id, Plan plan, Evidence evidence, Result result, Focus focus) {
+        var refinement = new Refinement(plan, evidence, focus);
+        Groups.Bounds unseen = evidence.groups().unseen();
+        boolean few =
+                focus.candidates().length <= MOST_NAMES + 4L * plan.limit().orElse(0);
+        if (unseen != null && (plan.listsAll() || !few || !result.excludes(unseen))) {
+            evidence.panels().forEach(panel -> refinement.lowerCaps(panel, result.count(), !few));
+        }
+        if (few && !plan.listsAll() && (unseen == null || result.excludes(unseen))) {
+            refinement.name();
+        }
+        refinement.split();
+        var asks = new TreeMap<String, Ask>();
+        refinement.drafts.forEach((site, draft) -> asks.put(
+                site,
+                new Ask(
+                        id.view(),
+                        id.window(),
+                        false,
+                        draft.sieves,
+                        List.copyOf(draft.groups),
+                        List.copyOf(draft.ranges))));
+        return asks;
+    }
+
+    private void lowerCaps(List<Witness> panel, int rows, boolean tooManyCandidates) {
+        for (Witness witness : panel) {
+            long[] caps = witness.caps();
+            if (caps == null || !witness.isComplete()) {
+                continue;
+            }
+            Sieve sieve = Sieve.OPEN;
+            if (!plan.listsAll() && focus.limit().isPresent()) {
+                Focus.Limit limit = focus.limit().get();
+                long cap = caps[limit.measure()];
+                long floor = Math.min(shareOf(witness, panel, limit), tooManyCandidates ? cap / 2 : cap);
+                if (floor == cap && !(tooManyCandidates && isSpent(panel, limit))) {
+                    continue;
+                }
+                sieve = floor < cap ? new Sieve(limit.measure(), floor, 0) : sieve;
+            } else if (rows < plan.limit().orElse(0) && !plan.hasHaving()) {
+                sieve = new Sieve(0, caps[0] / 4, 0);
+            }
+            draft(witness).sieves.add(sieve);
+        }
+    }
+
+    /** A site's part of the limit follows its part of the total. */
+    private long shareOf(Witness witness, List<Witness> panel, Focus.Limit limit) {
+        if (!plan.view().measures().get(limit.measure()).fold().isAdditive()) {
+            return limit.total();
+        }
+        double all = panel.stream()
+                .mapToDouble(one -> Steering.totalOf(one, limit.measure()))
+                .sum();
+        return (long) (limit.total() * Steering.totalOf(witness, limit.measure()) / Math.max(1, all));
+    }
+
+    private static boolean isSpent(List<Witness> panel, Focus.Limit limit) {
+        return panel.stream()
+                .filter(Witness::isComplete)
+                .map(Witness::caps)
+                .allMatch(caps -> caps == null || caps[limit.measure()] <= 0);
+    }
+
+    private void name() {
+        for (int row : focus.candidates()) {
+            for (Witness witness : evidence.witnesses(row)) {
+                if (witness.isComplete() && !requireNonNull(witness.sheet()).isExact(evidence.boardRow(row))) {
+                    draft(witness).groups.add(evidence.name(row));
+                }
+            }
+        }
+    }
+
+    private void split() {
+        Groups groups = evidence.groups();
+        int firstSlot = plan.view().measures().size();
+        int ranges = 0;
+        for (int row : plan.percentiles().isEmpty() ? new int[0] : focus.candidates()) {
+            for (int i = 0; i < plan.percentiles().size() && ranges < MOST_RANGES; i++) {
+                long low = groups.low()[firstSlot + i][row];
+                long high = groups.high()[firstSlot + i][row];
+                if (low < high
+                        && high <= Buckets.high(Buckets.COUNT - 1)
+                        && groups.low()[0][row] == groups.high()[0][row]) {
+                    ranges += split(row, plan.percentiles().get(i).distribution(), low, high);
+                }
+            }
+        }
+    }
+
+    private int split(int row, int distribution, long low, long high) {
+        List<Witness> witnesses = evidence.witnesses(row).stream()
+                .filter(witness -> witness.sheet() != null)
+                .toList();
+        // One site's unsplit bucket would keep the bounds as wide as they are.
+        if (!witnesses.stream().allMatch(Witness::isComplete)) {
+            return 0;
+        }
+        Name name = evidence.name(row);
+        int bucket = Buckets.of(low);
+        for (Witness witness : witnesses) {
+            for (Piece piece : Percentiles.pieces(
+                    requireNonNull(witness.sheet()), distribution, evidence.boardRow(row), name, bucket)) {
+                if (piece.low() < piece.high() && piece.low() <= high && piece.high() >= low) {
+                    draft(witness).ranges.add(new Range(distribution, name, piece.low(), piece.high()));
+                }
+            }
+        }
+        return 1;
+    }
+
+    private Draft draft(Witness witness) {
+        return drafts.computeIfAbsent(
+                witness.site(), _ -> new Draft(new ArrayList<>(), new LinkedHashSet<>(), new LinkedHashSet<>()));
+    }
+}

@@ -1,0 +1,102 @@
+package skycube.hub.asks;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import skycube.cube.Name;
+import skycube.cube.Now;
+import skycube.wire.Message.Steer;
+import skycube.wire.Sieve;
+
+/** The wishes of all plans that share one view and window length at one site, and what that site has been told. */
+final class StandingOrders {
+    /** A group that falls out of focus tends to come back, and naming it again costs as much as several reports of it. */
+    private static final long WATCH_MILLIS = 25_000;
+
+    private static final long SIEVE_MILLIS = 600_000;
+    /** Orders can be lost on the way, so now and then they are all given anew. */
+    private static final long RENEW_MILLIS = 600_000;
+
+    private record Basis(List<Sieve> sieves, long records, long at) {}
+
+    private final long view;
+    private final long length;
+    private final Map<Long, Basis> byPlan = new TreeMap<>();
+    private final Map<Name, Long> wantedAt = new LinkedHashMap<>();
+    private final List<Name> untold = new ArrayList<>();
+    private List<Sieve> toldSieves = List.of();
+    private long renewedAt = Now.LONG_AGO;
+
+    StandingOrders(long view, long length) {
+        this.view = view;
+        this.length = length;
+    }
+
+    void add(Steering.Wish wish, Now now) {
+        // The first moments of a window say little about the rest of it.
+        Basis basis = byPlan.get(wish.plan());
+        if (basis == null || wish.records() >= basis.records / 3 || now.since(basis.at) > WATCH_MILLIS) {
+            byPlan.put(wish.plan(), new Basis(wish.sieves(), wish.records(), now.elapsed()));
+        }
+        for (Name group : wish.watch()) {
+            if (wantedAt.put(group, now.elapsed()) == null) {
+                untold.add(group);
+            }
+        }
+    }
+
+    /** What the site must be told, if anything. Groups are unwatched only along with other news. */
+    Optional<Steer> news(Now now) {
+        byPlan.values().removeIf(basis -> now.since(basis.at) > SIEVE_MILLIS);
+        List<Sieve> sieves = finestSieves();
+        boolean anew = now.since(renewedAt) > RENEW_MILLIS;
+        boolean sievesHold = isCloseTo(sieves, toldSieves);
+        if (!anew && sievesHold && untold.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Name> stale = wantedAt.entrySet().stream()
+                .filter(entry -> now.since(entry.getValue()) > WATCH_MILLIS)
+                .map(Map.Entry::getKey)
+                .toList();
+        stale.forEach(wantedAt::remove);
+        toldSieves = sievesHold ? toldSieves : sieves;
+        renewedAt = anew ? now.elapsed() : renewedAt;
+        List<Name> watch = (anew ? wantedAt.keySet() : untold).stream().sorted().toList();
+        untold.clear();
+        return Optional.of(new Steer(
+                view,
+                length,
+                toldSieves,
+                anew,
+                watch,
+                anew ? List.of() : stale.stream().map(Steer::tagOf).toList()));
+    }
+
+    /** For each measure, the lowest floor and the lowest share that any plan wants. */
+    private List<Sieve> finestSieves() {
+        var finest = new TreeMap<Integer, Sieve>();
+        byPlan.values().stream()
+                .flatMap(basis -> basis.sieves.stream())
+                .forEach(sieve -> finest.merge(
+                        2 * sieve.measure() + (sieve.share() > 0 ? 1 : 0),
+                        sieve,
+                        (a, b) -> fineness(a) <= fineness(b) ? a : b));
+        return List.copyOf(finest.values());
+    }
+
+    private static boolean isCloseTo(List<Sieve> wanted, List<Sieve> told) {
+        return wanted.size() == told.size()
+                && IntStream.range(0, wanted.size())
+                        .allMatch(i -> wanted.get(i).measure() == told.get(i).measure()
+                                && fineness(wanted.get(i)) >= 0.75 * fineness(told.get(i))
+                                && fineness(wanted.get(i)) <= 1.5 * fineness(told.get(i)));
+    }
+
+    private static double fineness(Sieve sieve) {
+        return sieve.floor() + (double) sieve.share();
+    }
+}

@@ -1,0 +1,73 @@
+package skycube.hub.asks;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import skycube.cube.Fold;
+import skycube.cube.Name;
+import skycube.hub.evidence.Evidence;
+import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.Witness;
+import skycube.sql.Plan;
+import skycube.sql.Result;
+import skycube.wire.Sieve;
+
+/** Turns one plan's focus in an open window into what it wishes of each site's coming reports. */
+public final class Steering {
+    /**
+     * @param sieves empty leaves it to the site
+     * @param records how many the wish was drawn from, which says how far to trust its sieves
+     */
+    public record Wish(long plan, BoardId board, List<Sieve> sieves, long records, List<Name> watch) {}
+
+    private Steering() {}
+
+    /** By site, for those that withhold something. */
+    public static Map<String, Wish> of(BoardId id, Plan plan, Evidence evidence, Result result, Focus focus) {
+        var wishes = new TreeMap<String, Wish>();
+        var names = new HashMap<String, List<Name>>();
+        for (int row : focus.watch()) {
+            names.computeIfAbsent(evidence.witnesses(row).getFirst().site(), _ -> new ArrayList<>())
+                    .add(evidence.name(row));
+        }
+        for (List<Witness> panel : evidence.panels()) {
+            List<Sieve> sieves = sievesFor(plan, panel, result, focus);
+            long records =
+                    panel.stream().mapToLong(witness -> totalOf(witness, 0)).sum();
+            var wish = new Wish(
+                    plan.fingerprint(),
+                    id,
+                    sieves,
+                    records,
+                    names.getOrDefault(panel.getFirst().site(), List.of()));
+            panel.stream()
+                    .filter(witness -> witness.caps() != null && !witness.isComplete())
+                    .forEach(witness -> wishes.put(witness.site(), wish));
+        }
+        return wishes;
+    }
+
+    public static long totalOf(Witness witness, int measure) {
+        return witness.sheet() == null ? 0 : Math.max(0, witness.sheet().total(measure));
+    }
+
+    private static List<Sieve> sievesFor(Plan plan, List<Witness> panel, Result result, Focus focus) {
+        if (focus.limit().isEmpty()) {
+            return result.count() < plan.limit().orElse(0) && !plan.hasHaving() ? List.of() : List.of(Sieve.OPEN);
+        }
+        Focus.Limit limit = focus.limit().get();
+        Fold fold = plan.view().measures().get(limit.measure()).fold();
+        if (plan.hasHaving() && plan.limit().isEmpty()) {
+            return List.of(new Sieve(limit.measure(), limit.total() / (fold.isAdditive() ? panel.size() : 1), 0));
+        }
+        if (plan.listsAll()) {
+            return List.of(new Sieve(0, 0, Focus.WITHHELD_SHARE));
+        }
+        long total = panel.stream()
+                .mapToLong(witness -> totalOf(witness, limit.measure()))
+                .reduce(0, fold::merge);
+        return List.of(new Sieve(limit.measure(), 0, Math.min(1, (float) limit.total() / Math.max(1, total))));
+    }
+}

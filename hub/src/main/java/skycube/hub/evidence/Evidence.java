@@ -1,0 +1,150 @@
+package skycube.hub.evidence;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+import skycube.cube.Keys;
+import skycube.cube.Name;
+import skycube.cube.Place;
+import skycube.cube.Shape;
+import skycube.cube.View;
+import skycube.hub.ledger.Sheet;
+import skycube.hub.ledger.Tally;
+import skycube.hub.ledger.Witness;
+import skycube.sql.Groups;
+import skycube.sql.Plan;
+
+/**
+ * One plan's groups in one window. A site knows nothing of GROUP BY site or region, so sites are merged in
+ * <em>panels</em>, one for each such location, and only then are the locations put into the keys.
+ */
+public final class Evidence {
+    private static final Place NOWHERE = new Place("", "");
+
+    private final Plan plan;
+    private final Keys boardKeys;
+    private final List<List<Witness>> panels;
+    private final Joined joined;
+
+    /** Reads the board, which must not change meanwhile. Afterwards {@link #groups} no longer depends on it. */
+    public Evidence(Plan plan, Keys boardKeys, List<Witness> witnesses) {
+        this.plan = plan;
+        this.boardKeys = boardKeys.snapshot();
+        panels = panels(plan, witnesses);
+        joined = Joined.of(
+                plan.groupBy(),
+                plan.view().keys(),
+                this.boardKeys,
+                panels.isEmpty()
+                        ? List.of(merge(NOWHERE, List.of()))
+                        : panels.stream()
+                                .map(panel -> merge(panel.getFirst().place(), panel))
+                                .toList(),
+                unseen());
+    }
+
+    public Groups groups() {
+        return joined.groups();
+    }
+
+    /** A row of the groups, as the board numbers it. */
+    public int boardRow(int row) {
+        return joined.sourceRow(row);
+    }
+
+    /** A row of the groups, as the sites name it. */
+    public Name name(int row) {
+        return new Name(boardKeys.get(boardRow(row)));
+    }
+
+    /** The sites whose records make up that row. */
+    public List<Witness> witnesses(int row) {
+        return panels.get(joined.panel(row));
+    }
+
+    public List<List<Witness>> panels() {
+        return panels;
+    }
+
+    static List<List<Witness>> panels(Plan plan, List<Witness> witnesses) {
+        Function<Witness, List<String>> location = witness -> plan.groupBy().stream()
+                .flatMap(column ->
+                        column instanceof Column.Location where ? Stream.of(where.of(witness.place())) : Stream.empty())
+                .toList();
+        return List.copyOf(witnesses.stream()
+                .collect(Collectors.groupingBy(location, LinkedHashMap::new, Collectors.toList()))
+                .values());
+    }
+
+    /** The bounds of a group that nobody has named, if no panel withholds more of any one group than those caps. */
+    public static Groups.Bounds within(Plan plan, long[] caps) {
+        List<View.Measure> measures = plan.view().measures();
+        long[] low = new long[measures.size() + plan.percentiles().size()];
+        long[] high = new long[low.length];
+        Arrays.fill(high, Fold.UNBOUNDED);
+        for (int measure = 0; measure < measures.size(); measure++) {
+            Fold fold = measures.get(measure).fold();
+            low[measure] = fold == Fold.MIN ? caps[measure] : fold.identity();
+            high[measure] = fold == Fold.MIN ? fold.identity() : caps[measure];
+        }
+        low[0] = 1;
+        return new Groups.Bounds(low, high);
+    }
+
+    private Groups.@Nullable Bounds unseen() {
+        Shape shape = plan.view().shape();
+        long[] furthest = shape.identities();
+        for (List<Witness> panel : panels) {
+            for (int measure = 0; measure < furthest.length; measure++) {
+                Fold fold = shape.folds().get(measure);
+                long cap = fold.identity();
+                for (Witness witness : panel) {
+                    long[] caps = witness.caps();
+                    cap = caps == null ? cap : fold.merge(cap, caps[measure]);
+                }
+                furthest[measure] = fold.furthest(furthest[measure], cap);
+            }
+        }
+        return furthest[0] == 0 ? null : within(plan, furthest);
+    }
+
+    private Intervals merge(Place place, List<Witness> panel) {
+        Shape shape = plan.view().shape();
+        List<Sheet> sheets =
+                panel.stream().map(Witness::sheet).filter(Objects::nonNull).toList();
+        long[][] known =
+                Intervals.empty(shape, shape.width() + plan.percentiles().size(), boardKeys.size());
+        sheets.forEach(sheet -> add(sheet.groups(), shape, known));
+        long[][] furthest = sheets.stream().allMatch(sheet -> sheet.caps() == null) ? known : Intervals.copy(known);
+        for (Sheet sheet : sheets) {
+            long[] caps = sheet.caps();
+            if (caps != null) {
+                var current = new BitSet();
+                sheet.currentGroups().forEach(current::set);
+                Intervals.widen(furthest, shape, caps, current);
+            }
+        }
+        Intervals intervals = Intervals.between(place, shape, known, furthest);
+        Percentiles.bound(plan, sheets, boardKeys, intervals);
+        return intervals;
+    }
+
+    private static void add(Tally tally, Shape shape, long[][] totals) {
+        for (int measure = 0; measure < shape.width(); measure++) {
+            Fold fold = shape.folds().get(measure);
+            long[] column = totals[measure];
+            for (int row = 0; row < tally.size(); row++) {
+                int group = (int) tally.number(row);
+                column[group] = fold.merge(column[group], tally.known(row, measure));
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package skycube.hub.evidence;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import skycube.cube.Fold;
+import skycube.cube.Place;
+import skycube.cube.Shape;
+
+/** Bounds by slot and row, for the sites that one group of locations stands for. */
+record Intervals(Place place, long[][] low, long[][] high) {
+    /** For each measure, rows that hold the total of no records. */
+    static long[][] empty(Shape shape, int slots, int rows) {
+        long[][] totals = new long[slots][rows];
+        for (int measure = 0; measure < shape.width(); measure++) {
+            if (!shape.folds().get(measure).isAdditive()) {
+                Arrays.fill(totals[measure], shape.folds().get(measure).identity());
+            }
+        }
+        return totals;
+    }
+
+    /**
+     * @param known the totals of the records that were delivered
+     * @param furthest how far the rest could move them, which for a minimum is down
+     */
+    static Intervals between(Place place, Shape shape, long[][] known, long[][] furthest) {
+        var intervals = new Intervals(place, known.clone(), furthest.clone());
+        for (int measure = 0; measure < shape.width(); measure++) {
+            if (shape.folds().get(measure) == Fold.MIN) {
+                intervals.low[measure] = furthest[measure];
+                intervals.high[measure] = known[measure];
+            }
+        }
+        return intervals;
+    }
+
+    static long[][] copy(long[][] totals) {
+        return Arrays.stream(totals).map(long[]::clone).toArray(long[][]::new);
+    }
+
+    /** Merges the caps into every row but the exempt ones. */
+    static void widen(long[][] totals, Shape shape, long[] caps, BitSet exempt) {
+        for (int measure = 0; measure < shape.width(); measure++) {
+            Fold fold = shape.folds().get(measure);
+            long[] column = totals[measure];
+            for (int row = exempt.nextClearBit(0); row < column.length; row = exempt.nextClearBit(row + 1)) {
+                column[row] = fold.merge(column[row], caps[measure]);
+            }
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package skycube.hub.evidence;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import skycube.cube.Buckets;
+import skycube.cube.Fold;
+import skycube.cube.Keys;
+import skycube.cube.Name;
+import skycube.cube.Range;
+import skycube.cube.Split;
+import skycube.cube.Split.Piece;
+import skycube.hub.ledger.Sheet;
+import skycube.hub.ledger.Tally;
+import skycube.sql.Plan;
+
+/**
+ * Bounds percentiles by rank. If a group may have {@code n} values of which {@code u} are unknown, the value at rank
+ * {@code r} lies between the known values at ranks {@code r - u} and {@code r}. Buckets tell roughly where those are,
+ * and the sites' {@link Split}s of a bucket tell exactly.
+ */
+public final class Percentiles {
+    private final int distribution;
+    private final List<Sheet> sheets;
+    private final Keys keys;
+    /** All sheets' buckets, by group: those of group {@code g} lie from {@code starts[g]} to {@code starts[g + 1]}. */
+    private final int[] starts;
+
+    private final short[] buckets;
+    private final long[] counts;
+
+    /** The group in hand: its values by bucket, in all, and the buckets between which they lie. */
+    private final long[] histogram = new long[Buckets.COUNT];
+
+    private long known;
+    private int firstBucket;
+    private int lastBucket = -1;
+
+    private Percentiles(int distribution, List<Sheet> sheets, Keys keys) {
+        this.distribution = distribution;
+        this.sheets = sheets;
+        this.keys = keys;
+        starts = new int[keys.size() + 1];
+        for (Sheet sheet : sheets) {
+            Tally tally = sheet.histogram(distribution);
+            IntStream.range(0, tally.size()).forEach(row -> starts[Sheet.groupOf(tally.number(row))]++);
+        }
+        Arrays.setAll(starts, group -> starts[group] + (group == 0 ? 0 : starts[group - 1]));
+        buckets = new short[starts[keys.size()]];
+        counts = new long[buckets.length];
+        for (Sheet sheet : sheets) {
+            Tally tally = sheet.histogram(distribution);
+            for (int row = 0; row < tally.size(); row++) {
+                int at = --starts[Sheet.groupOf(tally.number(row))];
+                buckets[at] = (short) Sheet.bucketOf(tally.number(row));
+                counts[at] = tally.known(row, 0);
+            }
+        }
+    }
+
+    /** Fills the percentiles' slots, given the measures'. */
+    static void bound(Plan plan, List<Sheet> sheets, Keys keys, Intervals intervals) {
+        int firstSlot = plan.view().measures().size();
+        for (int slot = firstSlot; slot < intervals.high().length; slot++) {
+            intervals.high()[slot] = new long[keys.size()];
+        }
+        for (int distribution = 0; distribution < plan.view().distributions().size(); distribution++) {
+            var values = new Percentiles(distribution, sheets, keys);
+            for (int group = 0; group < keys.size(); group++) {
+                values.take(group);
+                for (int i = 0; i < plan.percentiles().size(); i++) {
+                    Plan.Percentile percentile = plan.percentiles().get(i);
+                    if (percentile.distribution() == distribution) {
+                        long most = Math.max(values.known, intervals.high()[percentile.counter()][group]);
+                        long rank = percentile.rank(most);
+                        intervals.low()[firstSlot + i][group] =
+                                values.at(group, rank - (most - values.known), Piece::low);
+                        intervals.high()[firstSlot + i][group] = values.at(group, rank, Piece::high);
+                    }
+                }
+            }
+        }
+    }
+
+    /** The finest pieces in which a sheet has one bucket of one group. */
+    public static List<Piece> pieces(Sheet sheet, int distribution, int group, Name name, int bucket) {
+        Tally tally = sheet.histogram(distribution);
+        int row = tally.find(Sheet.cellOf(group, bucket));
+        var pieces = new ArrayList<Piece>();
+        if (row != Keys.ABSENT) {
+            expand(
+                    sheet,
+                    new Range(distribution, name, Buckets.low(bucket), Buckets.high(bucket)),
+                    tally.known(row, 0),
+                    pieces);
+        }
+        return pieces;
+    }
+
+    private static void expand(Sheet sheet, Range range, long count, List<Piece> pieces) {
+        Split split = range.low() == range.high() ? null : sheet.split(range);
+        if (split == null || split.pieces().stream().mapToLong(Piece::count).sum() != count) {
+            pieces.add(new Piece(range.low(), range.high(), count));
+            return;
+        }
+        for (Piece piece : split.pieces()) {
+            expand(
+                    sheet,
+                    new Range(range.distribution(), range.group(), piece.low(), piece.high()),
+                    piece.count(),
+                    pieces);
+        }
+    }
+
+    private void take(int group) {
+        Arrays.fill(histogram, Math.min(firstBucket, lastBucket + 1), lastBucket + 1, 0);
+        firstBucket = Buckets.COUNT;
+        lastBucket = -1;
+        known = 0;
+        for (int at = starts[group]; at < starts[group + 1]; at++) {
+            histogram[buckets[at]] += counts[at];
+            known += counts[at];
+            firstBucket = Math.min(firstBucket, buckets[at]);
+            lastBucket = Math.max(lastBucket, buckets[at]);
+        }
+    }
+
+    /** One end of the known value at that rank. Ranks beyond the known values could have any. */
+    private long at(int group, long rank, ToLongFunction<Piece> end) {
+        if (rank < 1 || rank > known) {
+            return rank < 1 ? 0 : Fold.UNBOUNDED;
+        }
+        int bucket = firstBucket;
+        long left = rank;
+        for (; histogram[bucket] < left; bucket++) {
+            left -= histogram[bucket];
+        }
+        if (sheets.stream().noneMatch(Sheet::isComplete)) {
+            return end.applyAsLong(new Piece(Buckets.low(bucket), Buckets.high(bucket), 0));
+        }
+        var name = new Name(keys.get(group));
+        var pieces = new ArrayList<Piece>();
+        for (Sheet sheet : sheets) {
+            pieces.addAll(pieces(sheet, distribution, group, name, bucket));
+        }
+        pieces.sort(Comparator.comparingLong(end));
+        int piece = 0;
+        for (; pieces.get(piece).count() < left; piece++) {
+            left -= pieces.get(piece).count();
+        }
+        return end.applyAsLong(pieces.get(piece));
+    }
+}

@@ -1,0 +1,174 @@
+package skycube.hub.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Cells;
+import skycube.cube.Key;
+import skycube.cube.Keys;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.hub.Store;
+import skycube.wire.Chain;
+import skycube.wire.Plain;
+import skycube.wire.Report.Status;
+
+/**
+ * All sites' sheets for one window of one view, over one set of keys, so that merging them is arithmetic on arrays.
+ *
+ * <p>On disk a board is a run of entries, and in memory it is what replaying them gives: an update is applied by
+ * writing its entry and reading that back, so the two cannot differ.
+ *
+ * <pre>
+ * entry   site, the keys that are new, then one of
+ * update  0, chain, frame, advances, status if any; for each block its groups (row, totals) and buckets (cell, count)
+ * sheet   1, the whole sheet; a run of these replaces the entries so far, once they have grown long
+ * </pre>
+ */
+public final class Board {
+    static final char TABLE = 'b';
+
+    private final BoardId id;
+    private final Shape shape;
+    private final Keys keys = new Keys();
+    private final Map<String, Sheet> sheets = new TreeMap<>();
+    private long entries;
+    private long entryBytes;
+
+    Board(BoardId id, Shape shape) {
+        this.id = id;
+        this.shape = shape;
+    }
+
+    public Shape shape() {
+        return shape;
+    }
+
+    public Keys keys() {
+        return keys;
+    }
+
+    public @Nullable Sheet sheet(String site) {
+        return sheets.get(site);
+    }
+
+    boolean withholds() {
+        return sheets.values().stream().anyMatch(sheet -> sheet.caps() != null);
+    }
+
+    long memoryBytes() {
+        return keys.memoryBytes()
+                + sheets.values().stream().mapToLong(Sheet::memoryBytes).sum();
+    }
+
+    void load(Store store) {
+        store.scan(id.key(TABLE).toArray(), (_, entry) -> {
+            replay(new ByteReader(entry));
+            entries++;
+            entryBytes += entry.length;
+        });
+    }
+
+    /** Applies the updates, and returns what must be written for them to last. */
+    List<Store.Change> apply(List<Update> updates) {
+        var changes = new ArrayList<Store.Change>();
+        for (Update update : updates) {
+            Sheet sheet = sheets.get(update.site());
+            Status status = update.status();
+            // Without the window's beginning in this chain, its increments mean nothing.
+            if ((status != null && status.fresh()) || (sheet != null && sheet.follows(update.chain()))) {
+                changes.add(record(update));
+            }
+        }
+        long wholeBytes = keys.memoryBytes() / 2
+                + 8 * sheets.values().stream().mapToLong(Sheet::cells).sum();
+        return entryBytes > 3 * wholeBytes + 100_000L * sheets.size() ? rewrite() : changes;
+    }
+
+    private Store.Put record(Update update) {
+        int knownKeys = keys.size();
+        var body = new ByteWriter().oneByte(0);
+        update.chain().write(body);
+        body.varint(update.frame()).flag(update.advances()).flag(update.status() != null);
+        if (update.status() != null) {
+            Plain.write(update.status(), body);
+        }
+        body.list(update.blocks(), block -> write(block, body));
+        byte[] bytes = body.toArray();
+        replayBody(update.site(), new ByteReader(bytes));
+        return entry(update.site(), knownKeys, bytes);
+    }
+
+    private List<Store.Change> rewrite() {
+        var changes = new ArrayList<Store.Change>(
+                List.of(new Store.Delete(id.key(TABLE).toArray())));
+        entries = 0;
+        entryBytes = 0;
+        sheets.forEach((site, sheet) -> {
+            var body = new ByteWriter().oneByte(1);
+            sheet.write(body);
+            changes.add(entry(site, entries == 0 ? 0 : keys.size(), body.toArray()));
+        });
+        return changes;
+    }
+
+    private Store.Put entry(String site, int firstNewKey, byte[] body) {
+        var out = new ByteWriter().text(site).varint(keys.size() - firstNewKey);
+        for (int row = firstNewKey; row < keys.size(); row++) {
+            out.bytes(keys.get(row));
+        }
+        entryBytes += out.raw(body, 0, body.length).size();
+        return new Store.Put(id.key(TABLE).fixed(entries++).toArray(), out.toArray());
+    }
+
+    private void write(Partial block, ByteWriter out) {
+        Cells groups = block.groups();
+        out.varint(groups.size());
+        for (int row = 0; row < groups.size(); row++) {
+            out.varint(keys.add(groups.keys(), row));
+            for (int measure = 0; measure < groups.width(); measure++) {
+                out.varint(groups.get(row, measure));
+            }
+        }
+        for (Cells histogram : block.histograms()) {
+            out.varint(histogram.size());
+            for (int row = 0; row < histogram.size(); row++) {
+                byte[] key = histogram.keys().get(row);
+                int end = Key.skip(shape.keys(), key);
+                out.varint(Sheet.cellOf(keys.add(key, 0, end), (int) Key.integerAt(key, end)))
+                        .varint(histogram.get(row, 0));
+            }
+        }
+    }
+
+    private void replay(ByteReader in) {
+        String site = in.text();
+        for (int left = in.count(); left > 0; left--) {
+            keys.add(in.bytes());
+        }
+        replayBody(site, in);
+    }
+
+    private void replayBody(String site, ByteReader in) {
+        Sheet sheet = sheets.computeIfAbsent(site, _ -> new Sheet(shape, id.window()));
+        if (in.oneByte() == 1) {
+            sheet.read(in);
+            return;
+        }
+        sheet.begin(Chain.read(in), in.varint(), in.flag(), in.flag() ? Plain.readStatus(shape, in) : null);
+        for (int blocks = in.count(); blocks > 0; blocks--) {
+            for (int left = in.count(); left > 0; left--) {
+                sheet.addGroup(in.below(keys.size()), in);
+            }
+            for (int distribution = 0; distribution < shape.distributions(); distribution++) {
+                for (int left = in.count(); left > 0; left--) {
+                    sheet.addBucket(distribution, in.varint(), in.varint());
+                }
+            }
+        }
+    }
+}

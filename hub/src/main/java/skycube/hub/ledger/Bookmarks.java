@@ -1,0 +1,99 @@
+package skycube.hub.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.wire.Chain;
+import skycube.wire.Plain;
+import skycube.wire.Report;
+import skycube.wire.Report.Status;
+
+/**
+ * How far one site's reports of one view have come. A report speaks for all open windows of its series, named or not,
+ * so this, and not a sheet, is an open window's coverage. A series that a site no longer reports keeps its last position.
+ */
+final class Bookmarks {
+    /** @param open the rest of {@code series}, after the windows that were reported as sealed */
+    private record Mark(Chain chain, Series series, Series open, long position) {}
+
+    private final List<Mark> marks = new ArrayList<>();
+    private List<Series> reported = List.of();
+    private boolean slowed;
+
+    boolean isSlowed() {
+        return slowed;
+    }
+
+    OptionalLong through(Span window) {
+        long through = -1;
+        for (Mark mark : marks) {
+            through = mark.open.has(window) ? Math.max(through, mark.position) : through;
+        }
+        return through < 0 ? OptionalLong.empty() : OptionalLong.of(through);
+    }
+
+    boolean isFollowed(Chain chain, Span window) {
+        return marks.stream()
+                .anyMatch(mark -> mark.chain.equals(chain) && mark.open.has(window) && reported.contains(mark.series));
+    }
+
+    /** Returns the earliest start of a window whose coverage has grown, or the greatest long if there is none. */
+    long advance(Chain chain, Report report) {
+        long grownFrom = Long.MAX_VALUE;
+        for (Series series : report.series()) {
+            Mark old = marks.stream()
+                    .filter(mark -> mark.chain.equals(chain) && mark.series.equals(series))
+                    .findFirst()
+                    .orElse(null);
+            Series open = old == null ? series : old.open;
+            if (old == null || old.position < report.position()) {
+                grownFrom = Math.min(grownFrom, open.first());
+            }
+            for (Status status : report.statuses()) {
+                open = status.sealedAt() != Status.OPEN && open.has(status.window())
+                        ? open.endingAfter(status.window().end())
+                        : open;
+            }
+            marks.remove(old);
+            marks.add(new Mark(chain, series, open, report.position()));
+        }
+        reported = report.series();
+        slowed = report.slowed();
+        return grownFrom;
+    }
+
+    /** Drops the marks that say nothing, of windows from that start on, that a later mark does not outdo. */
+    boolean prune(long neededFrom) {
+        List<Mark> all = List.copyOf(marks);
+        return marks.removeIf(mark -> all.subList(all.indexOf(mark) + 1, all.size()).stream()
+                .anyMatch(later -> {
+                    Series needed = mark.open.endingAfter(neededFrom + mark.open.length() - 1);
+                    return later.position >= mark.position
+                            && later.series.slide() == needed.slide()
+                            && later.series.has(needed.window(needed.first()));
+                }));
+    }
+
+    byte[] toBytes() {
+        var out = new ByteWriter();
+        return out.list(marks, mark -> {
+                    mark.chain.write(out);
+                    Plain.write(mark.series, out);
+                    Plain.write(mark.open, out);
+                    out.varint(mark.position);
+                })
+                .toArray();
+    }
+
+    static Bookmarks of(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        var bookmarks = new Bookmarks();
+        bookmarks.marks.addAll(
+                in.list(() -> new Mark(Chain.read(in), Plain.readSeries(in), Plain.readSeries(in), in.varint())));
+        return bookmarks;
+    }
+}

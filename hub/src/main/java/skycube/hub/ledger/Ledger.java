@@ -1,0 +1,194 @@
+package skycube.hub.ledger;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Place;
+import skycube.cube.Span;
+import skycube.hub.Crew;
+import skycube.hub.Store;
+import skycube.wire.Chain;
+import skycube.wire.Frame;
+import skycube.wire.Report;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+
+/** Every site's facts. They take effect in memory and reach the disk in one step, {@link #commit}. */
+public final class Ledger {
+    private static final char BOOKMARKS = 'm';
+    private static final char POSITIONS = 's';
+    /** The other hub may still be asking about a window that is final here. */
+    public static final long LINGER_MILLIS = 20_000;
+
+    public record Arrival(String site, Chain chain, long number, long position, Frame frame) {}
+
+    /** Which of a view's windows have changed for a site: those named, and all that start at {@code grownFrom} or later. */
+    public record News(String site, long view, Set<Span> named, long grownFrom) {}
+
+    private final Store store;
+    private final Crew crew;
+    private final Shelf shelf;
+    private final SortedMap<Long, SortedMap<String, Bookmarks>> bookmarks = new TreeMap<>();
+    private final Map<String, Long> positions = new TreeMap<>();
+
+    public Ledger(Store store, Crew crew, Now now) {
+        this.store = store;
+        this.crew = crew;
+        shelf = new Shelf(store, now);
+        store.scan(new byte[] {BOOKMARKS}, (key, value) -> {
+            var in = new ByteReader(Arrays.copyOfRange(key, 1, key.length));
+            bookmarks.computeIfAbsent(in.fixed(), _ -> new TreeMap<>()).put(in.text(), Bookmarks.of(value));
+        });
+        store.scan(new byte[] {POSITIONS}, (_, value) -> {
+            var in = new ByteReader(value);
+            positions.put(in.text(), in.varint());
+        });
+    }
+
+    /** The furthest that a site has reported. A chain that begins before this is a deposed leader's. */
+    public long position(String site) {
+        return positions.getOrDefault(site, 0L);
+    }
+
+    public @Nullable Board board(BoardId id) {
+        return shelf.find(id);
+    }
+
+    /** Whether some site holds back part of that window. */
+    public boolean withholds(BoardId id) {
+        Board board = shelf.find(id);
+        return board != null && board.withholds();
+    }
+
+    /** Empty if the site has said nothing of that window. */
+    public Optional<Witness> witness(Place place, BoardId id, @Nullable Board board) {
+        Sheet sheet = board == null ? null : board.sheet(place.site());
+        if (sheet != null && sheet.isComplete()) {
+            return Optional.of(new Witness(place, sheet.sealedAt(), false, sheet));
+        }
+        Bookmarks marks = marksOf(id.view()).get(place.site());
+        if (marks == null || (sheet == null && shelf.wasCleared(id))) {
+            return Optional.empty();
+        }
+        OptionalLong through = marks.through(id.window());
+        return through.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Witness(place, through.getAsLong(), marks.isSlowed(), sheet));
+    }
+
+    /** Whether that chain will report the window, up to its seal, without being asked. */
+    public boolean isFollowed(String site, Chain chain, BoardId id) {
+        Bookmarks marks = marksOf(id.view()).get(site);
+        return marks != null && marks.isFollowed(chain, id.window()) && !shelf.wasCleared(id);
+    }
+
+    /** Applies the frames and syncs them. */
+    public List<News> commit(List<Arrival> arrivals) {
+        var changes = new ArrayList<Store.Change>();
+        var updates = new LinkedHashMap<Board, List<Update>>();
+        var news = new ArrayList<News>();
+        for (Arrival arrival : arrivals) {
+            arrival.frame().reports().forEach(report -> news.add(sort(arrival, report, updates, changes)));
+            long position = positions.merge(arrival.site(), arrival.position(), Math::max);
+            changes.add(new Store.Put(
+                    new ByteWriter().oneByte(POSITIONS).text(arrival.site()).toArray(),
+                    new ByteWriter().text(arrival.site()).varint(position).toArray()));
+        }
+        crew.map(List.copyOf(updates.entrySet()), entry -> entry.getKey().apply(entry.getValue()))
+                .forEach(changes::addAll);
+        store.write(changes);
+        store.sync();
+        return news;
+    }
+
+    /**
+     * Throws away what no answer needs any more, and keeps memory within bounds.
+     *
+     * @param neededFrom by view, the earliest start of a window that is not final; empty if no query has that view
+     */
+    public void tidy(Predicate<BoardId> isNeeded, LongFunction<OptionalLong> neededFrom, long memoryBytes, Now now) {
+        shelf.trim(memoryBytes, now);
+        var changes = new ArrayList<Store.Change>();
+        bookmarks.forEach((view, bySite) -> neededFrom
+                .apply(view)
+                .ifPresent(start -> bySite.forEach((site, marks) -> {
+                    if (marks.prune(start)) {
+                        changes.add(save(view, site, marks));
+                    }
+                })));
+        for (BoardId id : shelf.unusedFor(LINGER_MILLIS)) {
+            if (!isNeeded.test(id)) {
+                shelf.discard(
+                        id,
+                        marksOf(id.view()).values().stream()
+                                .anyMatch(marks -> marks.through(id.window()).isPresent()),
+                        changes);
+            }
+        }
+        if (!changes.isEmpty()) {
+            store.write(changes);
+        }
+    }
+
+    /** Sorts a report's contents by board, and moves the site's bookmarks. */
+    private News sort(Arrival arrival, Report report, Map<Board, List<Update>> updates, List<Store.Change> changes) {
+        Bookmarks marks = bookmarks
+                .computeIfAbsent(report.view(), _ -> new TreeMap<>())
+                .computeIfAbsent(arrival.site(), _ -> new Bookmarks());
+        var statuses = new TreeMap<Span, Status>();
+        var blocks = new TreeMap<Span, List<Partial>>();
+        for (Status status : report.statuses()) {
+            statuses.put(status.window(), status);
+            blocks.put(status.window(), new ArrayList<>());
+        }
+        for (Block block : report.blocks()) {
+            block.windows()
+                    .forEach(window -> blocks.computeIfAbsent(window, _ -> new ArrayList<>())
+                            .add(block.totals()));
+        }
+        blocks.forEach((window, partials) -> {
+            Board board = shelf.findOrAdd(new BoardId(report.view(), window), report.shape(), changes);
+            Status status = statuses.get(window);
+            long through = status != null && status.sealedAt() != Status.OPEN ? status.sealedAt() : report.position();
+            var update = new Update(
+                    arrival.site(),
+                    arrival.chain(),
+                    arrival.number(),
+                    through > marks.through(window).orElse(-1),
+                    status,
+                    partials);
+            if (board.shape().equals(report.shape())) {
+                updates.computeIfAbsent(board, _ -> new ArrayList<>()).add(update);
+            }
+        });
+        long grownFrom = marks.advance(arrival.chain(), report);
+        if (grownFrom != Long.MAX_VALUE || !statuses.isEmpty()) {
+            changes.add(save(report.view(), arrival.site(), marks));
+        }
+        return new News(arrival.site(), report.view(), blocks.keySet(), grownFrom);
+    }
+
+    private SortedMap<String, Bookmarks> marksOf(long view) {
+        return bookmarks.getOrDefault(view, Collections.emptySortedMap());
+    }
+
+    private static Store.Put save(long view, String site, Bookmarks marks) {
+        return new Store.Put(
+                new ByteWriter().oneByte(BOOKMARKS).fixed(view).text(site).toArray(), marks.toBytes());
+    }
+}

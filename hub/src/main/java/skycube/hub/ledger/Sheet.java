@@ -1,0 +1,210 @@
+package skycube.hub.ledger;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Buckets;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Fold;
+import skycube.cube.Keys;
+import skycube.cube.Range;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.wire.Chain;
+import skycube.wire.Plain;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
+
+/**
+ * What is known of one site's records in one window of one view. A group's true totals lie between what is
+ * {@linkplain Tally#known known} and that merged with the {@link #caps}; for a <em>current</em> group they are what is
+ * known. Groups go by their row in the board's keys.
+ */
+public final class Sheet {
+    private static final int BUCKET_BITS = 32 - Integer.numberOfLeadingZeros(Buckets.COUNT);
+
+    private final Shape shape;
+    private final Tally groups;
+    private final List<Tally> histograms;
+    /** By row of {@link #groups}: those that were named since the coverage last advanced. */
+    private final BitSet current = new BitSet();
+
+    private final Map<Range, Split> splits = new LinkedHashMap<>();
+    private final List<Source> sources = new ArrayList<>();
+    private long[] delivered;
+    private long @Nullable [] caps;
+    private Status status;
+
+    Sheet(Shape shape, Span window) {
+        this.shape = shape;
+        groups = new Tally(shape.folds());
+        histograms = Stream.generate(() -> new Tally(List.of(Fold.COUNT)))
+                .limit(shape.distributions())
+                .toList();
+        delivered = shape.identities();
+        status = new Status(window, true, Status.OPEN, 0, null, List.of());
+    }
+
+    public Tally groups() {
+        return groups;
+    }
+
+    /** Its numbers hold a group and a bucket: see {@link #groupOf} and {@link #bucketOf}. */
+    public Tally histogram(int distribution) {
+        return histograms.get(distribution);
+    }
+
+    public static long cellOf(int group, int bucket) {
+        return (long) group << BUCKET_BITS | bucket;
+    }
+
+    public static int groupOf(long cell) {
+        return (int) (cell >>> BUCKET_BITS);
+    }
+
+    public static int bucketOf(long cell) {
+        return (int) cell & ((1 << BUCKET_BITS) - 1);
+    }
+
+    /** By measure; null if every group is exact. */
+    public long @Nullable [] caps() {
+        return caps;
+    }
+
+    public boolean isExact(int group) {
+        int row = caps == null ? Keys.ABSENT : groups.find(group);
+        return caps == null || (row != Keys.ABSENT && current.get(row));
+    }
+
+    /** The groups that are exact in spite of the caps. */
+    public IntStream currentGroups() {
+        return current.stream().map(row -> (int) groups.number(row));
+    }
+
+    /** What the present chain last said that it withholds. */
+    public @Nullable Withheld withheld() {
+        return status.withheld();
+    }
+
+    /** Over all the window's records, sent or not. */
+    public long total(int measure) {
+        Withheld withheld = withheld();
+        return withheld == null
+                ? delivered[measure]
+                : shape.folds().get(measure).merge(delivered[measure], withheld.totals()[measure]);
+    }
+
+    public boolean isComplete() {
+        return status.sealedAt() != Status.OPEN;
+    }
+
+    public long sealedAt() {
+        return status.sealedAt();
+    }
+
+    public long late() {
+        return status.late();
+    }
+
+    public @Nullable Split split(Range range) {
+        return splits.get(range);
+    }
+
+    public List<Source> sources() {
+        return List.copyOf(sources);
+    }
+
+    /** Whether it has all that this chain has said of the window. */
+    public boolean follows(Chain chain) {
+        return !sources.isEmpty() && sources.getLast().chain().equals(chain);
+    }
+
+    public long cells() {
+        return groups.size() + histograms.stream().mapToLong(Tally::size).sum();
+    }
+
+    long memoryBytes() {
+        return groups.memoryBytes()
+                + histograms.stream().mapToLong(Tally::memoryBytes).sum()
+                + 1_000L * (splits.size() + 1);
+    }
+
+    /** Comes before the update's cells. */
+    void begin(Chain chain, long frame, boolean advances, @Nullable Status news) {
+        boolean replacesCaps = (advances && !isComplete()) || sources.isEmpty();
+        sources.add(new Source(chain, follows(chain) ? sources.removeLast().firstFrame() : frame, frame));
+        if (news == null) {
+            return;
+        }
+        if (news.fresh()) {
+            groups.startOver();
+            histograms.forEach(Tally::startOver);
+            delivered = shape.identities();
+        }
+        long[] newCaps = news.withheld() == null ? null : news.withheld().caps();
+        if (replacesCaps) {
+            current.clear();
+        }
+        caps = replacesCaps ? newCaps : tighter(caps, newCaps);
+        news.splits().forEach(split -> splits.put(split.range(), split));
+        status = new Status(news.window(), false, news.sealedAt(), news.late(), news.withheld(), List.of());
+    }
+
+    void addGroup(int group, ByteReader totals) {
+        int row = groups.row(group);
+        for (int measure = 0; measure < delivered.length; measure++) {
+            long total = totals.varint();
+            groups.add(row, measure, total);
+            delivered[measure] = shape.folds().get(measure).merge(delivered[measure], total);
+        }
+        current.set(row);
+    }
+
+    void addBucket(int distribution, long cell, long count) {
+        Tally histogram = histograms.get(distribution);
+        histogram.add(histogram.row(cell), 0, count);
+    }
+
+    void write(ByteWriter out) {
+        Plain.write(
+                new Status(status.window(), false, sealedAt(), late(), withheld(), List.copyOf(splits.values())), out);
+        out.list(sources, source -> source.write(out))
+                .bytes(current.toByteArray())
+                .flag(caps != null);
+        LongStream.concat(Arrays.stream(delivered), caps == null ? LongStream.empty() : Arrays.stream(caps))
+                .forEach(out::varint);
+        groups.write(out);
+        histograms.forEach(histogram -> histogram.write(out));
+    }
+
+    void read(ByteReader in) {
+        status = Plain.readStatus(shape, in);
+        status.splits().forEach(split -> splits.put(split.range(), split));
+        sources.addAll(in.list(() -> Source.read(in)));
+        current.or(BitSet.valueOf(in.bytes()));
+        boolean capped = in.flag();
+        Arrays.setAll(delivered, _ -> in.varint());
+        caps = capped ? LongStream.generate(in::varint).limit(shape.width()).toArray() : null;
+        groups.read(in);
+        histograms.forEach(histogram -> histogram.read(in));
+    }
+
+    /** At equal coverage both are true, since what is known has only grown. */
+    private long @Nullable [] tighter(long @Nullable [] a, long @Nullable [] b) {
+        if (a == null || b == null) {
+            return null;
+        }
+        return IntStream.range(0, a.length)
+                .mapToLong(m -> shape.folds().get(m).furthest(a[m], b[m]) == a[m] ? b[m] : a[m])
+                .toArray();
+    }
+}

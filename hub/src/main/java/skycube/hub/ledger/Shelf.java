@@ -1,0 +1,130 @@
+package skycube.hub.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Now;
+import skycube.cube.Shape;
+import skycube.hub.Store;
+import skycube.wire.Plain;
+
+/** The boards: all on disk, and the ones in use in memory too. */
+final class Shelf {
+    private static final char INDEX = 'i';
+    private static final long IDLE_MILLIS = 120_000;
+
+    private static final class Slot {
+        /** Null while no fact has come. */
+        @Nullable
+        Shape shape;
+
+        @Nullable
+        Board board;
+        /** Whether facts were thrown away, so that having no sheet no longer means having no records. */
+        boolean wasCleared;
+
+        long usedAt;
+    }
+
+    private final Store store;
+    private final SortedMap<BoardId, Slot> slots = new TreeMap<>();
+    private long now;
+
+    Shelf(Store store, Now start) {
+        this.store = store;
+        now = start.elapsed();
+        store.scan(new byte[] {INDEX}, (key, value) -> {
+            var in = new ByteReader(value);
+            Slot slot = slots.computeIfAbsent(BoardId.ofKey(key), _ -> new Slot());
+            slot.wasCleared = in.flag();
+            slot.shape = in.flag() ? Plain.readShape(in) : null;
+            slot.usedAt = now;
+        });
+    }
+
+    @Nullable
+    Board find(BoardId id) {
+        Slot slot = slots.get(id);
+        if (slot == null || slot.shape == null) {
+            return null;
+        }
+        if (slot.board == null) {
+            slot.board = new Board(id, slot.shape);
+            slot.board.load(store);
+        }
+        slot.usedAt = now;
+        return slot.board;
+    }
+
+    Board findOrAdd(BoardId id, Shape shape, List<Store.Change> changes) {
+        Slot slot = slots.computeIfAbsent(id, _ -> new Slot());
+        if (slot.shape == null) {
+            slot.shape = shape;
+            slot.board = new Board(id, shape);
+            changes.add(index(id, slot));
+        }
+        return requireNonNull(find(id));
+    }
+
+    boolean wasCleared(BoardId id) {
+        Slot slot = slots.get(id);
+        return slot != null && slot.wasCleared;
+    }
+
+    List<BoardId> unusedFor(long millis) {
+        return slots.entrySet().stream()
+                .filter(entry -> now - entry.getValue().usedAt >= millis)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** @param remember whether some bookmark still covers the window */
+    void discard(BoardId id, boolean remember, List<Store.Change> changes) {
+        Slot old = slots.remove(id);
+        if (old != null && old.shape != null) {
+            changes.add(new Store.Delete(id.key(Board.TABLE).toArray()));
+        }
+        if (!remember) {
+            changes.add(new Store.Delete(id.key(INDEX).toArray()));
+            return;
+        }
+        var cleared = new Slot();
+        cleared.wasCleared = true;
+        cleared.usedAt = now;
+        slots.put(id, cleared);
+        if (old == null || old.shape != null) {
+            changes.add(index(id, cleared));
+        }
+    }
+
+    /** Lets go of the boards that were used longest ago. All their entries must have been written. */
+    void trim(long memoryBytes, Now time) {
+        now = time.elapsed();
+        long held = 0;
+        for (Slot slot : slots.values().stream()
+                .filter(one -> one.board != null)
+                .sorted(Comparator.comparingLong(one -> -one.usedAt))
+                .toList()) {
+            held += requireNonNull(slot.board).memoryBytes();
+            // A board that is still being reported to would only be read straight back, and large ones spill anyway.
+            if (now - slot.usedAt > (held > memoryBytes ? 10_000 : IDLE_MILLIS)) {
+                slot.board = null;
+            }
+        }
+    }
+
+    private static Store.Put index(BoardId id, Slot slot) {
+        var out = new ByteWriter().flag(slot.wasCleared).flag(slot.shape != null);
+        if (slot.shape != null) {
+            Plain.write(slot.shape, out);
+        }
+        return new Store.Put(id.key(INDEX).toArray(), out.toArray());
+    }
+}

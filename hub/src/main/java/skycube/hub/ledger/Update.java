@@ -1,0 +1,20 @@
+package skycube.hub.ledger;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Partial;
+import skycube.wire.Chain;
+import skycube.wire.Report.Status;
+
+/**
+ * What one report says of one window.
+ *
+ * @param advances whether it covers more of the site's log than the hub's answers did, which makes old caps void
+ */
+record Update(
+        String site,
+        Chain chain,
+        long frame,
+        boolean advances,
+        @Nullable Status status,
+        List<Partial> blocks) {}

@@ -1,0 +1,240 @@
+package skycube.hub.links;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.CorruptException;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.Crew;
+import skycube.hub.Hub;
+import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.Ledger;
+import skycube.wire.Catalog;
+import skycube.wire.Connection;
+import skycube.wire.Definition;
+import skycube.wire.Dialing;
+import skycube.wire.Message;
+import skycube.wire.Message.Facts;
+import skycube.wire.Message.FinalPart;
+import skycube.wire.Message.Outlook;
+import skycube.wire.Message.Relayed;
+import skycube.wire.Message.Role;
+import skycube.wire.Message.Taken;
+import skycube.wire.Messages;
+import skycube.wire.Session;
+
+/** All of a hub's connections. A site speaks only for itself: its name comes from its certificate, never from a message. */
+public final class Links {
+    private static final Logger LOG = LoggerFactory.getLogger(Links.class);
+    private static final long SITE_SILENCE_MILLIS = 15_000;
+    /** So that a burst of frames does not keep the hub from its readers. */
+    private static final int FRAMES_AT_ONCE = 16;
+
+    /** What the rest of the hub hears from the links. */
+    public interface Listener {
+        void onGone(BoardId board);
+
+        /** A message about final answers, from the other hub. */
+        void onPeerMessage(Message message, Now now);
+    }
+
+    private static final class Caller {
+        final Session session;
+
+        @Nullable
+        Outlook told;
+
+        Caller(Session session) {
+            this.session = session;
+        }
+    }
+
+    private final Hub.Parts parts;
+    private final Ledger ledger;
+    private final Crew crew;
+    private final Peer peer;
+    private final SortedMap<String, SiteLine> lines = new TreeMap<>();
+    /** A deposed leader may linger beside the new one, so a site can have several. */
+    private final Map<Connection, Caller> callers = new LinkedHashMap<>();
+
+    private final Deque<SiteLine> withFrames = new ArrayDeque<>();
+
+    public Links(Hub.Parts parts, Ledger ledger, Crew crew, Now now) {
+        this.parts = parts;
+        this.ledger = ledger;
+        this.crew = crew;
+        peer = new Peer(parts.layout(), parts.name(), parts.dialer());
+        parts.layout().sites().forEach(site -> lines.put(site.name(), new SiteLine(site, parts.codec(), now)));
+    }
+
+    public Peer peer() {
+        return peer;
+    }
+
+    public Collection<SiteLine> lines() {
+        return lines.values();
+    }
+
+    public SiteLine line(String site) {
+        return requireNonNull(lines.get(site));
+    }
+
+    public boolean isStoredElsewhere(Definition definition) {
+        return sessions().anyMatch(session -> session.peerHasStored(definition));
+    }
+
+    public boolean hasPeersCatalog() {
+        return peer.session() != null && requireNonNull(peer.session()).hasTheirCatalog();
+    }
+
+    public boolean hasCatalogOf(String site) {
+        return sessionOf(site).filter(Session::hasTheirCatalog).isPresent();
+    }
+
+    public void onMessage(Connection from, byte[] bytes, Catalog catalog, Listener listener, Now now) {
+        boolean isPeer = parts.layout()
+                .otherHub(parts.name())
+                .filter(from.peer()::equals)
+                .isPresent();
+        try {
+            if (!isPeer && !lines.containsKey(from.peer())) {
+                throw new CorruptException("it is not in this hub's topology");
+            }
+            Session session = isPeer
+                    ? peer.sessionOn(from, catalog, now)
+                    : callers.computeIfAbsent(from, _ -> new Caller(new Session(from, 0, catalog, now))).session;
+            Message message = Messages.decode(bytes);
+            if (session == null) {
+                from.close();
+            } else if (session.handle(message)) {
+                peer.refresh();
+            } else if (isPeer) {
+                onPeerMessage(message, listener, now);
+            } else if (message instanceof Facts facts) {
+                onFacts(line(from.peer()), facts, false, now);
+            } else if (message instanceof Message.Gone(long view, Span window)) {
+                listener.onGone(new BoardId(view, window));
+            } else {
+                throw new CorruptException(
+                        "a site does not send " + message.getClass().getSimpleName());
+            }
+        } catch (CorruptException e) {
+            LOG.warn("Hanging up on {}: {}", from.peer(), e.getMessage());
+            from.close();
+            onClose(from, now);
+        }
+    }
+
+    public void onClose(Connection connection, Now now) {
+        callers.remove(connection);
+        peer.onClose(connection, now);
+    }
+
+    /** Applies some of the frames that have come, one from each site in turn, and acknowledges them. */
+    public List<Ledger.News> receive(Now now) {
+        withFrames.removeIf(line -> !line.hasFrames());
+        List<SiteLine> turn = Stream.generate(withFrames::poll)
+                .limit(Math.min(FRAMES_AT_ONCE, withFrames.size()))
+                .toList();
+        List<Ledger.Arrival> arrivals = crew.map(turn, line -> line.decode(now)).stream()
+                .flatMap(Optional::stream)
+                .toList();
+        turn.stream().filter(SiteLine::hasFrames).forEach(withFrames::add);
+        return arrivals.isEmpty() ? List.of() : ledger.commit(arrivals);
+    }
+
+    /** What the other ends have sent that has not been confirmed to them as stored. */
+    public List<Definition> arrivedDefinitions() {
+        return sessions().flatMap(session -> session.unstored().stream()).toList();
+    }
+
+    public void reply(Now now) {
+        for (SiteLine line : lines.values()) {
+            for (Message.ToSite reply : line.takeReplies(now)) {
+                if (line.isRelayed()) {
+                    peer.send(new Relayed(line.site().name(), reply), now);
+                } else {
+                    sendTo(line.site().name(), reply, now);
+                }
+            }
+        }
+    }
+
+    /** Keeps the sessions alive and their catalogs in step. */
+    public void poll(Catalog catalog, long neededFrom, Now now) {
+        peer.poll(catalog, now);
+        var outlook = new Outlook(peer.relays(now), neededFrom);
+        for (Caller caller : List.copyOf(callers.values())) {
+            if (caller.session.silentMillis(now) > SITE_SILENCE_MILLIS) {
+                caller.session.connection().close();
+                callers.remove(caller.session.connection());
+            } else if (!outlook.equals(caller.told)) {
+                caller.session.send(outlook, now);
+                caller.told = outlook;
+            }
+        }
+        sessions().forEach(session -> {
+            session.confirm(catalog, now);
+            session.offer(catalog, now);
+            session.keepAlive(Dialing.HUB_PULSE_MILLIS, now);
+        });
+    }
+
+    private void onFacts(SiteLine line, Facts facts, boolean isRelayed, Now now) {
+        String site = line.site().name();
+        if (!isRelayed && facts.role() == Role.LEAD_AND_RELAY) {
+            peer.offer(new Relayed(site, facts), facts.frame().length, now);
+        }
+        line.onFacts(facts, isRelayed, ledger.position(site), now);
+        if (line.hasFrames() && !withFrames.contains(line)) {
+            withFrames.add(line);
+        }
+    }
+
+    private void onPeerMessage(Message message, Listener listener, Now now) {
+        switch (message) {
+            case Relayed(String site, Message.ToSite reply) -> sendTo(site, new Relayed(site, reply), now);
+            case Relayed(String site, Facts facts) -> {
+                peer.onBulk(facts.frame().length);
+                if (lines.containsKey(site)) {
+                    onFacts(line(site), facts, true, now);
+                }
+            }
+            case Taken taken -> peer.onTaken(taken, now);
+            default -> {
+                peer.onBulk(message instanceof FinalPart part ? part.bytes().length : 0);
+                listener.onPeerMessage(message, now);
+            }
+        }
+    }
+
+    private void sendTo(String site, Message message, Now now) {
+        sessionOf(site).ifPresent(session -> session.send(message, now));
+    }
+
+    /** That of the newest leader, and of its newest connection. */
+    private Optional<Session> sessionOf(String site) {
+        return callers.values().stream()
+                .map(caller -> caller.session)
+                .filter(session -> session.connection().peer().equals(site))
+                .reduce((older, newer) -> newer.peerTerm() >= older.peerTerm() ? newer : older);
+    }
+
+    private Stream<Session> sessions() {
+        return Stream.concat(
+                Stream.ofNullable(peer.session()), callers.values().stream().map(caller -> caller.session));
+    }
+}

@@ -1,0 +1,157 @@
+package skycube.hub.links;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.wire.Catalog;
+import skycube.wire.Connection;
+import skycube.wire.Dialing;
+import skycube.wire.Layout;
+import skycube.wire.LinkBudget;
+import skycube.wire.Message;
+import skycube.wire.Message.Taken;
+import skycube.wire.Session;
+
+/**
+ * The other hub. The first hub of the layout dials the second. The relay is budgeted like any thin link: what does not
+ * fit is dropped rather than queued, and the sites are told to send to both hubs for as long as that lasts.
+ */
+public final class Peer {
+    /** What may wait on the link, in time at its present rate. All sites' frames come within the same moment. */
+    private static final long QUEUE_MILLIS = 1_500;
+
+    private static final long REST_MILLIS = 5_000;
+
+    private record Sent(long upToBytes, LinkBudget.Flight flight) {}
+
+    private final @Nullable Dialing dialing;
+    private final LinkBudget budget = new LinkBudget();
+    private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private @Nullable Session session;
+    private long sentBytes;
+    private long takenBytes;
+    private long receivedBytes;
+    private long confirmedBytes;
+    private long overflowedAt = Now.LONG_AGO;
+
+    Peer(Layout layout, String self, Connection.Dialer dialer) {
+        boolean dials = layout.hubs().size() > 1 && layout.hubs().getFirst().equals(self);
+        dialing = dials ? new Dialing(dialer, layout.hubs().getLast()) : null;
+    }
+
+    public boolean isUp() {
+        return session != null;
+    }
+
+    private boolean hasRoom() {
+        return session != null && sentBytes - takenBytes < budget.bytesPerSecond() * QUEUE_MILLIS / 1_000;
+    }
+
+    /** Whether there is room for what can wait, without crowding out the sites' frames. */
+    public boolean hasSpareRoom() {
+        return session != null && budget.hasRoom();
+    }
+
+    /** Sends a message that has bulk, if there is room for it. */
+    public void offer(Message message, int bytes, Now now) {
+        if (session == null) {
+            return;
+        }
+        if (!hasRoom()) {
+            overflowedAt = now.elapsed();
+            return;
+        }
+        session.send(message, now);
+        sentBytes += bytes;
+        if (bytes > 0) {
+            inFlight.add(new Sent(sentBytes, budget.onSent(bytes, now)));
+        }
+    }
+
+    /** Sends a small message, whatever else is waiting. */
+    public void send(Message message, Now now) {
+        if (session != null) {
+            session.send(message, now);
+        }
+    }
+
+    boolean relays(Now now) {
+        return isUp() && now.since(overflowedAt) > REST_MILLIS;
+    }
+
+    @Nullable
+    Session session() {
+        return session;
+    }
+
+    /** The session on that connection, which is opened if the other hub dialed it. */
+    @Nullable
+    Session sessionOn(Connection connection, Catalog catalog, Now now) {
+        if (dialing != null) {
+            return dialing.sessionOn(connection);
+        }
+        if (session == null || session.connection() != connection) {
+            hangUp(now);
+            use(new Session(connection, 0, catalog, now));
+        }
+        return session;
+    }
+
+    void onBulk(int bytes) {
+        receivedBytes += bytes;
+    }
+
+    void onTaken(Taken taken, Now now) {
+        takenBytes = taken.bytes();
+        while (!inFlight.isEmpty() && inFlight.element().upToBytes <= takenBytes) {
+            budget.onDelivered(inFlight.remove().flight, now);
+        }
+    }
+
+    void onClose(Connection connection, Now now) {
+        if (dialing != null
+                ? dialing.sessionOn(connection) != null
+                : session != null && session.connection() == connection) {
+            hangUp(now);
+        }
+    }
+
+    void poll(Catalog catalog, Now now) {
+        if (dialing != null) {
+            dialing.poll(0, catalog, now);
+            use(dialing.session());
+        } else if (session != null && session.silentMillis(now) > Dialing.HUB_SILENCE_MILLIS) {
+            hangUp(now);
+        }
+        if (session != null && receivedBytes > confirmedBytes) {
+            confirmedBytes = receivedBytes;
+            session.send(new Taken(receivedBytes), now);
+        }
+    }
+
+    /** Notices a session that has just been greeted, before its next message is counted. */
+    void refresh() {
+        if (dialing != null) {
+            use(dialing.session());
+        }
+    }
+
+    void hangUp(Now now) {
+        if (dialing != null) {
+            dialing.hangUp(now);
+        } else if (session != null) {
+            session.connection().close();
+        }
+        use(null);
+    }
+
+    private void use(@Nullable Session next) {
+        if (next != session) {
+            session = next;
+            inFlight.forEach(sent -> budget.onAbandoned(sent.flight));
+            inFlight.clear();
+            sentBytes = takenBytes = receivedBytes = confirmedBytes = 0;
+        }
+    }
+}

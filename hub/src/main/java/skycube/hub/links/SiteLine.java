@@ -1,0 +1,264 @@
+package skycube.hub.links;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.CorruptException;
+import skycube.cube.Now;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.hub.asks.OrderBook;
+import skycube.hub.ledger.Ledger;
+import skycube.wire.Chain;
+import skycube.wire.Frame;
+import skycube.wire.FrameCodec;
+import skycube.wire.Layout;
+import skycube.wire.Message;
+import skycube.wire.Message.Ack;
+import skycube.wire.Message.Facts;
+import skycube.wire.Message.Lost;
+import skycube.wire.Message.Progress;
+import skycube.wire.Message.Role;
+import skycube.wire.Report;
+
+/** Follows one site's chain of frames, by whichever way they come, and carries the hub's replies. */
+public final class SiteLine {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteLine.class);
+    /** The contract's time after which a site is missing. */
+    private static final long UNREACHABLE_MILLIS = 15_000;
+    /** An earlier term's chain is taken up only once the present one has gone quiet. */
+    private static final long QUIET_MILLIS = 10_000;
+
+    private final Layout.Site site;
+    private final FrameCodec codec;
+    private final Deque<Facts> inbox = new ArrayDeque<>();
+    private final List<Message.ToSite> replies = new ArrayList<>();
+    private final Meter meter = new Meter();
+    private final Map<Long, Meter> viewMeters = new HashMap<>();
+
+    private Chain chain = Chain.NONE;
+    private FrameCodec.@Nullable Decoder decoder;
+    /** The frames before these numbers are in the inbox, and on disk. */
+    private long received;
+
+    private long applied;
+    private OrderBook orders = new OrderBook();
+    private Progress progress = new Progress(0, Long.MIN_VALUE, 0, 0);
+    private boolean relayed;
+    private boolean leads;
+    private long heardAt;
+    private long appliedAt = Now.LONG_AGO;
+    private long chainBeganAt;
+    private Set<Answer.Degradation> degradations = Set.of();
+    private long degradedAt = Now.LONG_AGO;
+
+    public SiteLine(Layout.Site site, FrameCodec codec, Now now) {
+        this.site = site;
+        this.codec = codec;
+        heardAt = now.elapsed();
+    }
+
+    public Layout.Site site() {
+        return site;
+    }
+
+    public Chain chain() {
+        return chain;
+    }
+
+    public Progress progress() {
+        return progress;
+    }
+
+    /** A site gets the benefit of the doubt for a while after the hub starts. */
+    public boolean isReachable(Now now) {
+        return silentMillis(now) < UNREACHABLE_MILLIS;
+    }
+
+    /** Whether frames are coming, so that orders can be expected to arrive. */
+    public boolean isSpeaking(Now now) {
+        return decoder != null && now.since(appliedAt) < UNREACHABLE_MILLIS;
+    }
+
+    public long silentMillis(Now now) {
+        return now.since(heardAt);
+    }
+
+    /** Whether this hub is the one that steers the site. */
+    public boolean leads() {
+        return leads;
+    }
+
+    public boolean isRelayed() {
+        return relayed;
+    }
+
+    public long chainBeganAt() {
+        return chainBeganAt;
+    }
+
+    /** @param windowsOwed ended windows that wait for this site, each taken to cost a minute of an average query */
+    public Hub.SiteStatus status(Hub.Parts parts, int windowsOwed, int queries, Now now) {
+        long rate = 1_000 * progress.kilobytesPerSecond();
+        long backlog = Math.max(
+                1_000 * progress.backlogKilobytes(), windowsOwed * meter.perMinute(now) / Math.max(1, queries) / 4);
+        String route = !isSpeaking(now)
+                ? ""
+                : relayed ? parts.layout().otherHub(parts.name()).orElseThrow() : parts.name();
+        Set<Answer.Degradation> degradedBy = now.since(degradedAt) < UNREACHABLE_MILLIS ? degradations : Set.of();
+        return new Hub.SiteStatus(
+                site.name(),
+                site.place().region(),
+                route,
+                isSpeaking(now),
+                silentMillis(now),
+                progress.position(),
+                meter.total(),
+                meter.perMinute(now),
+                rate,
+                degradedBy,
+                backlog,
+                windowsOwed,
+                isSpeaking(now) && rate > 0 ? 1_000 * backlog / rate : -1);
+    }
+
+    public OrderBook orders() {
+        return orders;
+    }
+
+    /** The frames' bytes, shared out among their views by the cells that each had. */
+    public long bytesPerMinute(long view, Now now) {
+        Meter viewMeter = viewMeters.get(view);
+        return viewMeter == null ? 0 : viewMeter.perMinute(now);
+    }
+
+    /** @param knownPosition the furthest that any chain of this site has reported */
+    void onFacts(Facts facts, boolean isRelayed, long knownPosition, Now now) {
+        int age = facts.chain().compareTo(chain);
+        if (age < 0 && now.since(appliedAt) < QUIET_MILLIS) {
+            return;
+        }
+        relayed = isRelayed;
+        heardAt = now.elapsed();
+        if (age != 0 && facts.number() == 0 && facts.progress().position() >= knownPosition) {
+            begin(facts.chain());
+            chainBeganAt = now.elapsed();
+        }
+        if (!facts.chain().equals(chain) || decoder == null) {
+            replies.add(facts.number() == 0 || age == 0 ? new Lost(facts.chain()) : new Ack(facts.chain(), 0, true));
+        } else if (facts.number() == received && facts.frame().length > 0) {
+            lead(!isRelayed && facts.role() != Role.FOLLOW);
+            inbox.add(facts);
+            received++;
+        } else if (inbox.isEmpty()) {
+            replies.add(new Ack(chain, applied, facts.number() > received));
+        }
+    }
+
+    boolean hasFrames() {
+        return !inbox.isEmpty();
+    }
+
+    /** Decodes the next frame. Different sites' lines may do so at the same time. */
+    Optional<Ledger.Arrival> decode(Now now) {
+        Facts facts = inbox.remove();
+        try {
+            Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()));
+            account(frame, facts.frame().length, now);
+            progress = facts.progress();
+            appliedAt = now.elapsed();
+            replies.add(new Ack(chain, ++applied, false));
+            return Optional.of(new Ledger.Arrival(site.name(), chain, facts.number(), progress.position(), frame));
+        } catch (CorruptException e) {
+            LOG.warn(
+                    "Frame {} of {} from {} is damaged, so the site must start over: {}",
+                    facts.number(),
+                    chain,
+                    site.name(),
+                    e.getMessage());
+            decoder = null;
+            inbox.clear();
+            replies.add(new Lost(chain));
+            return Optional.empty();
+        }
+    }
+
+    /** Call it only when what was decoded is on disk. */
+    List<Message.ToSite> takeReplies(Now now) {
+        orders.take(chain, applied, now).ifPresent(replies::add);
+        List<Message.ToSite> taken = List.copyOf(replies);
+        replies.clear();
+        return taken;
+    }
+
+    private void begin(Chain newChain) {
+        LOG.info("Following {} of {}", newChain, site.name());
+        chain = newChain;
+        decoder = codec.decoder();
+        inbox.clear();
+        received = 0;
+        applied = 0;
+        orders = new OrderBook();
+    }
+
+    private void lead(boolean nowLeads) {
+        if (nowLeads != leads) {
+            orders = new OrderBook();
+        }
+        leads = nowLeads;
+    }
+
+    private void account(Frame frame, int bytes, Now now) {
+        meter.add(bytes, now);
+        double weight = frame.reports().stream().mapToLong(SiteLine::weightOf).sum();
+        for (Report report : frame.reports()) {
+            viewMeters
+                    .computeIfAbsent(report.view(), _ -> new Meter())
+                    .add(Math.round(bytes * weightOf(report) / weight), now);
+        }
+        var forced = EnumSet.noneOf(Answer.Degradation.class);
+        frame.reports().forEach(report -> noteForced(report, forced));
+        if (!forced.isEmpty()) {
+            forced.addAll(now.since(degradedAt) < UNREACHABLE_MILLIS ? degradations : Set.of());
+            degradations = forced;
+            degradedAt = now.elapsed();
+        }
+    }
+
+    /** What the link has made the site give up, as against what no answer needs. */
+    private static void noteForced(Report report, Set<Answer.Degradation> forced) {
+        if (report.slowed()) {
+            forced.add(Answer.Degradation.TIME);
+        }
+        report.statuses().stream()
+                .map(Report.Status::withheld)
+                .filter(Objects::nonNull)
+                .filter(Report.Withheld::pressed)
+                .forEach(withheld -> {
+                    forced.add(Answer.Degradation.SKETCH);
+                    if (withheld.coarse() != null) {
+                        forced.add(Answer.Degradation.DIMENSIONS);
+                    }
+                });
+    }
+
+    private static long weightOf(Report report) {
+        return 2
+                + report.blocks().stream()
+                        .mapToLong(
+                                block -> block.totals().size() * report.shape().width())
+                        .sum();
+    }
+}
