@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
@@ -100,7 +101,7 @@ final class NodeMain implements SiteLog.Listener {
     @Override
     public void onBatch(Booked batch) {
         while (isListenerStuck) {
-            java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
+            LockSupport.parkNanos(10_000_000);
         }
         onSeal(batch.position(), batch.sealedBefore());
     }

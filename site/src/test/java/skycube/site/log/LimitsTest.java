@@ -1,0 +1,183 @@
+package skycube.site.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import skycube.cube.Span;
+import skycube.site.log.raft.Tls;
+import skycube.site.log.store.Disk;
+
+/** Real processes run out of disk, memory and patience, and meet strangers. */
+@Execution(ExecutionMode.CONCURRENT)
+class LimitsTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void aFollowerTakesTheLargestBatchAndTheCatalog() throws Exception {
+        try (var site = new TestSite(folder, "-Xmx256m")) {
+            NodeProcess follower = site.others(site.leader()).getFirst();
+            assertThat(site.offer(follower, 4_096, 4_096)).startsWith("SAVED");
+            site.await(
+                    "the definition to be committed",
+                    () -> follower.ask("remember 7").equals("true"));
+
+            site.assertEveryNodeHasEveryReceiptOnce();
+            assertThat(site.nodes).allMatch(node -> node.ask("remember 7").equals("true"));
+        }
+    }
+
+    @Test
+    void batchesAreRefusedWhileTheLeaderCannotKeepUp() throws Exception {
+        try (var site = new TestSite(folder);
+                var senders = Executors.newFixedThreadPool(8)) {
+            NodeProcess leader = site.leader();
+            leader.ask("stick true");
+            var replies = new ArrayList<Future<String>>();
+            for (int i = 0; i < 200; i++) {
+                replies.add(senders.submit(() -> site.offer(leader, 1_000, 1_400)));
+            }
+            senders.close();
+            leader.ask("stick false");
+
+            assertThat(replies)
+                    .filteredOn(reply -> reply.resultNow().startsWith("OVERLOADED"))
+                    .hasSizeGreaterThan(190);
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    @Test
+    void oneDiskThatIsDownToItsReserveRefusesRecordsEverywhereUntilThereIsRoom() throws Exception {
+        try (var site = new TestSite(folder)) {
+            NodeProcess full = site.others(site.leader()).getFirst();
+            full.setDiskFull(true);
+            for (NodeProcess node : site.nodes) {
+                site.await(
+                        "a refusal", () -> site.offer(node, 1, 4).startsWith("DISK_FULL the disk of n" + full.number));
+            }
+            full.setDiskFull(false);
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    @Test
+    void aNodeWhoseWritesFailForLackOfRoomLeavesAndReturnsByItself() throws Exception {
+        try (var site = new TestSite(folder, "-DcheckpointBytes=1")) {
+            NodeProcess leader = site.leader();
+            site.save(5);
+            leader.setDiskFull(true);
+            Path draft = leader.folder.resolve("checkpoint.draft");
+            site.await("the draft's name to be free", () -> tryToLink(draft, "/dev/full"));
+
+            site.awaitHealth(leader, "its disk is full");
+            assertThat(site.offer(leader, 1, 4)).startsWith("DISK_FULL");
+            site.save(5);
+            Files.delete(draft);
+            leader.setDiskFull(false);
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    /** Writes to {@code /dev/null} succeed, and its fsync fails. */
+    @Test
+    void aFailedFsyncStopsTheNode() throws Exception {
+        try (var site = new TestSite(folder, "-DcheckpointBytes=1")) {
+            NodeProcess leader = site.leader();
+            Path draft = leader.folder.resolve("checkpoint.draft");
+            site.await("the draft's name to be free", () -> tryToLink(draft, "/dev/null"));
+
+            site.await("the node to stop", () -> !leader.isAlive());
+            assertThat(leader.exitCode()).isEqualTo(NodeMain.FATAL_EXIT);
+            Files.delete(draft);
+            leader.start();
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    /** Ratis would close its server, and leave a process that looks alive. */
+    @Test
+    void aFailureWhileApplyingStopsTheNode() throws Exception {
+        try (var site = new TestSite(folder)) {
+            NodeProcess follower = site.others(site.leader()).getFirst();
+            site.assertEveryNodeHasEveryReceiptOnce();
+            Path segment = follower.files(".*\\.records").getFirst();
+            Files.move(segment, folder.resolve("aside"));
+            Files.createDirectory(segment);
+            site.save(1);
+
+            site.await("the node to stop", () -> !follower.isAlive());
+            assertThat(follower.exitCode()).isEqualTo(NodeMain.FATAL_EXIT);
+        }
+    }
+
+    @Test
+    void recordsExpireOnlyOnceNoQueryNeedsThem() throws Exception {
+        try (var site = new TestSite(folder, "-Dretention=5", "-DcheckpointBytes=1")) {
+            long began = Span.sliceOf(System.currentTimeMillis());
+            site.nodes.forEach(node -> node.ask("need " + began));
+            assertThat(site.offer(site.leader(), 10, 40)).startsWith("SAVED");
+            NodeProcess node = site.nodes.getFirst();
+            site.await("the retention to pass", () -> Long.parseLong(node.ask("sealed")) >= began + 20_000);
+            assertThat(Long.parseLong(node.ask("keptFrom"))).isEqualTo(began);
+            assertThat(node.files(".*\\.records")).hasSize(1);
+
+            site.nodes.forEach(each -> each.ask("need " + Long.MAX_VALUE));
+            site.await(
+                    "the file to go",
+                    () -> Disk.list(node.folder.resolve("records")).isEmpty());
+        }
+    }
+
+    @Test
+    void theLogPortAnswersOnlyThoseWithTheSitesCertificate() throws Exception {
+        try (var site = new TestSite(folder)) {
+            TestKeys own = TestKeys.load(folder.resolve("keys.p12"));
+            TestKeys foreign = TestKeys.load(TestKeys.make(folder.resolve("foreign.p12")));
+            int port = site.ports[0];
+            var friend = new Tls(own.keys(), own.trust());
+            site.await("a status", () -> answers(friend.channel("127.0.0.1", port)));
+
+            assertThat(answers(new Tls(foreign.keys(), own.trust()).channel("127.0.0.1", port)))
+                    .isFalse();
+            assertThat(answers(new Tls(own.keys(), foreign.trust()).channel("127.0.0.1", port)))
+                    .isFalse();
+            assertThat(answers(NettyChannelBuilder.forAddress("127.0.0.1", port)
+                            .proxyDetector(_ -> null)
+                            .usePlaintext()
+                            .build()))
+                    .isFalse();
+        }
+    }
+
+    private static boolean answers(ManagedChannel channel) {
+        boolean hasAnswered = Call.STATUS
+                .make(channel, new byte[0])
+                .handle((_, failure) -> failure == null)
+                .join();
+        channel.shutdownNow();
+        return hasAnswered;
+    }
+
+    private static boolean tryToLink(Path name, String target) throws IOException {
+        try {
+            Files.createSymbolicLink(name, Path.of(target));
+            return true;
+        } catch (FileAlreadyExistsException _) {
+            return false;
+        }
+    }
+}

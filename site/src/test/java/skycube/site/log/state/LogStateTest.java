@@ -1,0 +1,115 @@
+package skycube.site.log.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Batch;
+import skycube.cube.BatchBuilder;
+import skycube.cube.BatchCodec;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Schema;
+import skycube.site.SiteLog.Conflict;
+import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.Receipt;
+import skycube.site.SiteLog.Refusal;
+import skycube.site.SiteLog.Rejection;
+import skycube.site.SiteLog.Sender;
+import skycube.site.SiteLog.Submission;
+
+class LogStateTest {
+    private static final long START = 1_800_000_000_000L;
+    private static final List<Rejection> REJECTED = List.of(new Rejection(7, "status: expected an integer"));
+
+    private final MemoryRecords records = new MemoryRecords();
+    private LogState state = new LogState(records);
+
+    @BeforeEach
+    void begin() {
+        apply(new Command.Seal(START, 0));
+    }
+
+    @Test
+    void aRetryGetsTheSameReceiptAfterASealAndACheckpoint() {
+        var sender = new Sender("p", 5, 99);
+        Outcome first = save(sender, START - 1, START);
+        apply(new Command.Seal(START + 5_000, 0));
+        var out = new ByteWriter();
+        state.write(out);
+        state = LogState.read(new ByteReader(out.toArray()), records);
+
+        assertThat(first).isEqualTo(new Receipt(2, 2, 1, START, REJECTED, 3));
+        assertThat(save(sender, START - 1, START)).isEqualTo(first);
+        assertThat(save(sender)).as("a retry whose lines have all gone stale").isEqualTo(first);
+        assertThat(state.position()).isEqualTo(3);
+    }
+
+    @Test
+    void anOlderNumberOrAnotherBodyIsAConflict() {
+        save(new Sender("p", 5, 99), START);
+        assertThat(save(new Sender("p", 4, 99), START)).isEqualTo(new Conflict(5));
+        assertThat(save(new Sender("p", 5, 98), START)).isEqualTo(new Conflict(5));
+        assertThat(save(new Sender("p", 9, 99), START)).isInstanceOf(Receipt.class);
+    }
+
+    @Test
+    void anEmptyBatchTakesNeitherAPositionNorItsNumber() {
+        save(new Sender("p", 5, 1));
+        assertThat(save(new Sender("p", 5, 2), START)).isEqualTo(new Receipt(2, 1, 0, START, REJECTED, 3));
+    }
+
+    @Test
+    void aProducerIsRememberedForSevenDaysAndNotForEver() {
+        save(new Sender("p", 5, 99), START);
+        apply(new Command.Seal(START + Duration.ofDays(7).toMillis() + 5_000, 0));
+        assertThat(save(new Sender("p", 1, 99), START)).isEqualTo(new Conflict(5));
+        apply(new Command.Seal(START + Duration.ofDays(9).toMillis(), 0));
+        assertThat(save(new Sender("p", 1, 99), START)).isInstanceOf(Receipt.class);
+    }
+
+    @Test
+    void atTheBoundNewProducersAreRefusedAndNoneIsForgotten() {
+        var batch = new Batch(1, new long[] {START}, List.of());
+        Outcome outcome;
+        int count = 0;
+        do {
+            var submission = new Submission(new Sender("%0128d".formatted(count++), 1, 0), batch, List.of(), 0);
+            outcome = state.apply(new Command.Save(submission, new byte[0])).orElseThrow();
+        } while (outcome instanceof Receipt && count < 1_000_000);
+
+        assertThat(outcome).isInstanceOf(Refusal.class);
+        assertThat(count).isGreaterThan(50_000);
+        assertThat(save(new Sender("%0128d".formatted(0), 0, 0), START)).isEqualTo(new Conflict(1));
+    }
+
+    @Test
+    void aSealThatIsNoNewsTakesNoPosition() {
+        apply(new Command.Seal(START, 0));
+        apply(new Command.Seal(START + 20_000, 0));
+        apply(new Command.Seal(START + 10_000, 0));
+
+        assertThat(state.position()).isEqualTo(2);
+        assertThat(records.sealPosition(START)).isEqualTo(1);
+        assertThat(records.sealPosition(START + 10_000)).isEqualTo(2);
+    }
+
+    private Outcome save(Sender sender, long... times) {
+        var builder = new BatchBuilder(Schema.CDN);
+        Arrays.stream(times).forEach(time -> builder.add(time, "d", "/", 200, 1, 1));
+        Batch batch = builder.build();
+        return apply(new Command.Save(new Submission(sender, batch, REJECTED, 3), BatchCodec.encode(batch)))
+                .orElseThrow();
+    }
+
+    /** By way of bytes, as between nodes. */
+    private Optional<Outcome> apply(Command command) {
+        return state.apply(Commands.decode(Schema.CDN, Commands.encode(command)))
+                .map(Outcomes::encode)
+                .map(Outcomes::decode);
+    }
+}

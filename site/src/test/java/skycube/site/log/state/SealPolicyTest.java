@@ -1,0 +1,140 @@
+package skycube.site.log.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Batch;
+import skycube.cube.Now;
+import skycube.cube.Span;
+
+/** A leader on a virtual clock, polled every 100 ms, and what it seals while producers and nodes misbehave. */
+class SealPolicyTest {
+    private static final long START = 1_800_000_000_000L;
+    private static final long LATENESS = 2_000;
+
+    private long elapsed;
+    private long sealed = START - Span.SLICE_MILLIS;
+    private int reachable = 2;
+    private SealPolicy policy = new SealPolicy(LATENESS, true, now());
+
+    @Test
+    void withoutTrafficASliceIsSealedJustAfterTheLateness() {
+        runTo(7_200);
+        assertThat(sealed).isEqualTo(START);
+        runTo(7_300);
+        assertThat(sealed).isEqualTo(START + 5_000);
+    }
+
+    @Test
+    void aProducerThatKeepsUpDelaysNothing() {
+        runTo(7_300, () -> send("p", elapsed - 100));
+        assertThat(sealed).isEqualTo(START + 5_000);
+    }
+
+    @Test
+    void aSilentProducerHoldsTheSealForFifteenSeconds() {
+        runTo(4_000, () -> send("p", elapsed));
+        runTo(18_800);
+        assertThat(sealed).isEqualTo(START);
+        runTo(19_100);
+        assertThat(sealed).isEqualTo(START + 15_000);
+    }
+
+    @Test
+    void aNewLeaderSealsNothingForTwentyFiveSeconds() {
+        policy = new SealPolicy(LATENESS, false, now());
+        runTo(24_900);
+        assertThat(sealed).isLessThan(START);
+        runTo(25_000);
+        assertThat(sealed).isEqualTo(START + 20_000);
+    }
+
+    @Test
+    void aLeaderThatWasPausedCountsAsNew() {
+        runTo(3_000);
+        elapsed += 10_000;
+        runTo(38_000);
+        assertThat(sealed).isEqualTo(START);
+    }
+
+    @Test
+    void aNodeThatBecomesUnreachableHoldsTheSealForFifteenSeconds() {
+        runTo(6_000);
+        reachable = 1;
+        runTo(21_000);
+        assertThat(sealed).isEqualTo(START);
+        runTo(21_200);
+        assertThat(sealed).isEqualTo(START + 15_000);
+    }
+
+    @Test
+    void aNodeThatComesAndGoesDelaysSealsButDoesNotStopThem() {
+        runTo(300_000, () -> reachable = 1 + (int) (elapsed / 3_000 % 2));
+        assertThat(sealed).isGreaterThanOrEqualTo(START + 275_000);
+    }
+
+    @Test
+    void theBacklogOfALongOutageStaysPunctualWhileItsProducerGains() {
+        runTo(4_000, () -> send("p", elapsed));
+        elapsed += 1_800_000;
+        policy = new SealPolicy(LATENESS, false, now());
+        runTo(elapsed + 20_000);
+        long[] due = {4_000};
+        runTo(12_000_000, () -> {
+            due[0] = Math.min(elapsed, due[0] + 120);
+            assertThat(START + due[0] - LATENESS).isGreaterThanOrEqualTo(sealed);
+            send("p", due[0]);
+        });
+        assertThat(sealed).isEqualTo(START + 11_995_000);
+    }
+
+    @Test
+    void aProducerThatStaysBehindHoldsTheSealForABoundedTime() {
+        runTo(4_000, () -> send("p", elapsed));
+        runTo(14_000);
+        runTo(27_500, () -> send("p", elapsed - 10_000));
+        assertThat(sealed).isEqualTo(START + 15_000);
+        runTo(62_300, () -> send("p", elapsed - 10_000));
+        assertThat(sealed).isEqualTo(START + 60_000);
+    }
+
+    @Test
+    void everNewNamesCannotHoldTheSealForEver() {
+        runTo(120_000, () -> send("p" + elapsed, sealed - START));
+        assertThat(sealed).isGreaterThanOrEqualTo(START + 80_000);
+    }
+
+    @Test
+    void aFewRecordsFromTheFutureDoNotPassForProgress() {
+        runTo(4_000, () -> send("p", elapsed));
+        runTo(14_000);
+        long[] times = new long[100];
+        Arrays.fill(times, START + 4_100);
+        times[0] = START + 300_000;
+        policy.onBatch("p", new Batch(times.length, times, List.of()), now());
+        runTo(15_000);
+        assertThat(sealed).isEqualTo(START);
+    }
+
+    private void send(String producer, long time) {
+        policy.onBatch(producer, new Batch(1, new long[] {START + time}, List.of()), now());
+    }
+
+    private void runTo(long end) {
+        runTo(end, () -> {});
+    }
+
+    private void runTo(long end, Runnable eachTick) {
+        while (elapsed < end) {
+            elapsed += 100;
+            eachTick.run();
+            sealed = policy.poll(sealed, reachable, now());
+        }
+    }
+
+    private Now now() {
+        return new Now(elapsed, START + elapsed);
+    }
+}

@@ -1,0 +1,239 @@
+package skycube.site.log.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Batch;
+import skycube.cube.BatchBuilder;
+import skycube.cube.BatchCodec;
+import skycube.cube.Booked;
+import skycube.cube.CorruptException;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.site.Records;
+import skycube.site.SiteLog;
+import skycube.site.log.state.Command;
+import skycube.site.log.state.LogState;
+
+/** Holds the files to a plain list of what was applied. */
+class SegmentStoreTest {
+    private static final long START = 1_800_000_000_000L;
+    private static final Span ALWAYS = new Span(0, Long.MAX_VALUE);
+
+    @TempDir
+    Path folder;
+
+    private final List<Command> history = new ArrayList<>();
+    private final List<Booked> booked = new ArrayList<>();
+    private long sealed = START;
+
+    /** One node's disk. */
+    private final class Node {
+        final SegmentFolder segments;
+        final SegmentStore store;
+        final CheckpointFile checkpoints;
+        final Path checkpointFile;
+        LogState state;
+        int applied;
+
+        Node(String name) throws IOException {
+            segments = new SegmentFolder(folder.resolve(name).resolve("records"));
+            store = new SegmentStore(segments, Schema.CDN);
+            checkpointFile = folder.resolve(name).resolve("checkpoint");
+            checkpoints = new CheckpointFile(checkpointFile, store, segments);
+            Checkpoint checkpoint = checkpoints.load();
+            state = checkpoint.state();
+            applied = (int) checkpoint.index() + 1;
+        }
+
+        Node catchUp() {
+            for (; applied < history.size(); applied++) {
+                state.apply(history.get(applied));
+            }
+            return this;
+        }
+
+        Node checkpoint() throws IOException {
+            checkpoints.save(checkpoints.draft(1, applied - 1, state));
+            return this;
+        }
+
+        Mender menderFrom(Node... peers) {
+            List<Mender.Source> sources = Stream.of(peers)
+                    .<Mender.Source>map(
+                            peer -> (name, offset) -> Disk.read(peer.segments.file(name), offset, Mender.CHUNK_BYTES))
+                    .toList();
+            return new Mender(store, segments, () -> sources);
+        }
+
+        Path file(int number) {
+            return segments.file(store.contents().get(number).name());
+        }
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void answersAsAPlainListWouldAcrossCheckpointsAndRestarts(long seed) throws IOException {
+        var random = new SplittableRandom(seed);
+        var node = new Node("a");
+        for (int round = 0; round < 8; round++) {
+            extendHistory(random, 100);
+            node.catchUp();
+            node = random.nextBoolean() ? node.checkpoint() : new Node("a").catchUp();
+            for (int question = 0; question < 40; question++) {
+                long start = Span.sliceOf(random.nextLong(START - 10_000, sealed + 30_000));
+                assertAnswers(
+                        node.store,
+                        new Span(start, start + 5_000L * random.nextInt(1, 60)),
+                        random.nextInt(history.size()) + 1);
+            }
+        }
+        assertThat(node.store.contents()).hasSizeGreaterThan(3);
+    }
+
+    @Test
+    void anEmptyNodeFollowsTheLogWhileItCopiesWhatTheCheckpointNames() throws Exception {
+        var random = new SplittableRandom(4);
+        extendHistory(random, 500);
+        var source = new Node("a").catchUp().checkpoint();
+        new Node("b").checkpoints.install(Files.readAllBytes(source.checkpointFile));
+        extendHistory(random, 200);
+        source.catchUp();
+
+        // The restart must not forget that the files which have since been appended to lack their beginnings.
+        new Node("b").catchUp().checkpoint();
+        var node = new Node("b");
+        node.menderFrom(source).turn();
+
+        assertThat(node.segments.suspectCount()).isZero();
+        for (int i = 0; i < source.store.contents().size(); i++) {
+            assertThat(node.file(i)).hasSameBinaryContentAs(source.file(i));
+        }
+    }
+
+    @Test
+    void aReaderThatMeetsDamageGoesOnOnceASoundCopyIsFound() throws Exception {
+        extendHistory(new SplittableRandom(5), 500);
+        var node = new Node("a").catchUp();
+        var alsoDamaged = new Node("b").catchUp();
+        var sound = new Node("c").catchUp();
+        flipBit(node.file(1), 3_000);
+        flipBit(alsoDamaged.file(1), 60);
+
+        var reading = CompletableFuture.runAsync(() -> assertAnswers(node.store, ALWAYS, history.size()));
+        Mender mender = node.menderFrom(alsoDamaged, sound);
+        while (mender.mended() == 0) {
+            mender.turn();
+        }
+
+        reading.join();
+        assertThat(node.file(1)).hasSameBinaryContentAs(sound.file(1));
+    }
+
+    @Test
+    void everyFlippedBitAndEveryCutIsNoticed() throws IOException {
+        extendHistory(new SplittableRandom(6), 6);
+        var node = new Node("a").catchUp().checkpoint();
+        Segment.Content content = node.store.contents().getFirst();
+        byte[] records = Files.readAllBytes(node.file(0));
+        byte[] checkpoint = Files.readAllBytes(node.checkpointFile);
+        Path copy = folder.resolve("copy");
+
+        for (byte[] damaged : damagedCopies(records)) {
+            Files.write(copy, damaged);
+            assertThatThrownBy(() -> FrameReader.verify(copy, content)).isInstanceOf(CorruptException.class);
+        }
+        for (byte[] damaged : damagedCopies(checkpoint)) {
+            assertThatThrownBy(() -> Checkpoint.decode(damaged, node.store)).isInstanceOf(CorruptException.class);
+        }
+    }
+
+    @Test
+    void expiredFilesGoAtTheNextCheckpointAndNothingThatIsKeptGoesWithThem() throws IOException {
+        extendHistory(new SplittableRandom(7), 800);
+        var node = new Node("a").catchUp().checkpoint();
+        Path oldest = node.file(0);
+        long keepFrom = Span.sliceOf((START + sealed) / 2);
+        history.add(new Command.Seal(sealed += 5_000, keepFrom));
+
+        assertThat(node.catchUp().store.keptFrom()).isEqualTo(keepFrom);
+        assertThat(oldest).as("the last checkpoint still names it").exists();
+        node.checkpoint();
+        assertThat(oldest).doesNotExist();
+        assertAnswers(new Node("a").store, new Span(keepFrom, Long.MAX_VALUE), history.size());
+    }
+
+    private void extendHistory(SplittableRandom random, int count) {
+        for (int i = 0; i < count; i++) {
+            if (history.isEmpty() || random.nextInt(6) == 0) {
+                history.add(new Command.Seal(sealed += 5_000L * random.nextInt(1, 10), 0));
+                continue;
+            }
+            var builder = new BatchBuilder(Schema.CDN);
+            for (int left = random.nextInt(1, 8); left > 0; left--) {
+                long offset = random.nextInt(20) == 0 ? random.nextLong(600_000) : random.nextLong(-2_000, 12_000);
+                builder.add(sealed + offset, "d" + random.nextInt(9), "/", 200, random.nextInt(1_000), 1);
+            }
+            Batch batch = builder.build();
+            history.add(new Command.Save(new SiteLog.Submission(null, batch, List.of(), 0), BatchCodec.encode(batch)));
+            booked.add(new Booked(history.size(), sealed, batch));
+        }
+    }
+
+    private void assertAnswers(Records records, Span span, long through) {
+        var expected = new LinkedHashSet<String>();
+        var slices = new TreeSet<Long>();
+        long late = 0;
+        for (Booked batch : booked) {
+            for (int i = 0; i < batch.batch().size(); i++) {
+                if (span.contains(batch.time(i))) {
+                    slices.add(Span.sliceOf(batch.time(i)));
+                }
+                if (span.contains(batch.time(i)) && batch.position() <= through) {
+                    expected.add(describe(batch));
+                    late += batch.batch().times()[i] < batch.sealedBefore() ? 1 : 0;
+                }
+            }
+        }
+        var found = new ArrayList<String>();
+        records.scan(span, through, batch -> found.add(describe(batch)));
+        assertThat(found).containsExactlyElementsOf(expected);
+        assertThat(records.late(span, through)).isEqualTo(late);
+        assertThat(Arrays.stream(records.slices(span)).boxed().toList()).isEqualTo(List.copyOf(slices));
+    }
+
+    private static String describe(Booked batch) {
+        return batch.position() + " " + batch.sealedBefore() + " " + Arrays.hashCode(BatchCodec.encode(batch.batch()));
+    }
+
+    private static List<byte[]> damagedCopies(byte[] bytes) {
+        var copies = new ArrayList<byte[]>();
+        for (int i = 0; i < bytes.length; i++) {
+            copies.add(Arrays.copyOf(bytes, i));
+            copies.add(bytes.clone());
+            copies.getLast()[i] ^= (byte) (1 << i % 8);
+        }
+        return copies;
+    }
+
+    private static void flipBit(Path file, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[offset] ^= 4;
+        Files.write(file, bytes);
+    }
+}
