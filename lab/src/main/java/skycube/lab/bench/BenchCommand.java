@@ -1,6 +1,8 @@
 package skycube.lab.bench;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import skycube.app.Failure;
 import skycube.app.Subcommand;
 import skycube.app.topology.Topology;
 import skycube.cube.Place;
@@ -19,6 +22,7 @@ import skycube.lab.audit.Audit;
 import skycube.lab.audit.Findings;
 import skycube.lab.audit.PlainPartials;
 import skycube.lab.audit.Truth;
+import skycube.lab.client.Api;
 import skycube.lab.client.Clients;
 import skycube.lab.client.Folders;
 import skycube.lab.client.Standing;
@@ -39,6 +43,12 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
 
     @Option(names = "--out", paramLabel = "DIR", description = "A new folder for logs, seconds.csv and seconds.svg.")
     private @Nullable Path named;
+
+    @Option(
+            names = "--peer",
+            paramLabel = "PROGRAM",
+            description = "Afterwards run this, such as lab/flink/run, on a file of the first site's records.")
+    private @Nullable Path peer;
 
     @Mixin
     private Workload workload = new Workload();
@@ -69,8 +79,10 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
             var figures = new Figures(topology, workload, startMillis, out, findings);
             figures.print(System.out);
             printPlain(clients, queries, workload.steadySpan(startMillis), figures, out);
-            figures.writeSeconds(out.resolve("seconds.csv"));
-            Plot.write(List.of(out.resolve("seconds.csv")), out.resolve("seconds.svg"));
+            figures.writeSeconds(out);
+            if (peer != null) {
+                runPeer(peer, clients, workload.span(startMillis), out.resolve("data/records.ndjson"));
+            }
         } finally {
             Folders.delete(out.resolve("data"));
         }
@@ -88,6 +100,21 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
             }
             cluster.crashes().forEach(crash -> findings.violation("crash", crash));
             return startMillis;
+        }
+    }
+
+    private static void runPeer(Path program, Clients clients, Span span, Path file)
+            throws IOException, InterruptedException {
+        Api node = clients.nodesOf(clients.siteNames().getFirst()).getFirst();
+        try (InputStream records = node.open("/v1/records?from=" + span.start() + "&to=" + span.end())) {
+            Files.copy(records, file);
+        }
+        if (new ProcessBuilder(program.toString(), file.toString())
+                        .inheritIO()
+                        .start()
+                        .waitFor()
+                != 0) {
+            throw new Failure(program + " failed");
         }
     }
 

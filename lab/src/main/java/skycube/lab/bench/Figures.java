@@ -73,13 +73,8 @@ public final class Figures {
                         .sorted()
                         .toArray()[sites.size() / 2]);
         line(out, "hub-link kB per site-minute", perSiteMinute(hubs, Reading::linkBytes));
-        line(out, "raw NDJSON kB per site-minute", perSiteMinute(sites, Reading::rawBytes));
-        Timing.print(out, "receipt", Receipt.latencies(receipts));
         timing.print(out);
-        line(
-                out,
-                "site CPU s per million records",
-                1e3 * growth(sites, Reading::cpuMillis) / growth(sites, Reading::records));
+
         line(
                 out,
                 "cores, busier hub",
@@ -87,12 +82,22 @@ public final class Figures {
                         .mapToDouble(hub -> growth(List.of(hub), Reading::cpuMillis) / steady.length())
                         .max()
                         .orElse(0));
-        line(out, "resident MB, largest site node", peakMegabytes(sites));
+
         line(out, "resident MB, larger hub", peakMegabytes(hubs));
+        // Light sites have no processes and no records to measure.
+        if (growth(sites, Reading::rawBytes) > 0) {
+            Timing.print(out, "receipt", Receipt.latencies(receipts));
+            line(
+                    out,
+                    "site CPU s per million records",
+                    1e3 * growth(sites, Reading::cpuMillis) / growth(sites, Reading::records));
+            line(out, "resident MB, largest site node", peakMegabytes(sites));
+            line(out, "raw NDJSON kB per site-minute", perSiteMinute(sites, Reading::rawBytes));
+        }
     }
 
-    /** For {@link Plot}: the link of the first site that a fault hits, and the worst freshness and bounds of any. */
-    public void writeSeconds(Path file) throws IOException {
+    /** Writes and plots {@code seconds.csv}: the link of the first site that a fault hits, and the worst freshness and bounds of any. */
+    public void writeSeconds(Path folder) throws IOException {
         String site = sites.stream()
                 .filter(any -> faults.stream().anyMatch(fault -> fault.hits(any, false)))
                 .findFirst()
@@ -111,7 +116,7 @@ public final class Figures {
                     second.freshnessMillis() / 1e3,
                     second.width() / 1e2));
         }
-        Files.write(file, lines);
+        Plot.write(List.of(Files.write(folder.resolve("seconds.csv"), lines)), folder.resolve("seconds.svg"));
     }
 
     public static void line(PrintStream out, String what, double value) {

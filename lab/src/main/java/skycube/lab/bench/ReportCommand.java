@@ -3,7 +3,6 @@ package skycube.lab.bench;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,8 +30,7 @@ public final class ReportCommand implements Subcommand, Callable<Integer> {
         }
         var figures = new Figures(topology, run.workload, run.startMillis, run.out, findings);
         figures.print(System.out);
-        figures.writeSeconds(run.out.resolve("seconds.csv"));
-        Plot.write(List.of(run.out.resolve("seconds.csv")), run.out.resolve("seconds.svg"));
+        figures.writeSeconds(run.out);
         Audit.merge(topology.schema(), run.out, run.scratch, findings);
         return findings.print(System.out);
     }

@@ -1,0 +1,206 @@
+package skycube.lab.light;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
+import skycube.cube.Batch;
+import skycube.cube.Partial;
+import skycube.cube.Place;
+import skycube.cube.Range;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.cube.View;
+import skycube.cube.aggregate.Binding;
+import skycube.cube.aggregate.Splitter;
+import skycube.cube.aggregate.Tally;
+import skycube.lab.load.Feed;
+import skycube.lab.load.Receipt;
+import skycube.site.Cube;
+
+/**
+ * A cube that plays a {@link Reel}. Its imagined log has one batch a second: position {@code p} is saved at second
+ * {@code p} since the epoch, and holds the second before. A flood comes on top of the usual traffic.
+ */
+final class LightCube implements Cube, Feed {
+    private static final long LATENESS_MILLIS = 2_000;
+
+    private final Reel reel;
+    private final Place place;
+    private final Executor loader;
+    private final NavigableMap<Long, Double> floodFromSecond = new ConcurrentSkipListMap<>(Map.of(0L, 0.0));
+    private final Map<View, Kept> kept = new HashMap<>();
+    private volatile Span traffic = new Span(0, 0);
+    private long position = currentPosition();
+    private boolean isCutting;
+
+    private record Kept(long id, Reel.Track track) {}
+
+    LightCube(Reel reel, Place place, Executor loader) {
+        this.reel = reel;
+        this.place = place;
+        this.loader = loader;
+    }
+
+    /** Gives the site records in that span, which must lie ahead, and returns the receipts that they will earn. */
+    List<Receipt> play(Span span) {
+        traffic = span;
+        return seconds(span, Long.MAX_VALUE)
+                .mapToObj(second -> {
+                    long end = 1000 * (second + 1);
+                    return new Receipt(second + 1, end - 1000, end, end, end, 0, reel.recordsPerSecond(), 0);
+                })
+                .toList();
+    }
+
+    @Override
+    public void flood(double share) {
+        floodFromSecond.put(currentPosition() + 1, share);
+    }
+
+    @Override
+    public long savedRecords() {
+        return seconds(traffic, currentPosition()).count() * reel.recordsPerSecond();
+    }
+
+    @Override
+    public long savedBytes() {
+        return 0;
+    }
+
+    @Override
+    public void keep(Set<View> views) {
+        kept.keySet().retainAll(views);
+        views.forEach(view -> kept.computeIfAbsent(view, _ -> new Kept(view.id(), track(view))));
+    }
+
+    @Override
+    public Cut cut() {
+        long before = position;
+        position = Math.max(position, currentPosition());
+        List<Reel.Track> tracks =
+                kept.values().stream().map(Kept::track).distinct().toList();
+        var byTrack = new HashMap<Reel.Track, SortedMap<Long, Partial>>();
+        tracks.forEach(track -> byTrack.put(track, new TreeMap<>()));
+        for (long slice = Span.sliceOf(1000 * before);
+                isCutting && slice < 1000 * position;
+                slice += Span.SLICE_MILLIS) {
+            long[] seconds = seconds(new Span(slice, slice + Span.SLICE_MILLIS), position)
+                    .filter(second -> second >= before)
+                    .toArray();
+            List<Partial> totals = seconds.length == 0 ? List.of() : total(tracks, seconds);
+            for (int index = 0; index < totals.size(); index++) {
+                if (totals.get(index).size() > 0) {
+                    requireNonNull(byTrack.get(tracks.get(index))).put(slice, totals.get(index));
+                }
+            }
+        }
+        isCutting = true;
+        var increments = new TreeMap<Long, SortedMap<Long, Partial>>();
+        kept.values().forEach(view -> increments.put(view.id(), byTrack.get(view.track())));
+        return new Cut(position, sealedBefore(), increments);
+    }
+
+    @Override
+    public void stopCutting() {
+        isCutting = false;
+    }
+
+    @Override
+    public CompletableFuture<Partial> load(View view, Span span) {
+        long[] seconds = seconds(span, position).toArray();
+        return CompletableFuture.supplyAsync(
+                () -> total(List.of(track(view)), seconds).getFirst(), loader);
+    }
+
+    @Override
+    public CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges) {
+        long[] seconds = seconds(span, position).toArray();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Reel.Track track = track(view);
+                    var splitter = new Splitter(ranges);
+                    for (long second : seconds) {
+                        Optional.ofNullable(track.values()[Reel.pick(place.site(), second)])
+                                .ifPresent(splitter::add);
+                        flood(second)
+                                .flatMap(batch -> Reel.tally(Reel.aggregator(List.of(track)), batch)
+                                        .getFirst())
+                                .ifPresent(tally -> splitter.add(tally.toChunk().values()));
+                    }
+                    return splitter.splits();
+                },
+                loader);
+    }
+
+    @Override
+    public long[] openSlices() {
+        return seconds(new Span(sealedBefore(), traffic.end()), position)
+                .map(second -> Span.sliceOf(1000 * second))
+                .distinct()
+                .toArray();
+    }
+
+    @Override
+    public long sealPosition(long millis) {
+        return (millis + LATENESS_MILLIS) / 1000;
+    }
+
+    @Override
+    public long late(Span span) {
+        return 0;
+    }
+
+    private List<Partial> total(List<Reel.Track> tracks, long[] seconds) {
+        List<Partial> totals = tracks.stream()
+                .map(track -> Partial.empty(track.view().shape()))
+                .toList();
+        for (long second : seconds) {
+            List<Optional<Tally>> flood = flood(second)
+                    .map(batch -> Reel.tally(Reel.aggregator(tracks), batch))
+                    .orElse(List.of());
+            for (int index = 0; index < tracks.size(); index++) {
+                Partial total = totals.get(index);
+                total.addAll(tracks.get(index).partials()[Reel.pick(place.site(), second)]);
+                if (!flood.isEmpty()) {
+                    flood.get(index).ifPresent(tally -> total.addAll(tally.partial()));
+                }
+            }
+        }
+        return totals;
+    }
+
+    private Optional<Batch> flood(long second) {
+        double share = requireNonNull(floodFromSecond.floorEntry(second)).getValue();
+        return share > 0 ? Optional.of(reel.flood(place.site(), second, share)) : Optional.empty();
+    }
+
+    /** Those of the span that have records as of a position. */
+    private LongStream seconds(Span span, long through) {
+        return LongStream.range(
+                Math.max(span.start(), traffic.start()) / 1000,
+                Math.min(Math.min(span.end(), traffic.end()) / 1000, through));
+    }
+
+    private Reel.Track track(View view) {
+        return reel.track(Binding.bind(view, place));
+    }
+
+    private long sealedBefore() {
+        return Span.sliceOf(1000 * position - LATENESS_MILLIS);
+    }
+
+    private static long currentPosition() {
+        return System.currentTimeMillis() / 1000;
+    }
+}

@@ -1,0 +1,120 @@
+package skycube.lab.light;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import skycube.app.Node;
+import skycube.app.link.LinkLoop;
+import skycube.app.security.Identity;
+import skycube.app.topology.Topology;
+import skycube.cube.Demand;
+import skycube.cube.Place;
+import skycube.cube.aggregate.Binding;
+import skycube.hub.Demands;
+import skycube.lab.traffic.Query;
+import skycube.site.CatalogKeeper;
+import skycube.site.uplink.Uplink;
+import skycube.sql.Plan;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
+import skycube.wire.FrameCodec;
+import skycube.wire.Layout;
+
+/** The uplinks of all a topology's sites, each on its own thread as in a real leader, with what they can share. */
+final class LightSites implements AutoCloseable {
+    private static final long UPLINK_MEMORY_BYTES = 256 << 20;
+
+    private final Topology topology;
+    private final Reel reel;
+    private final ExecutorService loader = Executors.newWorkStealingPool();
+    private final Map<String, Plan> plans = new ConcurrentHashMap<>();
+    private final Map<Definition, Optional<Demand>> demands = new ConcurrentHashMap<>();
+    private final List<LinkLoop> loops = new ArrayList<>();
+
+    LightSites(Topology topology, Reel reel) {
+        this.topology = topology;
+        this.reel = reel;
+    }
+
+    /** Totals the reel for these queries ahead of time, so that no uplink waits for it. */
+    void prepare(List<Query> queries) {
+        reel.prepare(queries.stream()
+                .map(query -> plan(query.sql()))
+                .distinct()
+                .flatMap(plan -> topology.layout().sites().stream()
+                        .map(Layout.Site::place)
+                        .filter(plan::covers)
+                        .map(place -> Binding.bind(plan.view(), place)))
+                .toList());
+    }
+
+    /** Starts a site's uplink under the name of its first node. */
+    LightCube start(Topology.Site site, Path data) {
+        String name = site.nodes().getFirst().name();
+        Place place = site.layout().place();
+        var cube = new LightCube(reel, place, loader);
+        var loop = new LinkLoop();
+        loops.add(loop);
+        loop.start(new Uplink(new Uplink.Parts(
+                topology.layout(),
+                site.layout(),
+                cube,
+                new Keeper(cube, place),
+                definition -> demand(definition, place),
+                () -> OptionalLong.of(1),
+                Node.open(topology, Identity.Role.SITE, name, data.resolve(name), null)
+                        .dialer(loop),
+                FrameCodec.STANDARD,
+                new SecureRandom(),
+                UPLINK_MEMORY_BYTES)));
+        return cube;
+    }
+
+    @Override
+    public void close() {
+        loops.forEach(LinkLoop::close);
+    }
+
+    private Plan plan(String sql) {
+        return plans.computeIfAbsent(sql, _ -> Plan.compile(topology.schema(), sql));
+    }
+
+    private Optional<Demand> demand(Definition definition, Place place) {
+        return plan(definition.sql()).covers(place)
+                ? demands.computeIfAbsent(definition, _ -> Demands.of(definition, topology.schema(), place))
+                : Optional.empty();
+    }
+
+    private final class Keeper implements CatalogKeeper {
+        private final LightCube cube;
+        private final Place place;
+        private Catalog catalog = Catalog.EMPTY;
+
+        Keeper(LightCube cube, Place place) {
+            this.cube = cube;
+            this.place = place;
+        }
+
+        @Override
+        public Catalog catalog() {
+            return catalog;
+        }
+
+        @Override
+        public void remember(List<Definition> definitions) {
+            catalog = catalog.with(definitions);
+            cube.keep(catalog.live().stream()
+                    .flatMap(definition -> demand(definition, place).stream())
+                    .map(Demand::view)
+                    .collect(Collectors.toSet()));
+        }
+    }
+}
