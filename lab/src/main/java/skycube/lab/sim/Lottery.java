@@ -1,0 +1,190 @@
+package skycube.lab.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import skycube.lab.sim.Fault.Kind;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.judge.Where;
+import skycube.lab.sim.world.Timeline;
+
+/** Draws a scenario from a seed. Each uses only some kinds of fault, so that those meet one another often. */
+final class Lottery {
+    private static final int FIRST_FAULT_MILLIS = 5_000;
+    private static final int LAST_FAULT_MILLIS = 80_000;
+    private static final int LONG_OUTAGE_MILLIS = 30 * 60_000;
+
+    private static final List<Where> WHERES = List.of(
+            Where.records("status >= 500", hit -> hit.status() >= 500),
+            Where.records("path LIKE '/video/%'", hit -> hit.section().equals("/video")),
+            Where.records("domain = 'd0.c0.example'", hit -> hit.domain().equals("d0.c0.example")),
+            Where.records(
+                    "domain IN ('d1.c0.example', 'd4.c1.example', 'none')",
+                    hit -> List.of("d1.c0.example", "d4.c1.example").contains(hit.domain())),
+            Where.records(
+                    "site = 's0' OR status = 404", hit -> hit.place().site().equals("s0") || hit.status() == 404),
+            Where.places("region = 'r0'", place -> place.region().equals("r0")),
+            Where.places("site <> 's0'", place -> !place.site().equals("s0")));
+
+    private final long seed;
+    private final SplittableRandom random;
+    private final int sites;
+
+    Lottery(long seed) {
+        this.seed = seed;
+        this.random = new SplittableRandom(~seed);
+        this.sites = random.nextInt(2, 5);
+    }
+
+    Scenario scenario() {
+        boolean longOutage = random.nextInt(50) == 0;
+        var load = new Load(
+                longOutage ? 2 : one(1, 10, 20, 40),
+                one(3, 30, 300, 5_000),
+                one(0.0, 0.6, 1.1, 1.1),
+                random.nextInt(4) == 0);
+        var queries = new ArrayList<StandingQuery>();
+        for (int left = random.nextInt(1, longOutage ? 4 : 6); left > 0; left--) {
+            queries.add(standing(
+                    queries.isEmpty() || random.nextInt(3) > 0
+                            ? question(plain())
+                            : sibling(queries.getLast().question()),
+                    queries.isEmpty()));
+        }
+        return new Scenario(seed, sites, load, one(1 << 14, 1 << 18, 64 << 20), queries, faults(longOutage));
+    }
+
+    private Question plain() {
+        List<Value> common = List.of(Value.HITS, Value.HITS, Value.TOTAL_BYTES, Value.ERROR_RATE);
+        Value[] values = Stream.generate(() -> random.nextBoolean() ? one(common) : one(Value.values()))
+                .limit(random.nextInt(1, 4))
+                .distinct()
+                .toArray(Value[]::new);
+        String keys = one(
+                "domain",
+                "domain",
+                "domain",
+                "domain",
+                "",
+                "region",
+                "site",
+                "status",
+                "path",
+                "parent_domain",
+                "domain status",
+                "section site",
+                "region domain",
+                "path domain");
+        return Question.by(keys, values).where(random.nextInt(3) == 0 ? one(WHERES) : Where.ALL);
+    }
+
+    /** Another query that shares the view. */
+    private Question sibling(Question other) {
+        return question(
+                Question.by(String.join(" ", other.keys()), other.values().toArray(Value[]::new))
+                        .where(other.where()));
+    }
+
+    private Question question(Question plain) {
+        double least = switch (plain.values().getFirst()) {
+            case HITS, ERRORS, MARGIN -> one(2, 5, 30);
+            case ERROR_RATE -> one(0.25, 0.5);
+            default -> one(3_000, 5_001, 50_000);
+        };
+        Question question = random.nextInt(4) == 0 ? plain.havingAtLeast(least) : plain;
+        return random.nextBoolean()
+                ? question
+                : question.first(
+                        one(1, 3, 10, 100),
+                        one(
+                                Question.Order.DESC,
+                                Question.Order.DESC,
+                                Question.Order.DESC,
+                                Question.Order.ASC,
+                                Question.Order.BY_KEY));
+    }
+
+    private StandingQuery standing(Question question, boolean isFirst) {
+        long slide = one(5_000, 10_000, 10_000, 20_000, 30_000);
+        long window = slide * (slide > 10_000 ? 1 : one(1, 1, 1, 2, 3));
+        long putAt = Timeline.EPOCH + (isFirst || random.nextBoolean() ? 0 : random.nextInt(LAST_FAULT_MILLIS));
+        var since = random.nextInt(5) == 0 ? OptionalLong.of(putAt - random.nextInt(40_000)) : OptionalLong.empty();
+        var deleteAt = !isFirst && random.nextInt(4) == 0
+                ? OptionalLong.of(putAt + random.nextInt(50_000))
+                : OptionalLong.empty();
+        return new StandingQuery(
+                question,
+                window,
+                slide,
+                one(1_000, 5_000, 5_000, 10_000),
+                random.nextInt(3) == 0,
+                putAt,
+                since,
+                deleteAt,
+                random.nextBoolean());
+    }
+
+    private List<Fault> faults(boolean longOutage) {
+        var faults = new ArrayList<Fault>();
+        if (longOutage) {
+            faults.add(fault(Kind.OUTAGE, random.nextInt(sites), start(), LONG_OUTAGE_MILLIS));
+        }
+        List<Kind> kinds = Stream.generate(() -> random.nextInt(5) == 0 ? Kind.STARVE : one(Kind.values()))
+                .limit(random.nextInt(1, 7))
+                .toList();
+        for (int left = random.nextInt(11); left > 0; left--) {
+            Kind kind = one(kinds);
+            // Half of a long outage's companions strike around its end, while the site backfills.
+            long from = start() + (longOutage && random.nextBoolean() ? LONG_OUTAGE_MILLIS : 0);
+            Fault fault = fault(
+                    kind,
+                    random.nextInt(kind.part().isOfSite() ? sites : 2),
+                    from,
+                    kind == Kind.RESET ? 1 : 200 + random.nextInt(one(3_000, 20_000, 45_000)));
+            Stream.concat(Stream.of(fault), companion(fault).stream()).forEach(next -> {
+                if (faults.stream().noneMatch(next::clashesWith)) {
+                    faults.add(next);
+                }
+            });
+        }
+        return faults;
+    }
+
+    /** Pairs that are worse together, and that chance alone would seldom bring about. */
+    private Optional<Fault> companion(Fault fault) {
+        long millis = fault.to() - fault.from();
+        return Optional.of(fault).filter(_ -> random.nextBoolean()).map(_ -> switch (fault.kind()) {
+            case STARVE, SQUEEZE -> fault(Kind.FLOOD, fault.target(), fault.from(), millis);
+            case WIPE_HUB -> fault(Kind.WIPE_HUB, 1 - fault.target(), fault.from(), millis);
+            default -> null;
+        });
+    }
+
+    private Fault fault(Kind kind, int target, long from, long millis) {
+        int amount = switch (kind) {
+            case STARVE, STARVE_HUB_LINK -> one(200, 500, 2_000, 10_000);
+            case FLOOD -> one(20, 50, 200);
+            case NODE_CLOCK, HUB_CLOCK -> one(-1, 1) * one(3_000, 40_000, 300_000);
+            case ROLL_BACK_HUB -> random.nextInt(1_000, 40_000);
+            default -> 0;
+        };
+        return new Fault(kind, target, from, from + millis, amount);
+    }
+
+    private long start() {
+        return Timeline.EPOCH + random.nextInt(FIRST_FAULT_MILLIS, LAST_FAULT_MILLIS);
+    }
+
+    @SafeVarargs
+    private <T> T one(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    private <T> T one(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

@@ -1,0 +1,30 @@
+package skycube.lab.sim;
+
+import java.util.List;
+import java.util.Optional;
+import skycube.lab.sim.judge.Violation;
+import skycube.lab.sim.world.Timeline;
+
+/**
+ * How a simulation went.
+ *
+ * @param violation the first broken promise, which ended it at {@code endedAt}
+ * @param digest equal for two runs in which the same messages were sent and the same answers read, at the same times
+ * @param backfillMillis from the mending of the last fault until every window that had ended by then was final at both hubs
+ * @param uplinkBytes by site
+ */
+public record Outcome(
+        Scenario scenario,
+        Optional<Violation> violation,
+        long endedAt,
+        long digest,
+        long answers,
+        long degradedAnswers,
+        long backfillMillis,
+        List<Long> uplinkBytes) {
+    /** The broken promise, with all that it takes to understand the run. */
+    public Optional<String> report() {
+        return violation.map(broken -> "%s at %s: %s\n  %s"
+                .formatted(broken.promise(), Timeline.format(endedAt), broken.getMessage(), scenario));
+    }
+}

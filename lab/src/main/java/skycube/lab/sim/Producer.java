@@ -1,0 +1,113 @@
+package skycube.lab.sim;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Batch;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.lab.sim.judge.History;
+import skycube.lab.sim.judge.Hit;
+import skycube.lab.sim.judge.Promise;
+import skycube.lab.sim.world.SimulatedSite;
+import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.World;
+import skycube.site.SiteLog;
+
+/**
+ * A site's edge servers. One named producer sends its batches in order, and again if it hears no reply. Now and then a
+ * stranger sends a few records from the past or the future.
+ */
+final class Producer {
+    private static final long BATCH_MILLIS = 500;
+
+    private final Timeline timeline;
+    private final SplittableRandom random;
+    private final Load load;
+    private final History history;
+    private final Place place;
+    private final ArrayDeque<List<Hit>> backlog = new ArrayDeque<>();
+    private long sequence;
+    /** The receipt for the oldest batch, if it was saved but the reply was lost. */
+    private SiteLog.@Nullable Receipt unheard;
+
+    private int floodPerSecond;
+
+    Producer(World world, SimulatedSite site, Load load) {
+        this.timeline = world.timeline();
+        this.random = world.random();
+        this.load = load;
+        this.history = new History(site);
+        this.place = site.layout().place();
+        // The site has no seal, and so takes no records, before its first election.
+        timeline.after(1_000 + random.nextInt(500), () -> timeline.every(BATCH_MILLIS, this::produce));
+    }
+
+    History history() {
+        return history;
+    }
+
+    void setFlood(int recordsPerSecond) {
+        floodPerSecond = recordsPerSecond;
+    }
+
+    private void produce() {
+        var hits = new ArrayList<Hit>();
+        LongSupplier time = () -> timeline.now() - random.nextLong(BATCH_MILLIS);
+        IntStream.range(0, count(load.recordsPerSecond()))
+                .forEach(_ -> hits.add(load.hit(time.getAsLong(), place, random)));
+        IntStream.range(0, count(floodPerSecond))
+                .forEach(_ -> hits.add(load.floodHit(time.getAsLong(), place, random)));
+        if (!hits.isEmpty() && backlog.add(hits) && backlog.size() == 1) {
+            send();
+        }
+        if (random.nextInt(40) == 0) {
+            List<Hit> strays = random.longs(3, -60_000, 40_000)
+                    .mapToObj(off -> load.hit(timeline.now() + off, place, random))
+                    .toList();
+            history.site().save(null, batch(strays)).ifPresent(receipt -> history.add(receipt, strays, timeline.now()));
+        }
+    }
+
+    private int count(int perSecond) {
+        return (int) (perSecond * BATCH_MILLIS / 1e3 + random.nextDouble());
+    }
+
+    private void send() {
+        List<Hit> hits = backlog.element();
+        var receipt = history.site().save(new SiteLog.Sender("edge", sequence, sequence), batch(hits));
+        receipt.ifPresent(it -> onSaved(it, hits));
+        if (receipt.isEmpty() || random.nextInt(100) == 0) {
+            timeline.after(random.nextInt(receipt.isEmpty() ? 10_000 : 1_000), this::send);
+            return;
+        }
+        unheard = null;
+        sequence++;
+        backlog.remove();
+        if (!backlog.isEmpty()) {
+            timeline.after(random.nextInt(50), this::send);
+        }
+    }
+
+    private void onSaved(SiteLog.Receipt receipt, List<Hit> hits) {
+        if (unheard == null) {
+            history.add(receipt, hits, timeline.now());
+            unheard = receipt;
+        }
+        Promise.RECORDS_COUNT_ONCE.require(
+                receipt.equals(unheard), "%s gave %s, then %s", place.site(), unheard, receipt);
+        Promise.PUNCTUAL_RECORDS_ARE_NOT_LATE.require(receipt.late() == 0, "%s gave %s", place.site(), receipt);
+    }
+
+    private static Batch batch(List<Hit> hits) {
+        var builder = new BatchBuilder(Schema.CDN);
+        hits.forEach(
+                hit -> builder.add(hit.time(), hit.domain(), hit.path(), hit.status(), hit.bytes(), hit.latency()));
+        return builder.build();
+    }
+}

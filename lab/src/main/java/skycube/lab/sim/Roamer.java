@@ -1,0 +1,84 @@
+package skycube.lab.sim;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.judge.Promise;
+import skycube.lab.sim.judge.Revision;
+import skycube.lab.sim.world.World;
+
+/** A client that follows one window at a time, changes hub after every answer, and passes {@code after}. */
+final class Roamer {
+    private static final long AFTER_MILLIS = 15_000;
+
+    private final Watched watched;
+    private final World world;
+    private final SplittableRandom random;
+    private @Nullable Span window;
+    private @Nullable Revision seen;
+    private int hub;
+    /** When it first asked this hub. */
+    private long askingSince;
+
+    private int requests;
+
+    Roamer(Watched watched) {
+        this.watched = watched;
+        this.world = watched.simulation().world();
+        this.random = world.random();
+    }
+
+    void act() {
+        if (window == null || (seen == null && random.nextInt(10) == 0)) {
+            List<Span> windows = watched.windows().toList();
+            window = windows.isEmpty()
+                    ? null
+                    : windows.get(windows.size() - 1 - random.nextInt(Math.min(3, windows.size())));
+            moveOn(null);
+        }
+        if (window instanceof Span asked) {
+            requireAnswerInTime(asked);
+            world.hubs().get(hub).serving().ifPresent(serving -> ask(serving, asked));
+        }
+    }
+
+    private void ask(Hub serving, Span asked) {
+        int request = requests;
+        String after = seen == null ? null : world.seams().after(seen.answer().revision());
+        var reply = serving.answer(
+                watched.definition().name(),
+                asked.start(),
+                after,
+                world.hubs().get(hub).machine().now());
+        watched.simulation().whenDone(reply, lookup -> {
+            if (request == requests && lookup instanceof Hub.Found(Answer answer)) {
+                boolean wasFinal = seen != null && seen.answer().isFinal();
+                moveOn(watched.check(answer, hub, seen));
+                window = wasFinal || random.nextInt(15) == 0 ? null : asked;
+            }
+        });
+    }
+
+    private void moveOn(@Nullable Revision revision) {
+        seen = revision;
+        hub = 1 - hub;
+        askingSince = watched.now();
+        requests++;
+    }
+
+    /** It asks once a second, starting a second from {@link #askingSince}, and this runs a second after it last asked. */
+    private void requireAnswerInTime(Span asked) {
+        long now = watched.now();
+        long since = now - AFTER_MILLIS - 2_000;
+        Excuses excuses = watched.simulation().excuses();
+        boolean overdue = seen != null
+                && askingSince < since
+                && excuses.hasRoom(since, now)
+                && watched.sites().allMatch(site -> excuses.mustReach(site, hub, since, now));
+        Promise.AFTER_IS_ANSWERED.require(
+                !overdue, "%s has nothing after %s", watched.describe(asked, hub), Deadlines.summary(seen));
+    }
+}

@@ -1,0 +1,139 @@
+package skycube.lab.sim;
+
+import java.util.List;
+import skycube.lab.sim.world.Bottleneck;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Machine;
+import skycube.lab.sim.world.Network;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.SimulatedSite;
+import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.World;
+
+/** Makes faults happen, and mends them on time. */
+final class Saboteur {
+    private final World world;
+    private final Network network;
+    private final List<Producer> producers;
+    private final Runnable onDiskLost;
+
+    Saboteur(World world, List<Producer> producers, Runnable onDiskLost) {
+        this.world = world;
+        this.network = world.network();
+        this.producers = producers;
+        this.onDiskLost = onDiskLost;
+    }
+
+    void schedule(Fault fault) {
+        Timeline timeline = world.timeline();
+        if (fault.kind() == Fault.Kind.ROLL_BACK_HUB) {
+            timeline.at(fault.from() - fault.amount(), () -> {
+                Disk old = hub(fault).copyOfDisk();
+                timeline.at(fault.from(), () -> timeline.at(fault.to(), loseDisk(hub(fault), old)));
+            });
+        } else {
+            timeline.at(fault.from(), () -> timeline.at(fault.to(), begin(fault)));
+        }
+    }
+
+    /** Returns what mends it. */
+    private Runnable begin(Fault fault) {
+        List<String> hubs = world.layout().hubs();
+        long tenth = Bottleneck.USUAL_BYTES_PER_SECOND / 10;
+        return switch (fault.kind()) {
+            case SQUEEZE -> slow(name(fault), hubs.getFirst(), tenth);
+            case STARVE -> slow(name(fault), hubs.getFirst(), fault.amount());
+            case FLOOD -> flood(producers.get(fault.target()), fault.amount());
+            case OUTAGE -> cut(name(fault), hubs);
+            case CUT_FROM_HOME -> cut(name(fault), List.of(site(fault).layout().home()));
+            case RESET -> reset(name(fault));
+            case KILL_LEADER -> kill(List.of(leader(fault)));
+            case PAUSE_LEADER -> pause(leader(fault).machine());
+            case ISOLATE_LEADER -> isolate(leader(fault));
+            case KILL_FOLLOWER ->
+                kill(site(fault).nodes().stream()
+                        .filter(node -> node != leader(fault))
+                        .limit(1)
+                        .toList());
+            case KILL_SITE -> kill(site(fault).nodes());
+            // Always the same node, since a site is only promised to withstand one wrong clock.
+            case NODE_CLOCK -> skew(site(fault).nodes().getFirst().machine(), fault.amount());
+            case KILL_HUB -> kill(hub(fault));
+            case PAUSE_HUB -> pause(hub(fault).machine());
+            case WIPE_HUB, ROLL_BACK_HUB -> loseDisk(hub(fault), new Disk());
+            case HUB_CLOCK -> skew(hub(fault).machine(), fault.amount());
+            case SQUEEZE_HUB_LINK -> slow(hubs.getFirst(), hubs.getLast(), tenth);
+            case STARVE_HUB_LINK -> slow(hubs.getFirst(), hubs.getLast(), fault.amount());
+            case CUT_HUB_LINK -> cut(hubs.getFirst(), List.of(hubs.getLast()));
+        };
+    }
+
+    private Runnable slow(String one, String other, long bytesPerSecond) {
+        network.setRate(one, other, bytesPerSecond);
+        return () -> network.setRate(one, other, Bottleneck.USUAL_BYTES_PER_SECOND);
+    }
+
+    private Runnable cut(String one, List<String> others) {
+        others.forEach(other -> network.cut(one, other));
+        return () -> others.forEach(other -> network.mend(one, other));
+    }
+
+    private Runnable reset(String site) {
+        network.reset(site);
+        return () -> {};
+    }
+
+    private Runnable loseDisk(SimulatedHub hub, Disk replacement) {
+        Runnable restart = kill(hub);
+        hub.replaceDisk(replacement);
+        onDiskLost.run();
+        return restart;
+    }
+
+    private static Runnable flood(Producer producer, int recordsPerSecond) {
+        producer.setFlood(recordsPerSecond);
+        return () -> producer.setFlood(0);
+    }
+
+    private static Runnable kill(SimulatedHub hub) {
+        hub.kill();
+        return hub::start;
+    }
+
+    private static Runnable kill(List<SimulatedNode> nodes) {
+        nodes.forEach(SimulatedNode::kill);
+        return () -> nodes.forEach(SimulatedNode::start);
+    }
+
+    private static Runnable isolate(SimulatedNode node) {
+        node.setIsolated(true);
+        return () -> node.setIsolated(false);
+    }
+
+    private static Runnable pause(Machine machine) {
+        machine.pause();
+        return machine::resume;
+    }
+
+    private static Runnable skew(Machine machine, long millis) {
+        machine.setClockOff(millis);
+        return () -> machine.setClockOff(0);
+    }
+
+    private SimulatedNode leader(Fault fault) {
+        return site(fault).leader().orElse(site(fault).nodes().getFirst());
+    }
+
+    private String name(Fault fault) {
+        return site(fault).layout().name();
+    }
+
+    private SimulatedSite site(Fault fault) {
+        return world.sites().get(fault.target());
+    }
+
+    private SimulatedHub hub(Fault fault) {
+        return world.hubs().get(fault.target());
+    }
+}

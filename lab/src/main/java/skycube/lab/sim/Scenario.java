@@ -1,0 +1,65 @@
+package skycube.lab.sim;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.lab.sim.world.Timeline;
+import skycube.wire.Layout;
+
+/**
+ * All that is decided before a simulation runs. Its queries are named q0, q1 and so on, and its sites s0, s1.
+ *
+ * @param seed for the records, and for every delay and coin toss on the way
+ * @param memoryBytes for each cube, uplink and hub
+ */
+public record Scenario(
+        long seed, int sites, Load load, long memoryBytes, List<StandingQuery> queries, List<Fault> faults) {
+    /** The scenario that a seed stands for. */
+    public static Scenario of(long seed) {
+        return new Lottery(seed).scenario();
+    }
+
+    /** Three sites to which nothing happens. */
+    public static Scenario calm(Load load, StandingQuery... queries) {
+        return new Scenario(0, 3, load, 64 << 20, List.of(queries), List.of());
+    }
+
+    public Scenario with(Fault.Kind kind, int target, int fromSecond, int seconds, int amount) {
+        long from = Timeline.EPOCH + 1_000L * fromSecond;
+        var fault = new Fault(kind, target, from, from + 1_000L * seconds, amount);
+        return new Scenario(
+                seed,
+                sites,
+                load,
+                memoryBytes,
+                queries,
+                Stream.concat(faults.stream(), Stream.of(fault)).toList());
+    }
+
+    Layout layout() {
+        List<String> hubs = List.of("east", "west");
+        return new Layout(
+                Schema.CDN,
+                hubs,
+                IntStream.range(0, sites)
+                        .mapToObj(site -> new Layout.Site(new Place("s" + site, "r" + site / 2), hubs.get(site % 2)))
+                        .toList());
+    }
+
+    @Override
+    public String toString() {
+        return Stream.of(
+                        Stream.of(
+                                "seed " + seed + ": " + sites + " sites, " + memoryBytes + " bytes of memory, " + load),
+                        IntStream.range(0, queries.size()).mapToObj(i -> "q" + i + ": " + queries.get(i)),
+                        faults.stream()
+                                .sorted(Comparator.comparingLong(Fault::from))
+                                .map(Fault::toString))
+                .flatMap(lines -> lines)
+                .collect(Collectors.joining("\n  "));
+    }
+}

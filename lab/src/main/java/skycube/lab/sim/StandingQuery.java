@@ -1,0 +1,62 @@
+package skycube.lab.sim;
+
+import java.util.OptionalLong;
+import skycube.hub.Hub;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.world.Timeline;
+
+/**
+ * A query, and what its operator does with it.
+ *
+ * @param putAt like {@code deleteAt} and {@code since}, a wall time
+ * @param streamed whether it is read as a stream rather than polled
+ */
+public record StandingQuery(
+        Question question,
+        long windowMillis,
+        long slideMillis,
+        long refreshMillis,
+        boolean bounded,
+        long putAt,
+        OptionalLong since,
+        OptionalLong deleteAt,
+        boolean streamed) {
+    /** Put at the start, kept to the end, and read as a stream. */
+    public static StandingQuery of(Question question, int windowSeconds) {
+        return new StandingQuery(
+                question,
+                windowSeconds * 1_000L,
+                windowSeconds * 1_000L,
+                5_000,
+                false,
+                Timeline.EPOCH,
+                OptionalLong.empty(),
+                OptionalLong.empty(),
+                true);
+    }
+
+    public StandingQuery asBounded() {
+        return new StandingQuery(
+                question, windowMillis, slideMillis, refreshMillis, true, putAt, since, deleteAt, streamed);
+    }
+
+    Hub.Request request(String name) {
+        return new Hub.Request(
+                name, question.sql(), windowMillis, slideMillis, refreshMillis, bounded, since, "simulator");
+    }
+
+    @Override
+    public String toString() {
+        return "%s; window %d s, slide %d s, refresh %d s%s; %s; put at %s%s%s"
+                .formatted(
+                        question.sql(),
+                        windowMillis / 1_000,
+                        slideMillis / 1_000,
+                        refreshMillis / 1_000,
+                        bounded ? ", bounded" : "",
+                        streamed ? "streamed" : "polled",
+                        Timeline.format(putAt),
+                        since.isEmpty() ? "" : " since " + Timeline.format(since.getAsLong()),
+                        deleteAt.isEmpty() ? "" : ", deleted at " + Timeline.format(deleteAt.getAsLong()));
+    }
+}

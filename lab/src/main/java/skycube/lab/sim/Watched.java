@@ -1,0 +1,55 @@
+package skycube.lab.sim;
+
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.lab.sim.judge.Oracle;
+import skycube.lab.sim.judge.Revision;
+import skycube.lab.sim.judge.Violation;
+import skycube.lab.sim.world.Timeline;
+import skycube.wire.Definition;
+
+/** An acknowledged query, as its readers know it. */
+record Watched(Simulation simulation, StandingQuery query, Definition definition, Oracle oracle, long acknowledgedAt) {
+    /** From this far into a window, its bounds must be of use. */
+    private static final long WARM_UP_MILLIS = 15_000;
+
+    long now() {
+        return simulation.world().timeline().now();
+    }
+
+    /** Those that have begun, up to the last that the simulation waits for. */
+    Stream<Span> windows() {
+        return definition.windows().begunBy(Math.min(now(), simulation.horizon()));
+    }
+
+    /** The numbers of the sites that it concerns. */
+    IntStream sites() {
+        return oracle.sites().stream().mapToInt(simulation.histories()::indexOf);
+    }
+
+    Revision check(Answer answer, int hub, @Nullable Revision earlier) {
+        Span window = answer.window();
+        boolean mustBeOfUse = simulation.isSkewed()
+                && acknowledgedAt + WARM_UP_MILLIS <= window.start()
+                && window.start() + WARM_UP_MILLIS <= now()
+                && sites().allMatch(site -> simulation.excuses().mustReach(site, hub, window.start(), now()));
+        try {
+            Revision revision = oracle.check(answer, mustBeOfUse);
+            if (earlier != null) {
+                revision.requireNoRegressFrom(earlier);
+            }
+            simulation.onChecked(definition.name(), answer);
+            return revision;
+        } catch (Violation violation) {
+            throw violation.in(describe(window, hub) + " " + answer.sites());
+        }
+    }
+
+    String describe(Span window, int hub) {
+        return definition.name() + " from " + Timeline.format(window.start()) + " at "
+                + simulation.world().hubs().get(hub).name();
+    }
+}

@@ -1,0 +1,149 @@
+package skycube.lab.sim.judge;
+
+import static skycube.lab.sim.judge.Promise.BOUNDS_HOLD;
+import static skycube.lab.sim.judge.Promise.COVERAGE_IS_HONEST;
+import static skycube.lab.sim.judge.Promise.EXACT_IS_THE_TRUTH;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+
+/**
+ * Holds one query's answers against the records. Final answers need no comparing with each other: each must be the
+ * truth through the seals, and there is only one.
+ */
+public final class Oracle {
+    private static final int CACHED_TRUTHS = 8;
+
+    /** A window's covered records only ever grow at their ends, so their number at each site says which they are. */
+    private record Covered(Span window, List<Integer> counts) {}
+
+    private record Truth(Map<List<Object>, Line> groups, List<Line> rows) {}
+
+    private final Question question;
+    private final List<History> sites;
+    private final LinkedHashMap<Covered, Truth> truths = new LinkedHashMap<>();
+
+    public Oracle(Question question, List<History> histories) {
+        this.question = question;
+        this.sites = histories.stream()
+                .filter(history ->
+                        question.where().covers().test(history.site().layout().place()))
+                .toList();
+    }
+
+    /** The sites that the query concerns. */
+    public List<History> sites() {
+        return sites;
+    }
+
+    /** @param mustBeOfUse whether the contract's floors for degraded answers bind just now */
+    public Revision check(Answer answer, boolean mustBeOfUse) {
+        var revision = new Revision(question, answer);
+        revision.requireWellFormed();
+        var hits = new ArrayList<Hit>();
+        var counts = new ArrayList<Integer>();
+        for (History site : sites) {
+            checkCoverage(answer, site);
+            site.collect(answer.window(), revision.through(site.site().layout().name()), hits);
+            counts.add(hits.size());
+        }
+        Truth truth = truth(new Covered(answer.window(), counts), hits);
+        if (answer.exact()) {
+            checkExact(revision.lines(), truth.rows());
+        } else {
+            checkBounds(revision, truth);
+        }
+        checkRollups(answer, hits);
+        if (mustBeOfUse) {
+            new Usefulness(question, revision, truth.rows()).require();
+        }
+        return revision;
+    }
+
+    private Truth truth(Covered covered, List<Hit> hits) {
+        if (truths.size() > CACHED_TRUTHS) {
+            truths.pollFirstEntry();
+        }
+        return truths.computeIfAbsent(covered, _ -> {
+            var groups = question.groups(question.keys(), hits);
+            return new Truth(groups, question.rows(groups.values()));
+        });
+    }
+
+    private static void checkCoverage(Answer answer, History history) {
+        String name = history.site().layout().name();
+        boolean missing = answer.missing().contains(name);
+        var entry =
+                answer.sites().stream().filter(site -> site.site().equals(name)).findFirst();
+        COVERAGE_IS_HONEST.require(entry.isPresent() || missing, "%s is neither covered nor missing", name);
+        entry.ifPresent(site -> {
+            COVERAGE_IS_HONEST.require(
+                    site.through() <= history.site().position(), "%s is beyond the site's log", site);
+            long late = history.late(answer.window(), site.through());
+            COVERAGE_IS_HONEST.require(site.late() == late, "%s truly has %d late records", site, late);
+            if (site.complete()) {
+                Optional<Long> seal =
+                        history.site().sealPosition(answer.window().end());
+                COVERAGE_IS_HONEST.require(
+                        seal.equals(Optional.of(site.through())), "%s, but the seal is at %s", site, seal);
+                COVERAGE_IS_HONEST.require(!missing, "%s is complete, yet missing", name);
+            }
+        });
+    }
+
+    private static void checkExact(List<Line> lines, List<Line> truth) {
+        for (int i = 0; i < Math.min(lines.size(), truth.size()); i++) {
+            Line line = lines.get(i);
+            Line real = truth.get(i);
+            EXACT_IS_THE_TRUTH.require(
+                    line.key().equals(real.key()) && line.allows(real.estimate()),
+                    "row %d is %s, but truly %s",
+                    i + 1,
+                    line,
+                    real);
+        }
+        EXACT_IS_THE_TRUTH.require(
+                lines.size() == truth.size(), "it has %d rows, but truly %d", lines.size(), truth.size());
+    }
+
+    private static void checkBounds(Revision revision, Truth truth) {
+        var belonging = new HashSet<List<Object>>();
+        Line unlisted = revision.unlisted().orElse(null);
+        for (Line real : truth.rows()) {
+            belonging.add(real.key());
+            boolean accounted =
+                    revision.line(real.key()) != null || (unlisted != null && unlisted.allows(real.estimate()));
+            BOUNDS_HOLD.require(accounted, "%s is not listed, and unlisted is %s", real, String.valueOf(unlisted));
+        }
+        for (Line line : revision.lines()) {
+            BOUNDS_HOLD.require(line.maybe() || belonging.contains(line.key()), "%s is not a row of the truth", line);
+            checkGroup(line, truth.groups());
+        }
+    }
+
+    private void checkRollups(Answer answer, List<Hit> hits) {
+        if (!answer.rollups().isEmpty()) {
+            List<String> keys = answer.rollupColumns().stream()
+                    .filter(column -> Schema.CDN.column(column).isPresent())
+                    .toList();
+            var groups = question.groups(keys, hits);
+            answer.rollups()
+                    .forEach(row -> checkGroup(Line.of(row, answer.rollupColumns(), keys, question.values()), groups));
+        }
+    }
+
+    private static void checkGroup(Line line, Map<List<Object>, Line> groups) {
+        if (groups.get(line.key()) instanceof Line real) {
+            BOUNDS_HOLD.require(line.allows(real.estimate()), "%s is truly %s", line, real);
+        } else {
+            BOUNDS_HOLD.require(line.maybe(), "%s has no records", line);
+        }
+    }
+}

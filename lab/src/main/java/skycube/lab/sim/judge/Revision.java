@@ -1,0 +1,123 @@
+package skycube.lab.sim.judge;
+
+import static skycube.lab.sim.judge.Promise.ANSWERS_ARE_WELL_FORMED;
+import static skycube.lab.sim.judge.Promise.REVISIONS_NEVER_REGRESS;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import skycube.hub.Answer;
+import skycube.sql.Row;
+
+/** An answer with all its pages read. */
+public final class Revision {
+    private final Question question;
+    private final Answer answer;
+    private final List<Line> lines;
+    private final Map<List<Object>, Line> byKey = new HashMap<>();
+    private final SortedMap<String, Long> through = new TreeMap<>();
+
+    Revision(Question question, Answer answer) {
+        this.question = question;
+        this.answer = answer;
+        this.lines = answer.rows().page(0, answer.rows().count()).stream()
+                .map(row -> Line.of(row, answer.columns(), question.keys(), question.values()))
+                .toList();
+        lines.forEach(line -> byKey.put(line.key(), line));
+        answer.sites().forEach(site -> through.put(site.site(), site.through()));
+    }
+
+    public Answer answer() {
+        return answer;
+    }
+
+    /** Below any position if the site is not covered. */
+    public long through(String site) {
+        return through.getOrDefault(site, -1L);
+    }
+
+    public boolean isComplete(String site) {
+        return answer.sites().stream().anyMatch(coverage -> coverage.site().equals(site) && coverage.complete());
+    }
+
+    List<Line> lines() {
+        return lines;
+    }
+
+    @Nullable
+    Line line(List<Object> key) {
+        return byKey.get(key);
+    }
+
+    Optional<Line> unlisted() {
+        var anything = new Row.Bounded(null, null, null);
+        return Optional.ofNullable(answer.unlisted())
+                .map(bounds -> Line.of(
+                        List.of(),
+                        question.values().stream()
+                                .map(value -> bounds.getOrDefault(value.alias(), anything))
+                                .toList(),
+                        true));
+    }
+
+    void requireWellFormed() {
+        ANSWERS_ARE_WELL_FORMED.require(
+                byKey.size() == answer.rows().count(), "a row is listed twice, or is on no page");
+        ANSWERS_ARE_WELL_FORMED.require(
+                lines.size() <= 2L * question.limit().orElse(Integer.MAX_VALUE), "it lists over twice its LIMIT");
+        ANSWERS_ARE_WELL_FORMED.require(
+                !answer.isFinal()
+                        || (answer.exact()
+                                && answer.missing().isEmpty()
+                                && through.keySet().stream().allMatch(this::isComplete)),
+                "it is final, but not exact and complete");
+        ANSWERS_ARE_WELL_FORMED.require(!answer.exact() || answer.unlisted() == null, "it is exact, but has unlisted");
+        Comparator<Line> order = question.ordering();
+        for (int i = 0; i < lines.size(); i++) {
+            Line line = lines.get(i);
+            ANSWERS_ARE_WELL_FORMED.require(
+                    line.allows(line.estimate()), "an estimate is outside the bounds of %s", line);
+            ANSWERS_ARE_WELL_FORMED.require(
+                    !answer.exact() || (line.bounded().isEmpty() && !line.maybe()), "it is exact, but has %s", line);
+            ANSWERS_ARE_WELL_FORMED.require(
+                    i == 0 || order.compare(lines.get(i - 1), line) < 0, "%s is out of order", line);
+        }
+    }
+
+    /** The contract's four rules, and that final stays final. */
+    public void requireNoRegressFrom(Revision earlier) {
+        earlier.through.forEach((site, position) -> {
+            REVISIONS_NEVER_REGRESS.require(
+                    through(site) >= position, "%s was through %d, and is through %d", site, position, through(site));
+            REVISIONS_NEVER_REGRESS.require(
+                    isComplete(site) || !earlier.isComplete(site), "%s is no longer complete", site);
+        });
+        boolean sameCoverage = through.equals(earlier.through);
+        REVISIONS_NEVER_REGRESS.require(answer.isFinal() || !earlier.answer.isFinal(), "it is no longer final");
+        REVISIONS_NEVER_REGRESS.require(
+                answer.exact() || !earlier.answer.exact() || !sameCoverage,
+                "it is no longer exact, still through %s",
+                through);
+        for (Line old : earlier.lines) {
+            if (line(old.key()) instanceof Line line) {
+                requireNoRegress(old, line, sameCoverage);
+            } else {
+                REVISIONS_NEVER_REGRESS.require(old.maybe() || !question.listsAll(), "%s is no longer listed", old);
+            }
+        }
+    }
+
+    private void requireNoRegress(Line old, Line line, boolean sameCoverage) {
+        boolean within = old.allows(line.low()) && old.allows(line.high());
+        REVISIONS_NEVER_REGRESS.require(within || !sameCoverage, "%s became %s, still through %s", old, line, through);
+        for (int i = 0; i < line.low().length; i++) {
+            boolean fell = question.values().get(i).rises() && old.low()[i] > 0 && !(line.low()[i] >= old.low()[i]);
+            REVISIONS_NEVER_REGRESS.require(!fell, "%s fell to %s", old, line);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package skycube.lab.sim.judge;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The values that simulated queries select, as SQL and as Java. NaN stands for null. */
+public enum Value {
+    HITS("count(*)", List::size),
+    ERRORS("count(*) FILTER (WHERE status >= 500)", hits -> errors(hits).count()),
+    TOTAL_BYTES("sum(bytes)", hits -> sum(hits.stream().mapToLong(Hit::bytes))),
+    ERROR_BYTES(
+            "sum(bytes) FILTER (WHERE status >= 500)", hits -> sum(errors(hits).mapToLong(Hit::bytes))),
+    ERROR_RATE(
+            "count(*) FILTER (WHERE status >= 500) / count(*)",
+            hits -> (double) errors(hits).count() / hits.size()),
+    MARGIN(
+            "count(*) - 3 * count(*) FILTER (WHERE status >= 500)",
+            hits -> hits.size() - 3 * errors(hits).count()),
+    MEAN("avg(latency_us)", hits -> sum(latencies(hits.stream())) / hits.size()),
+    SLOWEST("max(latency_us)", hits -> percentile(100, latencies(hits.stream()))),
+    FASTEST("min(latency_us)", hits -> percentile(0, latencies(hits.stream()))),
+    FASTEST_ERROR("min(latency_us) FILTER (WHERE status >= 500)", hits -> percentile(0, latencies(errors(hits)))),
+    P50("percentile_disc(0.5) WITHIN GROUP (ORDER BY latency_us)", hits -> percentile(50, latencies(hits.stream()))),
+    P99("percentile_disc(0.99) WITHIN GROUP (ORDER BY latency_us)", hits -> percentile(99, latencies(hits.stream()))),
+    P90_ERROR_BYTES(
+            "percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes) FILTER (WHERE status >= 500)",
+            hits -> percentile(90, errors(hits).mapToLong(Hit::bytes)));
+
+    private final String sql;
+    private final ToDoubleFunction<List<Hit>> function;
+
+    Value(String sql, ToDoubleFunction<List<Hit>> function) {
+        this.sql = sql;
+        this.function = function;
+    }
+
+    String sql() {
+        return sql;
+    }
+
+    String alias() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    double of(List<Hit> hits) {
+        return function.applyAsDouble(hits);
+    }
+
+    /** Whether it is a count or a sum, whose lower bound may never fall. */
+    boolean rises() {
+        return compareTo(ERROR_BYTES) <= 0;
+    }
+
+    boolean isPercentile() {
+        return sql.startsWith("percentile_disc");
+    }
+
+    private static Stream<Hit> errors(List<Hit> hits) {
+        return hits.stream().filter(hit -> hit.status() >= 500);
+    }
+
+    private static LongStream latencies(Stream<Hit> hits) {
+        return hits.mapToLong(Hit::latency);
+    }
+
+    private static double sum(LongStream values) {
+        return values.asDoubleStream().reduce(Double::sum).orElse(Double.NaN);
+    }
+
+    private static double percentile(int percent, LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        return sorted.length == 0 ? Double.NaN : sorted[Math.max(1, Math.ceilDiv(percent * sorted.length, 100)) - 1];
+    }
+}

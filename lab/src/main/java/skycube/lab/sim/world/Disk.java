@@ -1,0 +1,69 @@
+package skycube.lab.sim.world;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import skycube.hub.Store;
+
+/** A hub's store that loses as much in a crash as {@link Store} allows. */
+public final class Disk implements Store {
+    private final TreeMap<byte[], byte[]> synced = new TreeMap<>(Arrays::compareUnsigned);
+    private final TreeMap<byte[], byte[]> current = new TreeMap<>(Arrays::compareUnsigned);
+    private final List<List<Change>> unsynced = new ArrayList<>();
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return current.get(key);
+    }
+
+    @Override
+    public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+        new TreeMap<>(under(prefix, current)).forEach(visitor);
+    }
+
+    @Override
+    public void write(List<Change> changes) {
+        unsynced.add(List.copyOf(changes));
+        apply(changes, current);
+    }
+
+    @Override
+    public void sync() {
+        unsynced.forEach(changes -> apply(changes, synced));
+        unsynced.clear();
+    }
+
+    /** What would be found after a crash now: all that was synced, and the first few writes since. */
+    public Disk afterCrash(RandomGenerator random) {
+        var found = new Disk();
+        found.synced.putAll(synced);
+        int kept = random.nextBoolean() ? 0 : random.nextInt(unsynced.size() + 1);
+        unsynced.subList(0, kept).forEach(changes -> apply(changes, found.synced));
+        found.current.putAll(found.synced);
+        return found;
+    }
+
+    private static void apply(List<Change> changes, TreeMap<byte[], byte[]> entries) {
+        for (Change change : changes) {
+            switch (change) {
+                case Put(byte[] key, byte[] value) -> entries.put(key, value);
+                case Delete(byte[] prefix) -> under(prefix, entries).clear();
+            }
+        }
+    }
+
+    private static SortedMap<byte[], byte[]> under(byte[] prefix, TreeMap<byte[], byte[]> entries) {
+        for (int length = prefix.length; length > 0; length--) {
+            byte[] end = Arrays.copyOf(prefix, length);
+            if (++end[length - 1] != 0) {
+                return entries.subMap(prefix, end);
+            }
+        }
+        return entries.tailMap(prefix);
+    }
+}

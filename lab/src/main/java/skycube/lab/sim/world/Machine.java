@@ -1,0 +1,119 @@
+package skycube.lab.sim.world;
+
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.wire.Endpoint;
+
+/** A process and its clocks. Work that is posted to it waits while it is paused, and is lost when it dies. */
+public final class Machine {
+    private static final long POLL_MILLIS = 50;
+
+    private final String name;
+    private final Timeline timeline;
+    private final SplittableRandom random;
+    private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
+    private @Nullable Endpoint endpoint;
+    private int life;
+    private long bornAt;
+    private long skewMillis;
+    private boolean paused;
+    private boolean dark;
+
+    /** @param name as its certificate has it: the hub's, or the site's */
+    Machine(String name, Timeline timeline, SplittableRandom random) {
+        this.name = name;
+        this.timeline = timeline;
+        this.random = random;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public Now now() {
+        return new Now(timeline.now() - bornAt, timeline.now() + skewMillis);
+    }
+
+    /** Changes whenever the process dies. */
+    public int life() {
+        return life;
+    }
+
+    public boolean isUp() {
+        return endpoint != null;
+    }
+
+    public boolean isRunning() {
+        return isUp() && !paused;
+    }
+
+    /** Whether it is without power, so that it does not even refuse connections. */
+    boolean isDark() {
+        return dark;
+    }
+
+    public void setClockOff(long millis) {
+        skewMillis = millis;
+    }
+
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        paused = false;
+        while (!overdue.isEmpty()) {
+            overdue.remove().run();
+        }
+    }
+
+    void boot(Supplier<Endpoint> program) {
+        bornAt = timeline.now();
+        dark = false;
+        endpoint = program.get();
+        tick();
+    }
+
+    void kill(boolean byPowerLoss) {
+        life++;
+        endpoint = null;
+        paused = false;
+        dark = byPowerLoss;
+        overdue.clear();
+    }
+
+    /** Stands for other threads: most tasks start soon, a few much later, and so not in order. */
+    Executor executor() {
+        return task -> post(random.nextInt(random.nextInt(50) == 0 ? 300 : 10), task);
+    }
+
+    /** One turn of the endpoint's loop: the call, then a poll. */
+    void turn(long delayMillis, Consumer<Endpoint> call) {
+        post(delayMillis, () -> {
+            if (endpoint instanceof Endpoint running) {
+                call.accept(running);
+                running.poll(now());
+            }
+        });
+    }
+
+    void post(long delayMillis, Runnable task) {
+        int postedIn = life;
+        timeline.after(delayMillis, () -> {
+            if (life == postedIn && paused) {
+                overdue.add(task);
+            } else if (life == postedIn) {
+                task.run();
+            }
+        });
+    }
+
+    private void tick() {
+        turn(POLL_MILLIS, _ -> tick());
+    }
+}

@@ -1,0 +1,134 @@
+package skycube.lab.sim.world;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import skycube.wire.Connection;
+import skycube.wire.Layout;
+
+/** The wide area: one bottleneck each way for a site, whichever hub it talks to, and one each way between the hubs. */
+public final class Network {
+    private static final long DIAL_TIMEOUT_MILLIS = 10_000;
+    private static final long REDIAL_MILLIS = 1_000;
+
+    /** Hears of each message as it is sent. */
+    public interface Tap {
+        void onSend(String from, String to, byte[] message);
+    }
+
+    private final Timeline timeline;
+    private final Map<String, Machine> hubs = new TreeMap<>();
+    private final Map<String, Bottleneck> outward = new TreeMap<>();
+    private final Map<String, Bottleneck> inward = new TreeMap<>();
+    /** A pair of names, both ways round, for each cut that is in force. */
+    private final List<List<String>> cuts = new ArrayList<>();
+
+    private final List<Socket> sockets = new ArrayList<>();
+    private final Tap tap;
+
+    Network(Layout layout, Timeline timeline, SplittableRandom random, Tap tap) {
+        this.timeline = timeline;
+        this.tap = tap;
+        long betweenHubs = random.nextLong(5, 60);
+        layout.hubs().forEach(hub -> outward.put(hub, new Bottleneck(timeline, betweenHubs)));
+        for (Layout.Site site : layout.sites()) {
+            long delayMillis = random.nextLong(1, 150);
+            outward.put(site.name(), new Bottleneck(timeline, delayMillis));
+            inward.put(site.name(), new Bottleneck(timeline, delayMillis));
+        }
+    }
+
+    public Bottleneck way(String from, String to) {
+        return requireNonNull(inward.getOrDefault(to, outward.get(from)));
+    }
+
+    public void setRate(String one, String other, long bytesPerSecond) {
+        way(one, other).setRate(bytesPerSecond);
+        way(other, one).setRate(bytesPerSecond);
+    }
+
+    /** Drops every packet between the two, and tells neither. */
+    public void cut(String one, String other) {
+        cuts.add(List.of(one, other));
+        cuts.add(List.of(other, one));
+    }
+
+    public void mend(String one, String other) {
+        cuts.remove(List.of(one, other));
+        cuts.remove(List.of(other, one));
+        wake();
+    }
+
+    /** Breaks the connections of a site or hub, with whatever is on its way. */
+    public void reset(String name) {
+        sockets.stream()
+                .filter(socket -> socket.owner().name().equals(name) && socket.isOpen())
+                .forEach(socket -> socket.breakAfter(0));
+    }
+
+    /** The most that any connection has waiting to be sent. */
+    public long longestQueueBytes() {
+        return sockets.stream()
+                .filter(Socket::isOpen)
+                .mapToLong(Socket::queuedBytes)
+                .max()
+                .orElse(0);
+    }
+
+    void listen(Machine hub) {
+        hubs.put(hub.name(), hub);
+    }
+
+    Connection.Dialer dialer(Machine owner) {
+        return hub -> {
+            var socket = new Socket(this, owner, hub, true);
+            sockets.add(socket);
+            timeline.after(0, () -> shakeHands(socket, requireNonNull(hubs.get(hub)), 0));
+            return socket;
+        };
+    }
+
+    /** The peers of a killed process are told at once. Those of a machine that lost power find out when it is back. */
+    void kill(Machine machine, boolean byPowerLoss) {
+        machine.kill(byPowerLoss);
+        sockets.stream().filter(socket -> socket.owner() == machine).forEach(Socket::close);
+    }
+
+    void wake() {
+        sockets.removeIf(socket -> !socket.isOpen());
+        sockets.forEach(Socket::wake);
+    }
+
+    boolean hasPath(Machine one, Machine other) {
+        return !one.isDark()
+                && !other.isDark()
+                && (cuts.isEmpty() || !cuts.contains(List.of(one.name(), other.name())));
+    }
+
+    void onSend(String from, String to, byte[] message) {
+        timeline.note(Arrays.hashCode(message));
+        tap.onSend(from, to, message);
+    }
+
+    private void shakeHands(Socket socket, Machine hub, long waitedMillis) {
+        if (!socket.isOpen()) {
+            return;
+        }
+        long roundTripMillis = 2 * way(socket.owner().name(), hub.name()).delayMillis();
+        boolean answers = hasPath(socket.owner(), hub);
+        if (answers && hub.isRunning()) {
+            var accepted = new Socket(this, hub, socket.owner().name(), false);
+            sockets.add(accepted);
+            timeline.after(2 * roundTripMillis, () -> socket.join(accepted));
+        } else if ((answers && !hub.isUp()) || waitedMillis >= DIAL_TIMEOUT_MILLIS) {
+            socket.breakAfter(roundTripMillis);
+        } else {
+            timeline.after(REDIAL_MILLIS, () -> shakeHands(socket, hub, waitedMillis + REDIAL_MILLIS));
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package skycube.lab.sim.world;
+
+import org.jspecify.annotations.Nullable;
+import skycube.hub.Hub;
+import skycube.site.log.state.Command;
+import skycube.site.uplink.Uplink;
+
+/** The places at which a test can come between the product's parts, to plant a bug or to watch. Each does nothing. */
+public interface Seams extends Network.Tap {
+    Seams UNTOUCHED = new Seams() {};
+
+    default Hub.Parts hub(Hub.Parts parts) {
+        return parts;
+    }
+
+    default Uplink.Parts uplink(Uplink.Parts parts) {
+        return parts;
+    }
+
+    /** What the site's leader writes to the log, given what it meant to and the true time. */
+    default Command command(Command command, long now) {
+        return command;
+    }
+
+    /** What a hub is told, given the revision that a client has seen. */
+    default @Nullable String after(String revision) {
+        return revision;
+    }
+
+    @Override
+    default void onSend(String from, String to, byte[] message) {}
+}

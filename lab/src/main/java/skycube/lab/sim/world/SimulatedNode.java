@@ -1,0 +1,188 @@
+package skycube.lab.sim.world;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Booked;
+import skycube.cube.Demand;
+import skycube.cube.Now;
+import skycube.hub.Demands;
+import skycube.site.CatalogKeeper;
+import skycube.site.SiteLog;
+import skycube.site.log.state.LogState;
+import skycube.site.log.state.MemoryRecords;
+import skycube.site.log.state.SiteClock;
+import skycube.site.uplink.Uplink;
+import skycube.site.views.CubeSettings;
+import skycube.site.views.MemoryPaneStore;
+import skycube.site.views.SiteCube;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
+import skycube.wire.FrameCodec;
+
+/** One node of a site: the real replicated state, cube and uplink, wired as the site process wires them. */
+public final class SimulatedNode implements CatalogKeeper {
+    private static final long NO_TERM = 0;
+
+    private final World world;
+    private final SimulatedSite site;
+    private final long memoryBytes;
+    private final SplittableRandom random;
+    private final Machine machine;
+    private final MemoryRecords records = new MemoryRecords();
+    private final LogState state = new LogState(records);
+    private final Map<Definition, Optional<Demand>> demands = new HashMap<>();
+    private MemoryPaneStore panes = new MemoryPaneStore();
+    private SiteClock clock = new SiteClock();
+    private @Nullable SiteCube cube;
+    private boolean cubeListens;
+    private Catalog shown = Catalog.EMPTY;
+    private int applied;
+    private long believedTerm = NO_TERM;
+    private boolean deposed;
+    private boolean isolated;
+
+    SimulatedNode(World world, SimulatedSite site, long memoryBytes) {
+        this.world = world;
+        this.site = site;
+        this.memoryBytes = memoryBytes;
+        this.random = world.random();
+        this.machine = new Machine(site.layout().name(), world.timeline(), random);
+    }
+
+    public Machine machine() {
+        return machine;
+    }
+
+    public void start() {
+        var settings = CubeSettings.defaults().withLimits(memoryBytes, 2);
+        cube = new SiteCube(new SiteCube.Parts(
+                world.layout().schema(), site.layout().place(), () -> records, panes, machine.executor(), settings));
+        var parts = new Uplink.Parts(
+                world.layout(),
+                site.layout(),
+                cube,
+                this,
+                this::demandOf,
+                this::leadingTerm,
+                world.network().dialer(machine),
+                FrameCodec.STANDARD,
+                random.split(),
+                memoryBytes);
+        machine.boot(() -> new Uplink(world.seams().uplink(parts)));
+        world.network().wake();
+    }
+
+    /** The log repairs itself from the other nodes, so all that a lost disk changes here is that the panes are gone. */
+    public void kill() {
+        world.network().kill(machine, random.nextBoolean());
+        state.announceTo(new Deaf());
+        cubeListens = false;
+        shown = Catalog.EMPTY;
+        clock = new SiteClock();
+        stepDown();
+        if (random.nextInt(3) == 0) {
+            panes = new MemoryPaneStore();
+        }
+    }
+
+    /** Cuts it off from the other nodes, but not from the hubs. */
+    public void setIsolated(boolean isolated) {
+        this.isolated = isolated;
+    }
+
+    @Override
+    public Catalog catalog() {
+        return shown;
+    }
+
+    @Override
+    public void remember(List<Definition> definitions) {
+        machine.post(random.nextInt(50), () -> site.remember(this, definitions));
+    }
+
+    boolean isInTouch() {
+        return machine.isRunning() && !isolated;
+    }
+
+    void lead(long term) {
+        stepDown();
+        believedTerm = term;
+        catchUp();
+    }
+
+    /** It goes on as if it led, for far longer than Raft would let it if it is cut off. */
+    void depose() {
+        long term = believedTerm;
+        deposed = term != NO_TERM;
+        machine.post(
+                0,
+                () -> machine.post(random.nextInt(isolated ? 20_000 : 1_000), () -> {
+                    if (believedTerm == term) {
+                        stepDown();
+                    }
+                }));
+    }
+
+    void catchUp() {
+        if (!isInTouch() || deposed || cube == null) {
+            return;
+        }
+        while (applied < site.log().size()) {
+            state.apply(site.log().get(applied++));
+        }
+        if (!cubeListens && state.position() > 0) {
+            state.announceTo(cube);
+            cubeListens = true;
+        }
+        if (shown != state.catalog()) {
+            shown = state.catalog();
+            cube.keep(shown.live().stream()
+                    .flatMap(definition -> demandOf(definition).stream())
+                    .map(Demand::view)
+                    .collect(Collectors.toCollection(LinkedHashSet::new)));
+        }
+    }
+
+    void readClock(int number, SimulatedNode other) {
+        clock.onReading(Integer.toString(number), other.machine.now().wall(), machine.now());
+    }
+
+    Now siteTime() {
+        return new Now(machine.now().elapsed(), clock.millis(machine.now()));
+    }
+
+    private void stepDown() {
+        believedTerm = NO_TERM;
+        deposed = false;
+    }
+
+    private OptionalLong leadingTerm() {
+        return believedTerm != NO_TERM && cubeListens ? OptionalLong.of(believedTerm) : OptionalLong.empty();
+    }
+
+    private Optional<Demand> demandOf(Definition definition) {
+        return demands.computeIfAbsent(
+                definition,
+                _ -> Demands.of(
+                        definition, world.layout().schema(), site.layout().place()));
+    }
+
+    /** Nobody hears the log while a restarted node replays it. */
+    private record Deaf() implements SiteLog.Listener {
+        @Override
+        public void onReset(long position, long sealedBefore) {}
+
+        @Override
+        public void onBatch(Booked batch) {}
+
+        @Override
+        public void onSeal(long position, long sealedBefore) {}
+    }
+}

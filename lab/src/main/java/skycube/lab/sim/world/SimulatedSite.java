@@ -1,0 +1,144 @@
+package skycube.lab.sim.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Batch;
+import skycube.site.SiteLog;
+import skycube.site.log.state.Command;
+import skycube.site.log.state.LogState;
+import skycube.site.log.state.MemoryRecords;
+import skycube.site.log.state.SealPolicy;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
+import skycube.wire.Layout;
+
+/**
+ * A site's three nodes, with Raft reduced to what it promises: one committed log, which only a leader in touch with
+ * another node extends, and which each node applies at its own pace. A deposed leader may not know it for a while.
+ */
+public final class SimulatedSite {
+    private static final long TICK_MILLIS = 100;
+    private static final long LATENESS_MILLIS = 2_000;
+
+    private record Reign(SimulatedNode leader, SealPolicy policy) {}
+
+    private final World world;
+    private final Layout.Site layout;
+    private final SplittableRandom random;
+    private final List<Command> log = new ArrayList<>();
+    /** The state after all of the log, whichever nodes have got that far. */
+    private final LogState committed = new LogState(new MemoryRecords());
+
+    private final TreeMap<Long, Long> sealPositions = new TreeMap<>();
+    private final List<SimulatedNode> nodes;
+    private @Nullable Reign reign;
+    private long term;
+    private long electionAt;
+
+    SimulatedSite(World world, Layout.Site layout, long memoryBytes) {
+        this.world = world;
+        this.layout = layout;
+        this.random = world.random();
+        this.nodes = Stream.generate(() -> new SimulatedNode(world, this, memoryBytes))
+                .limit(3)
+                .toList();
+        nodes.forEach(node -> world.timeline().after(random.nextInt(500), node::start));
+        world.timeline().every(TICK_MILLIS, this::tick);
+    }
+
+    public Layout.Site layout() {
+        return layout;
+    }
+
+    public List<SimulatedNode> nodes() {
+        return nodes;
+    }
+
+    public Optional<SimulatedNode> leader() {
+        return Optional.ofNullable(reign)
+                .map(Reign::leader)
+                .filter(leader -> leader.isInTouch() && inTouch().size() > 1);
+    }
+
+    public long position() {
+        return committed.position();
+    }
+
+    /** The position of the first seal at or beyond that time, if there is one yet. */
+    public Optional<Long> sealPosition(long millis) {
+        return Optional.ofNullable(sealPositions.ceilingEntry(millis)).map(Map.Entry::getValue);
+    }
+
+    public Catalog catalog() {
+        return committed.catalog();
+    }
+
+    /** Empty if the site cannot save just now. */
+    public Optional<SiteLog.Receipt> save(SiteLog.@Nullable Sender sender, Batch batch) {
+        if (reign == null || leader().isEmpty()) {
+            return Optional.empty();
+        }
+        var outcome = commit(new Command.Save(new SiteLog.Submission(sender, batch, List.of(), 0), new byte[0]));
+        if (sender != null) {
+            reign.policy().onBatch(sender.producer(), batch, reign.leader().siteTime());
+        }
+        return outcome.filter(SiteLog.Receipt.class::isInstance).map(SiteLog.Receipt.class::cast);
+    }
+
+    List<Command> log() {
+        return log;
+    }
+
+    void remember(SimulatedNode asker, List<Definition> definitions) {
+        if (asker.isInTouch() && leader().isPresent() && !definitions.stream().allMatch(catalog()::has)) {
+            commit(new Command.Remember(definitions));
+        }
+    }
+
+    private Optional<SiteLog.Outcome> commit(Command intended) {
+        Command command = world.seams().command(intended, world.timeline().now());
+        log.add(command);
+        var outcome = committed.apply(command);
+        sealPositions.putIfAbsent(committed.sealedBefore(), committed.position());
+        leader().ifPresent(leader -> leader.machine().post(random.nextInt(5), leader::catchUp));
+        return outcome;
+    }
+
+    private void tick() {
+        List<SimulatedNode> inTouch = inTouch();
+        if (reign != null && leader().isEmpty()) {
+            reign.leader().depose();
+            reign = null;
+            electionAt = world.timeline().now() + random.nextInt(500, 3_000);
+        }
+        if (reign == null && inTouch.size() > 1 && world.timeline().now() >= electionAt) {
+            SimulatedNode winner = inTouch.get(random.nextInt(inTouch.size()));
+            winner.lead(++term);
+            reign = new Reign(
+                    winner, new SealPolicy(LATENESS_MILLIS, committed.sealedBefore() == 0, winner.siteTime()));
+        }
+        if (reign != null) {
+            seal(reign, inTouch);
+            inTouch.get(random.nextInt(inTouch.size())).catchUp();
+        }
+    }
+
+    private void seal(Reign reign, List<SimulatedNode> inTouch) {
+        SimulatedNode leader = reign.leader();
+        inTouch.stream().filter(node -> node != leader).forEach(node -> leader.readClock(nodes.indexOf(node), node));
+        long before = reign.policy().poll(committed.sealedBefore(), inTouch.size() - 1, leader.siteTime());
+        if (before > committed.sealedBefore()) {
+            commit(new Command.Seal(before, 0));
+        }
+    }
+
+    private List<SimulatedNode> inTouch() {
+        return nodes.stream().filter(SimulatedNode::isInTouch).toList();
+    }
+}

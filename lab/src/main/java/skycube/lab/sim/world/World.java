@@ -1,0 +1,60 @@
+package skycube.lab.sim.world;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import skycube.wire.Layout;
+
+/** A whole cluster on one thread. */
+public final class World {
+    private final Layout layout;
+    private final Timeline timeline = new Timeline();
+    private final SplittableRandom random;
+    private final Seams seams;
+    private final Network network;
+    private final List<SimulatedHub> hubs;
+    private final List<SimulatedSite> sites;
+
+    /** @param memoryBytes for each cube, uplink and hub; a small one makes them evict and load again */
+    public World(Layout layout, long memoryBytes, SplittableRandom random, Seams seams) {
+        this.layout = layout;
+        this.random = random;
+        this.seams = seams;
+        this.network = new Network(layout, timeline, random, seams);
+        this.hubs = layout.hubs().stream()
+                .map(name -> new SimulatedHub(this, name, memoryBytes))
+                .toList();
+        this.sites = layout.sites().stream()
+                .map(site -> new SimulatedSite(this, site, memoryBytes))
+                .toList();
+        hubs.forEach(hub -> timeline.after(random.nextInt(500), hub::start));
+    }
+
+    public Layout layout() {
+        return layout;
+    }
+
+    public Timeline timeline() {
+        return timeline;
+    }
+
+    /** A stream of its own for one part of the world. */
+    public SplittableRandom random() {
+        return random.split();
+    }
+
+    public Seams seams() {
+        return seams;
+    }
+
+    public Network network() {
+        return network;
+    }
+
+    public List<SimulatedHub> hubs() {
+        return hubs;
+    }
+
+    public List<SimulatedSite> sites() {
+        return sites;
+    }
+}
