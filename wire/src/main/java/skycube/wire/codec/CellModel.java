@@ -11,6 +11,8 @@ final class CellModel {
     private static final int OTHER = Odds.of(0, 603);
     /** Smaller values cost little anyway, and repeat by chance. */
     private static final int LEAST_ECHO = 24;
+    /** After about so many wrong echoes, a block stops trying them. */
+    private static final int PATIENCE = 24;
 
     private final Odds odds;
     private final Echoes echoes;
@@ -22,6 +24,8 @@ final class CellModel {
     /** For each measure, whether its latest echoes were right. */
     private final int[] echoed;
 
+    private final int[] misses;
+
     CellModel(Memory memory, Roster roster, Rates rates, List<Fold> folds, int kind, int own) {
         this.odds = memory.odds;
         this.echoes = memory.echoes;
@@ -30,6 +34,7 @@ final class CellModel {
         this.own = own;
         this.folds = folds.toArray(Fold[]::new);
         echoed = new int[folds.size()];
+        misses = new int[folds.size()];
         measures = new Measure[folds.size()];
         for (int measure = 1; measure < measures.length; measure++) {
             Fold fold = folds.get(measure);
@@ -43,6 +48,7 @@ final class CellModel {
 
     void beginBlock() {
         Arrays.fill(echoed, 1);
+        Arrays.fill(misses, 0);
     }
 
     void code(Coder coder, Listing listing, int cell, int slot) {
@@ -92,11 +98,12 @@ final class CellModel {
     }
 
     private boolean isEcho(Coder coder, int cue, int measure, long value) {
-        if (!echoes.has(cue)) {
+        if (misses[measure] > PATIENCE || !echoes.has(cue)) {
             return false;
         }
         int context = Odds.of(IS_ECHO, Math.min(measure, 1) << 8 | echoed[measure]);
         boolean isEcho = odds.bit(coder, context, Odds.of(own + measure, context), value == echoes.get(cue));
+        misses[measure] = isEcho ? Math.max(0, misses[measure] - 4) : misses[measure] + 1;
         int history = echoed[measure] << 1 | (isEcho ? 1 : 0);
         echoed[measure] = history < 16 ? history : 8 | history & 7;
         return isEcho;

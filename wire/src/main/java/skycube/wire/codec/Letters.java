@@ -4,7 +4,10 @@ import java.util.Arrays;
 
 /**
  * Predicts the bytes of new names, bit by bit, by mixing what followed in four contexts (logistic mixing, as in
- * Mahoney's PAQ). Host names and paths are words between punctuation, so the place within a word is one of them.
+ * Mahoney's PAQ). Host names and paths are words between punctuation, so the place within a word is the first.
+ *
+ * <p>Mixing takes time, and gains nothing on random letters such as a flood's. Where it has not paid, the first
+ * context codes alone, and mixing only gets a trial now and then.
  */
 final class Letters {
     private static final int INPUTS = 4;
@@ -18,10 +21,12 @@ final class Letters {
     private static final int SETS = 64;
     private static final int TABLE = 4096;
     private static final float MAX_LOGIT = 12;
-    private static final float LEARNING_RATE = 0.015f;
+    private static final float LEARNING_RATE = 0.01f;
+    private static final float LEAST_GAIN = 0.001f;
+    private static final int TRIAL_EVERY = 16;
     private static final float[] LOGITS = new float[TABLE];
     private static final int[] PROBABILITIES = new int[TABLE];
-    private static final int[] GAINS = new int[MAX_SEEN + 1];
+    private static final int[] STEPS = new int[MAX_SEEN + 1];
 
     static {
         for (int i = 0; i < TABLE; i++) {
@@ -29,27 +34,33 @@ final class Letters {
             double odds = StrictMath.exp((2 * i + 1 - TABLE) * MAX_LOGIT / TABLE);
             PROBABILITIES[i] = Math.clamp(Math.round(Coder.CERTAIN * odds / (1 + odds)), 1, Coder.CERTAIN - 1);
         }
-        Arrays.setAll(GAINS, seen -> (2 << 16) / (2 * seen + 3));
+        Arrays.setAll(STEPS, seen -> (2 << 16) / (2 * seen + 3));
     }
 
     private final int[] counters = new int[INPUTS * LINES * 16];
     private final float[] weights = new float[SETS * INPUTS * CONFIDENCES];
+    /** For each set, by how much mixing has lately lowered the squared error of a bit. */
+    private final float[] gains = new float[SETS];
+
+    private final int[] turns = new int[SETS];
     private final int[] lines = new int[INPUTS];
     private final float[] logits = new float[INPUTS];
     private final int[] chosen = new int[INPUTS];
 
     Letters() {
         Arrays.fill(weights, 1.2f / INPUTS);
+        Arrays.fill(gains, 0.05f);
     }
 
     /** @param set below {@value #SETS}: bytes of one set learn together which contexts to believe */
     int code(Coder coder, int[] contexts, int set, int value) {
-        int high = half(coder, contexts, 16, set, value >> 4);
-        return high << 4 | half(coder, contexts, high, set, value & 15);
+        boolean mixes = gains[set] > LEAST_GAIN || turns[set]++ % TRIAL_EVERY == 0;
+        int high = half(coder, contexts, 16, set, mixes, value >> 4);
+        return high << 4 | half(coder, contexts, high, set, mixes, value & 15);
     }
 
-    private int half(Coder coder, int[] contexts, int before, int set, int value) {
-        for (int input = 0; input < INPUTS; input++) {
+    private int half(Coder coder, int[] contexts, int before, int set, boolean mixes, int value) {
+        for (int input = 0; input < (mixes ? INPUTS : 1); input++) {
             int context = Odds.of(contexts[input], before) | LINES;
             int line = (input * LINES + (context & (LINES - 1))) * 16;
             if (counters[line] != context) {
@@ -60,12 +71,19 @@ final class Letters {
         }
         int path = 1;
         for (int shift = 3; shift >= 0; shift--) {
-            path = path << 1 | (bit(coder, path, set, (value >> shift & 1) != 0) ? 1 : 0);
+            boolean bit = (value >> shift & 1) != 0;
+            path = path << 1 | (mixes ? mixed(coder, path, set, bit) : unmixed(coder, lines[0] + path, bit));
         }
         return path & 15;
     }
 
-    private boolean bit(Coder coder, int path, int set, boolean value) {
+    private int unmixed(Coder coder, int counter, boolean value) {
+        int bit = coder.bit(Math.max(1, counters[counter] >>> 16), value) ? 1 : 0;
+        learn(counter, bit);
+        return bit;
+    }
+
+    private int mixed(Coder coder, int path, int set, boolean value) {
         float logit = 0;
         for (int input = 0; input < INPUTS; input++) {
             int counter = counters[lines[input] + path];
@@ -75,17 +93,21 @@ final class Letters {
             logit += logits[input] * weights[chosen[input]];
         }
         int probability = PROBABILITIES[Math.clamp((int) (logit * (TABLE / 2 / MAX_LOGIT) + TABLE / 2), 0, TABLE - 1)];
-        boolean bit = coder.bit(probability, value);
-        float error = ((bit ? Coder.CERTAIN : 0) - probability) * (LEARNING_RATE / Coder.CERTAIN);
-        long target = bit ? (1 << 32 - SEEN_BITS) - 1 : 0;
+        int bit = coder.bit(probability, value) ? 1 : 0;
+        float error = bit - (float) probability / Coder.CERTAIN;
+        float firstError = bit - (float) (counters[lines[0] + path] >>> 16) / Coder.CERTAIN;
+        gains[set] += (firstError * firstError - error * error - gains[set]) / 2048;
         for (int input = 0; input < INPUTS; input++) {
-            weights[chosen[input]] += error * logits[input];
-            int counter = counters[lines[input] + path];
-            int seen = counter & MAX_SEEN;
-            int share = counter >>> SEEN_BITS;
-            share += (int) ((target - share) * GAINS[seen] >> 16);
-            counters[lines[input] + path] = share << SEEN_BITS | Math.min(MAX_SEEN, seen + 1);
+            weights[chosen[input]] += LEARNING_RATE * error * logits[input];
+            learn(lines[input] + path, bit);
         }
         return bit;
+    }
+
+    private void learn(int counter, int bit) {
+        int seen = counters[counter] & MAX_SEEN;
+        int share = counters[counter] >>> SEEN_BITS;
+        share += (int) ((long) ((-bit >>> SEEN_BITS) - share) * STEPS[seen] >> 16);
+        counters[counter] = share << SEEN_BITS | Math.min(MAX_SEEN, seen + 1);
     }
 }

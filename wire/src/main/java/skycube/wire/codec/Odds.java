@@ -19,7 +19,7 @@ final class Odds {
     private static final int MAX_SEEN = (1 << SEEN_BITS) - 1;
     private static final int SHARE_BITS = 32 - SEEN_BITS;
     private static final int EVEN = 1 << 31;
-    private static final int TEACHES_UNTIL = 48;
+    private static final int TEACHES_UNTIL = 128;
     private static final int UNARY_LENGTHS = 7;
     private static final int LEARNED_BITS = 2;
     private static final int[] RECIPROCALS = IntStream.range(0, 2 * MAX_SEEN)

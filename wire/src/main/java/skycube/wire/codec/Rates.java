@@ -104,19 +104,17 @@ final class Rates {
         records += Math.min(count, 2000);
         if (roster.listings(slot) == 0) {
             lastNewGrade = count > 1 ? 1 : 0;
-            learn(floats, at, isComplete ? silence / 2 : 0, count);
+            learn(floats, at, isComplete ? silence : 0, count);
             return;
         }
         float weight = worn(floats, at);
         float mean = floats[at + RATE] * exposure;
         if (mean >= 3) {
             float miss = (count - mean) / poisson(mean, weight);
-            float score = miss / spread.factor(mean);
+            float score = Math.clamp(miss / spread.factor(mean), -2f, 2f);
             spread.learn(mean, miss);
-            if (mean >= 16) {
-                agreement += Math.clamp(score, -2f, 2f) * Math.clamp(floats[at + LAST_MISS], -2f, 2f);
-                witnesses++;
-            }
+            agreement += score * floats[at + LAST_MISS];
+            witnesses++;
             floats[at + LAST_MISS] = score;
         }
         learn(floats, at, weight, count);

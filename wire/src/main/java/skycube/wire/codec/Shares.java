@@ -5,7 +5,11 @@ final class Shares implements Measure {
     private static final int PASSED = 0;
     private static final int RECORDS = 1;
     /** The share of all keys counts as much as this many records that passed. */
-    private static final float PRIOR = 1;
+    private static final float PRIOR = 0.75f;
+    /** In variances. */
+    private static final float SURPRISE = 30;
+
+    private static final float KEPT = 0.995f;
 
     private final Odds odds;
     private final int kind;
@@ -32,14 +36,14 @@ final class Shares implements Measure {
     public void learn(float[] floats, int at, float records, float value) {
         float mean = mean(floats, at, records);
         float miss = value - mean;
-        float kept = 1 / (1.004f + floats[at + PASSED] * 0.0002f);
+        float kept = KEPT;
         float variance = mean + 0.5f;
         if (mean >= 3) {
             float factor = spread.factor(mean);
             spread.learn(mean, miss / Forecast.root(mean));
             variance *= factor * factor;
         }
-        if (miss * miss > 20 * variance) {
+        if (miss * miss > SURPRISE * variance) {
             // An incident has begun or ended, and the past says little.
             kept = Math.min(kept, records / (floats[at + RECORDS] + records) / 2);
         }

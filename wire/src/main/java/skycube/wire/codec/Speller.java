@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * Spells out new names, in ascending order. A name first says how far it follows the one before it, which wins back
- * the bits that an order would have wasted. Where the last few bytes have always led to the same next one, as in a
+ * the bits that an order would have wasted. Where a word so far has always led to the same next byte, as in a
  * flood's suffix, one bit confirms it; any other byte goes through {@link Letters}.
  */
 final class Speller {
@@ -22,11 +22,12 @@ final class Speller {
     private final int[] contexts = new int[4];
     private byte[] text = new byte[64];
     private int length;
-    /** The last eight bytes. */
-    private long recent;
+    /** The last four bytes. */
+    private int recent;
 
     private int words;
     private int placeInWord;
+    /** A hash of the word so far, or before its first letter, of the word before it. */
     private int word;
 
     /**
@@ -77,7 +78,7 @@ final class Speller {
     }
 
     private int next(Coder coder, int value) {
-        int context = Odds.of(words, recent & 0xff_ffff_ffffL);
+        int context = word;
         int slot = context & (HABITS - 1);
         int habit = habits[slot] >>> 16 == context >>> 16 ? habits[slot] & 0xffff : 0;
         int usual = habit & 0xff;
@@ -108,8 +109,8 @@ final class Speller {
         text[length++] = (byte) letter;
         recent = recent << 8 | letter;
         boolean isInWord = letter >= 'A' || (letter >= '0' && letter <= '9');
+        word = Odds.of(isInWord && placeInWord == 0 ? words : word, letter);
         words += isInWord ? 0 : 1;
         placeInWord = isInWord ? placeInWord + 1 : 0;
-        word = Odds.of(isInWord ? word : words, letter);
     }
 }

@@ -1,0 +1,85 @@
+package skycube.wire.codec;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.CorruptException;
+import skycube.cube.Key;
+import skycube.wire.FrameCodec;
+
+final class DamageTest {
+    private final FrameCodec codec = new LearningCodec();
+    private final FrameCodec.Encoder encoder = codec.encoder();
+    private final byte[] first = frame(40);
+    private final byte[] second = frame(50);
+
+    @Test
+    void anyFlippedBitIsRefused() {
+        for (int bit = 0; bit < 8 * first.length; bit++) {
+            byte[] damaged = first.clone();
+            damaged[bit / 8] ^= (byte) (1 << bit % 8);
+            assertRefused(codec.decoder(), damaged);
+        }
+    }
+
+    @Test
+    void aFrameCutShortIsRefused() {
+        for (int length = 0; length < first.length; length++) {
+            assertRefused(codec.decoder(), Arrays.copyOf(first, length));
+        }
+    }
+
+    @Test
+    void aFrameAfterAMissedOneIsRefused() {
+        assertRefused(codec.decoder(), second);
+    }
+
+    @Test
+    void aRepeatedFrameIsRefused() {
+        FrameCodec.Decoder decoder = codec.decoder();
+        decoder.decode(first);
+        assertRefused(decoder, first);
+    }
+
+    @Test
+    void aDecoderThatHasLearnedOtherwiseGivesNoWrongCell() {
+        FrameCodec.Decoder forgetful = new LearningCodec(2_500).decoder();
+        forgetful.decode(first);
+        assertRefused(forgetful, second);
+    }
+
+    @Test
+    void aTinyFrameCannotAskForMuchWork() {
+        var padded = new RangeEncoder();
+        var chain = new Chain(LearningCodec.DEFAULT_MEMORY_BYTES);
+        chain.continues(padded, true);
+        chain.code(Tables.report(Tables.COUNTS, cells -> cells.row(new Key().text("a".repeat(2_000_000)))));
+        chain.continues(padded, false);
+        byte[] body = Arrays.copyOf(padded.finish(), padded.size());
+
+        var unpadded = new RangeDecoder(body);
+        var decoder = new Chain(LearningCodec.DEFAULT_MEMORY_BYTES);
+        decoder.continues(unpadded, false);
+        assertThatThrownBy(decoder::read).isInstanceOf(CorruptException.class).hasMessageContaining("its size allows");
+    }
+
+    @Test
+    void anEncoderPadsAFrameThatAsksForMuchWork() {
+        new Link(codec)
+                .send(List.of(Tables.report(Tables.COUNTS, cells -> cells.row(new Key().text("a".repeat(2_000_000))))));
+    }
+
+    private byte[] frame(int keys) {
+        encoder.add(Tables.report(
+                Tables.COUNTS,
+                cells -> IntStream.range(0, keys).forEach(key -> Tables.add(cells, "key" + key, key + keys))));
+        return encoder.finish();
+    }
+
+    private static void assertRefused(FrameCodec.Decoder decoder, byte[] frame) {
+        assertThatThrownBy(() -> decoder.decode(frame)).isInstanceOf(CorruptException.class);
+    }
+}
