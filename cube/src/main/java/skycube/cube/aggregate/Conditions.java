@@ -34,6 +34,7 @@ final class Conditions {
         return switch (filter) {
             case Filter.And(var terms) -> all(terms.stream().map(this::of));
             case Filter.Or(var terms) -> not(all(terms.stream().map(term -> of(new Filter.Not(term)))));
+            case Filter.Not(Filter.Not(var term)) -> of(term);
             case Filter.Not(var term) -> not(of(term));
             case Filter.Between(var column, long low, long high) -> between(columns.integer(column), low, high);
             case Filter.In _, Filter.Before _, Filter.Like _ -> new OnText(TextMatcher.of(filter), columns);

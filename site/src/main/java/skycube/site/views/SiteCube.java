@@ -65,8 +65,8 @@ public final class SiteCube implements Cube, SiteLog.Listener {
     private final Increments increments;
     private LiveTotals live;
 
-    // Only the uplink's thread touches these two.
-    private Snapshot latestCut = Snapshot.NOTHING;
+    // Only the uplink's thread changes these two.
+    private volatile Snapshot latestCut = Snapshot.NOTHING;
     private boolean isCutting;
 
     public SiteCube(Parts parts) {

@@ -1,0 +1,182 @@
+package skycube.lab.views;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import skycube.app.Subcommand;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.cube.aggregate.Aggregator;
+import skycube.cube.aggregate.Binding;
+import skycube.lab.traffic.Profile;
+import skycube.lab.traffic.Traffic;
+import skycube.site.Cube;
+import skycube.site.views.CubeSettings;
+
+@Command(
+        name = "views",
+        showDefaultValues = true,
+        description = "Measure one node's cube, without parsing, log or link.")
+public final class ViewsCommand implements Subcommand, Callable<Integer> {
+    private static final int SLICES_PER_MINUTE = 12;
+
+    enum Trial {
+        follower,
+        leader,
+        rollup,
+        index,
+        takeover,
+        outage
+    }
+
+    @Parameters(arity = "1..*", paramLabel = "TRIAL", description = "Any of: ${COMPLETION-CANDIDATES}.")
+    private List<Trial> trials = new ArrayList<>();
+
+    @Option(names = "--queries", split = ",", description = "How many standing queries; several make a series.")
+    private int[] queryCounts = {3, 400};
+
+    @Option(names = "--minutes", description = "How much traffic to measure, after a minute of warming up.")
+    private int minutes = 2;
+
+    @Option(names = "--rate", description = "Records a second.")
+    private int rate = 200_000;
+
+    @Option(names = "--flood", description = "The share of records with names never seen before in that minute.")
+    private double flood;
+
+    @Override
+    public Integer call() throws IOException {
+        var traffic = new Traffic(Profile.DEFAULT, Workload.PLACE.site());
+        traffic.flood(flood);
+        var tape = new Tape(traffic, rate);
+        for (int queries : queryCounts) {
+            Workload workload = Workload.of(queries, Profile.DEFAULT);
+            for (Trial trial : trials) {
+                System.out.printf(
+                        "%s, %d queries, %d views:%n",
+                        trial, queries, workload.views().size());
+                run(trial, tape, workload);
+            }
+        }
+        return 0;
+    }
+
+    private void run(Trial trial, Tape tape, Workload workload) throws IOException {
+        switch (trial) {
+            case follower -> steady("no cuts", tape, workload, withoutRollUp(), 0);
+            case leader -> {
+                steady("a cut every 5 s", tape, workload, withoutRollUp(), 1);
+                steady("a cut every 1 s", tape, workload, withoutRollUp(), 5);
+            }
+            case rollup ->
+                steady(
+                        "no cuts, with the standing roll-up",
+                        tape,
+                        workload,
+                        CubeSettings.defaults().withRollUpDelay(Duration.ZERO),
+                        0);
+            case index -> {
+                aggregate("with the index", tape, workload, view -> view);
+                aggregate("testing each view", tape, workload, EachViewTests::hideFromIndex);
+            }
+            case takeover -> {
+                takeOver("a follower that aggregated", tape, workload, true);
+                takeOver("a follower that replays", tape, workload, false);
+            }
+            case outage -> returnFromOutage(tape, workload);
+        }
+    }
+
+    private void steady(String name, Tape tape, Workload workload, CubeSettings settings, int cutsPerSlice)
+            throws IOException {
+        try (var rig = new Rig(tape, settings, true)) {
+            rig.cube().keep(workload.views());
+            rig.play(SLICES_PER_MINUTE + 1, cutsPerSlice);
+            long paneBytes = rig.cube().stats().paneBytes();
+            long cpu = rig.cpuNanos();
+            rig.play(minutes * SLICES_PER_MINUTE, cutsPerSlice);
+            double records = (double) minutes * SLICES_PER_MINUTE * tape.recordsPerSlice();
+            System.out.printf(
+                    "  %s: %.3f CPU-s per million, %.1f bytes of pane per record, heap %d MB%n",
+                    name,
+                    (rig.cpuNanos() - cpu) / records / 1e3,
+                    (rig.cube().stats().paneBytes() - paneBytes) / records,
+                    rig.liveHeapBytes() >> 20);
+        }
+    }
+
+    /** The aggregator alone, for the best of three slices. */
+    private static void aggregate(String name, Tape tape, Workload workload, UnaryOperator<View> change) {
+        var aggregator = new Aggregator(
+                workload.views().stream()
+                        .map(view -> Binding.bind(view, Workload.PLACE))
+                        .distinct()
+                        .map(change)
+                        .toList(),
+                Span.SLICE_MILLIS);
+        LongSupplier cpu = () -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - tape.decodingNanos();
+        long best = Long.MAX_VALUE;
+        for (int round = 0; round < 3; round++) {
+            long began = cpu.getAsLong();
+            IntStream.rangeClosed(1, Tape.BATCHES_PER_SLICE)
+                    .forEach(at -> aggregator.add(tape.batchAt(at), Aggregator.ALL_TIME));
+            aggregator.drain();
+            best = Math.min(best, cpu.getAsLong() - began);
+        }
+        System.out.printf("  %s: %.3f CPU-s per million%n", name, best / 1e3 / tape.recordsPerSlice());
+    }
+
+    /** At the worst moment: just before the five-minute windows end. */
+    private static void takeOver(String name, Tape tape, Workload workload, boolean hasAggregated) throws IOException {
+        try (var rig = new Rig(tape, withoutRollUp(), false)) {
+            rig.cube().keep(hasAggregated ? workload.views() : Set.of());
+            rig.play(5 * SLICES_PER_MINUTE, 0);
+            System.out.printf("  %s:%n", name);
+            timeLoads("open", tape, rig, () -> rig.load(workload, rig.lead(workload), false));
+        }
+    }
+
+    private void returnFromOutage(Tape tape, Workload workload) throws IOException {
+        try (var rig = new Rig(tape, withoutRollUp(), false)) {
+            rig.cube().keep(workload.views());
+            for (int minute = 1; minute <= minutes; minute++) {
+                rig.play(SLICES_PER_MINUTE, 0);
+                if (minute == 1 || minute % 10 == 0) {
+                    System.out.printf(
+                            "  after minute %d: heap %d MB, panes %d MB%n",
+                            minute,
+                            rig.liveHeapBytes() >> 20,
+                            rig.cube().stats().paneBytes() >> 20);
+                }
+            }
+            Cube.Cut cut = rig.lead(workload);
+            timeLoads("open", tape, rig, () -> rig.load(workload, cut, false));
+            timeLoads("sealed", tape, rig, () -> rig.load(workload, cut, true));
+        }
+    }
+
+    /** Here the decoding of records counts, since only the cube's scans cause it. */
+    private static void timeLoads(String kind, Tape tape, Rig rig, IntSupplier loads) {
+        long cpu = rig.cpuNanos() + tape.decodingNanos();
+        long began = System.nanoTime();
+        int windows = loads.getAsInt();
+        System.out.printf(
+                "    %d %s windows in %.2f s, %.2f CPU-s%n",
+                windows, kind, (System.nanoTime() - began) / 1e9, (rig.cpuNanos() + tape.decodingNanos() - cpu) / 1e9);
+    }
+
+    private static CubeSettings withoutRollUp() {
+        return CubeSettings.defaults().withRetention(Duration.ZERO, Duration.ZERO);
+    }
+}

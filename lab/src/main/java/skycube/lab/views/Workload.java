@@ -1,0 +1,42 @@
+package skycube.lab.views;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Series;
+import skycube.cube.View;
+import skycube.lab.traffic.Profile;
+import skycube.lab.traffic.Queries;
+import skycube.lab.traffic.Query;
+import skycube.sql.Plan;
+
+/** The views and windows that a mix of queries asks of one site among sixty. */
+record Workload(List<Standing> standing) {
+    static final Place PLACE = new Place("site-0", "region-0");
+
+    record Standing(View view, Series windows) {}
+
+    static Workload of(int queries, Profile profile) {
+        List<Place> places = IntStream.range(0, 60)
+                .mapToObj(site -> new Place("site-" + site, "region-" + site % 5))
+                .toList();
+        return new Workload(Queries.mix(queries, profile, places).stream()
+                .flatMap(Workload::standing)
+                .distinct()
+                .toList());
+    }
+
+    Set<View> views() {
+        return standing.stream().map(Standing::view).collect(Collectors.toSet());
+    }
+
+    private static Stream<Standing> standing(Query query) {
+        Plan plan = Plan.compile(Schema.CDN, query.sql());
+        var windows = new Series(query.windowSeconds() * 1000L, query.slideSeconds() * 1000L, Tape.START);
+        return plan.covers(PLACE) ? Stream.of(new Standing(plan.view(), windows)) : Stream.empty();
+    }
+}
