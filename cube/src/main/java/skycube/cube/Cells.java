@@ -4,10 +4,23 @@ import java.util.List;
 
 /** Totals by key. */
 public final class Cells extends Totals {
-    private final Keys keys = new Keys();
+    private final Keys keys;
 
     public Cells(List<Fold> folds) {
+        this(folds, new Keys());
+    }
+
+    /** Tables that always have the same keys may share them. Whoever adds keys there must call {@link #catchUp}. */
+    public Cells(List<Fold> folds, Keys keys) {
         super(folds);
+        this.keys = keys;
+    }
+
+    /** Gives totals to the keys that were added to {@link #keys} directly. */
+    public void catchUp() {
+        while (size() < keys.size()) {
+            ensure(size());
+        }
     }
 
     /** For reading. Add through {@code row}, so that each key gets its totals. */

@@ -2,6 +2,9 @@ package skycube.cube;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 
@@ -14,6 +17,8 @@ import java.util.List;
  * </pre>
  */
 public final class Key {
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
     private byte[] bytes = new byte[64];
     private int length;
 
@@ -37,7 +42,7 @@ public final class Key {
 
     public Key text(byte[] utf8, int from, int to) {
         reserve(2 * (to - from) + 1);
-        for (int at = from; at < to; at++) {
+        for (int at = copyPlainWords(utf8, from, to); at < to; at++) {
             byte b = utf8[at];
             if ((b & 0xfe) == 0) {
                 bytes[length++] = 1;
@@ -115,6 +120,23 @@ public final class Key {
             utf8[size++] = key[next] == 1 ? (byte) (key[++next] - 1) : key[next];
         }
         return new String(utf8, 0, size, UTF_8);
+    }
+
+    /** Copies eight bytes at a time until one needs escaping, and returns how far it got. */
+    private int copyPlainWords(byte[] utf8, int from, int to) {
+        int copied = from;
+        while (copied < to && to - from >= 8) {
+            int at = Math.min(copied, to - 8);
+            long word = (long) WORDS.get(utf8, at);
+            boolean hasByteBelowTwo = (word - 0x0202020202020202L & ~word & 0x8080808080808080L) != 0;
+            if (hasByteBelowTwo) {
+                break;
+            }
+            WORDS.set(bytes, length + at - from, word);
+            copied = at + 8;
+        }
+        length += copied - from;
+        return copied;
     }
 
     private void reserve(int more) {

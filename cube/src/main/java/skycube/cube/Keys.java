@@ -14,6 +14,7 @@ public final class Keys {
     public static final int ABSENT = -1;
 
     private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
+    private static final int MIN_SIZE_TO_FETCH_AHEAD = 256;
     private static final long HASH_BITS = 0xffff_ffff_0000_0000L;
 
     private Slab bytes = new Slab(64);
@@ -36,7 +37,57 @@ public final class Keys {
 
     /** The key's row, which is {@code size()} if it is new. */
     public int add(byte[] key, int from, int length) {
-        long hash = HASHER.hashBytesToLong(key, from, length);
+        return add(HASHER.hashBytesToLong(key, from, length), key, from, length);
+    }
+
+    /**
+     * Adds all of a list's keys, and notes their rows in it. In a table larger than the cache a lookup is three misses,
+     * each waiting for the one before. Taking every key through each step in turn lets the misses overlap.
+     */
+    public void addAll(KeyList list) {
+        for (int i = 0; i < list.size; i++) {
+            list.hashes[i] = HASHER.hashBytesToLong(list.bytes, list.starts[i], list.lengths[i]);
+        }
+        if (size >= MIN_SIZE_TO_FETCH_AHEAD) {
+            fetchAhead(list);
+        }
+        for (int i = 0; i < list.size; i++) {
+            list.rows[i] = add(list.hashes[i], list.bytes, list.starts[i], list.lengths[i]);
+        }
+    }
+
+    /** Reads what adding will read. Java has no prefetch, so the words are summed into a field to keep the reads. */
+    private void fetchAhead(KeyList list) {
+        long sum = 0;
+        for (int i = 0; i < list.size; i++) {
+            sum += slots.word(list.hashes[i] >>> -slotBits);
+        }
+        for (int i = 0; i < list.size; i++) {
+            list.rows[i] = likelyRow(list.hashes[i]);
+        }
+        for (int i = 0; i < list.size; i++) {
+            sum += offsets.word(list.rows[i]) + offsets.word(list.rows[i] + 1L);
+        }
+        long lastWord = bytes.size() / 8 - 1;
+        for (int i = 0; i < list.size; i++) {
+            sum += bytes.word(Math.min(lastWord, offsets.word(list.rows[i]) >>> 3));
+            sum += bytes.word(Math.min(lastWord, offsets.word(list.rows[i] + 1L) >>> 3));
+        }
+        list.fetched = sum;
+    }
+
+    /** The first row with that hash, or any row if there is none. */
+    private int likelyRow(long hash) {
+        long mask = (1L << slotBits) - 1;
+        for (long slot = hash >>> -slotBits; ; slot = (slot + 1) & mask) {
+            long entry = slots.word(slot);
+            if (entry == 0 || ((entry ^ hash) & HASH_BITS) == 0) {
+                return Math.max(0, (int) entry - 1);
+            }
+        }
+    }
+
+    private int add(long hash, byte[] key, int from, int length) {
         long slot = slotOf(hash, key, from, length);
         int known = (int) slots.word(slot) - 1;
         if (known != ABSENT) {

@@ -1,10 +1,16 @@
 package skycube.cube.aggregate;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Booked;
+import skycube.cube.Column;
+import skycube.cube.Filter;
+import skycube.cube.Keys;
 import skycube.cube.Span;
 import skycube.cube.View;
 
@@ -19,12 +25,16 @@ public final class Aggregator {
     /** @param byView by the view's place in the list; null where it has no record */
     public record Tallies(long slice, @Nullable Tally[] byView) {}
 
+    /** Views with one filter and the same group columns. They have the same groups, so they share the lookups. */
+    private record Family(Filter filter, CodedColumn[] keys, int[] views) {}
+
     private final Columns columns = new Columns();
     private final Grouper grouper = new Grouper();
     private final Selection left = new Selection();
     private final Selection inSlice = new Selection();
     private final Selection scratch = new Selection();
     private final TreeMap<Long, Tallies> slices = new TreeMap<>();
+    private final List<Family> families;
     private final Router router;
     private final CompiledView[] views;
     private final long sliceMillis;
@@ -38,7 +48,8 @@ public final class Aggregator {
     public Aggregator(List<View> views, long sliceMillis) {
         this.sliceMillis = sliceMillis;
         var conditions = new Conditions(columns);
-        this.router = new Router(views, columns, conditions);
+        this.families = families(views);
+        this.router = new Router(families.stream().map(Family::filter).toList(), columns, conditions);
         this.views = views.stream()
                 .map(view -> new CompiledView(view, columns, conditions))
                 .toArray(CompiledView[]::new);
@@ -67,7 +78,7 @@ public final class Aggregator {
             inSlice.copyOf(left).keepBetween(times, slice, slice + sliceMillis - 1);
             left.remove(inSlice);
             Tallies tallies = slices.computeIfAbsent(slice, _ -> new Tallies(slice, new Tally[views.length]));
-            router.route(inSlice, (view, selection) -> add(view, selection, tallies));
+            router.route(inSlice, (family, selection) -> add(families.get(family), selection, tallies.byView));
         }
     }
 
@@ -97,13 +108,32 @@ public final class Aggregator {
         left.selectAll(size);
     }
 
-    private void add(int view, Selection selection, Tallies tallies) {
-        Tally tally = tallies.byView[view];
-        if (tally == null) {
-            tally = new Tally(views[view].shape());
-            tallies.byView[view] = tally;
+    private void add(Family family, Selection selection, @Nullable Tally[] tallies) {
+        Tally first = tallies[family.views[0]];
+        Keys groups = first == null ? new Keys() : first.partial().groups().keys();
+        int[] rows = grouper.rowsOf(selection, family.keys, groups);
+        for (int view : family.views) {
+            Tally tally = tallies[view];
+            if (tally == null) {
+                tally = new Tally(views[view].shape(), groups);
+                tallies[view] = tally;
+            }
+            views[view].add(selection, rows, tally, scratch);
+            memoryBytes += tally.measureGrowth();
         }
-        views[view].add(selection, tally, grouper, scratch);
-        memoryBytes += tally.measureGrowth();
+    }
+
+    private List<Family> families(List<View> views) {
+        var members = new LinkedHashMap<Map.Entry<Filter, List<Column>>, IntArrayList>();
+        for (int view = 0; view < views.size(); view++) {
+            var likeness = Map.entry(views.get(view).filter(), views.get(view).keys());
+            members.computeIfAbsent(likeness, _ -> new IntArrayList()).add(view);
+        }
+        return members.entrySet().stream()
+                .map(family -> new Family(
+                        family.getKey().getKey(),
+                        family.getKey().getValue().stream().map(columns::coded).toArray(CodedColumn[]::new),
+                        family.getValue().toIntArray()))
+                .toList();
     }
 }

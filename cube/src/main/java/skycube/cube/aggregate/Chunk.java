@@ -6,6 +6,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Cells;
 import skycube.cube.Key;
+import skycube.cube.KeyList;
 import skycube.cube.Partial;
 
 /**
@@ -81,10 +82,19 @@ public record Chunk(byte[] totals, byte[] values) {
 
     private static void read(byte[] bytes, ByteReader in, Cells into) {
         int[] rows = new int[in.count()];
-        for (int i = 0; i < rows.length; i++) {
-            int length = in.count();
-            rows[i] = into.row(bytes, in.skip(length), length);
+        var keys = new KeyList();
+        for (int done = 0; done < rows.length; done += keys.size()) {
+            keys.clear();
+            while (!keys.isFull() && done + keys.size() < rows.length) {
+                int length = in.count();
+                keys.add(in.skip(length), length);
+            }
+            into.keys().addAll(keys.in(bytes));
+            for (int i = 0; i < keys.size(); i++) {
+                rows[done + i] = keys.row(i);
+            }
         }
+        into.catchUp();
         for (int measure = 0; measure < into.width(); measure++) {
             for (int row : rows) {
                 into.merge(row, measure, in.varint());

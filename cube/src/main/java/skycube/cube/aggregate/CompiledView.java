@@ -24,13 +24,11 @@ final class CompiledView {
     }
 
     private final Shape shape;
-    private final CodedColumn[] keys;
     private final Input[] measures;
     private final Input[] distributions;
 
     CompiledView(View view, Columns columns, Conditions conditions) {
         shape = view.shape();
-        keys = view.keys().stream().map(columns::coded).toArray(CodedColumn[]::new);
         measures = view.measures().stream()
                 .map(measure -> input(
                         measure.fold() == Fold.COUNT ? null : measure.column(), measure.filter(), columns, conditions))
@@ -44,9 +42,10 @@ final class CompiledView {
         return shape;
     }
 
-    void add(Selection selection, Tally tally, Grouper grouper, Selection scratch) {
+    /** The rows are by record, and the tally's keys have them already. */
+    void add(Selection selection, int[] rows, Tally tally, Selection scratch) {
         Cells groups = tally.partial().groups();
-        int[] rows = grouper.rowsOf(selection, keys, groups);
+        groups.catchUp();
         for (int measure = 0; measure < measures.length; measure++) {
             Selection counted = measures[measure].select(selection, scratch);
             IntegerColumn column = measures[measure].column;

@@ -1,26 +1,29 @@
 package skycube.cube.aggregate;
 
 import java.util.Arrays;
-import skycube.cube.Cells;
 import skycube.cube.Key;
+import skycube.cube.KeyList;
+import skycube.cube.Keys;
 
 /**
- * Finds the row of each selected record's group. The codes of a record's group columns combine into one number, under
- * which the row is remembered, so a group is looked up once however many of the records it has.
+ * Finds the row of each selected record's group. The codes of a record's group columns combine into one number, which
+ * tells whether an earlier record has the same group, so a group is looked up once however many records it has.
  */
 final class Grouper {
-    /** Beyond this many combinations the memory would miss the cache as often as the table does, and seldom repay it. */
+    /** Beyond this many combinations their array would miss the cache as often as the table does, and seldom repay it. */
     private static final int MAX_COMBINATIONS = 1 << 18;
 
-    private final Key key = new Key();
+    private final Key buffer = new Key();
+    private final KeyList keys = new KeyList();
+    private final Selection firsts = new Selection();
     private int[] rows = {};
     private int[] combinations = {};
 
-    /** A row plus one, by combination. All zero between calls. */
-    private int[] remembered = {};
+    /** The first record of each combination, plus one. All zero between calls. */
+    private int[] firstOf = {};
 
     /** Returns the rows by record, having added those that are new. The array is only lent. */
-    int[] rowsOf(Selection selection, CodedColumn[] by, Cells groups) {
+    int[] rowsOf(Selection selection, CodedColumn[] by, Keys groups) {
         rows = CodedColumn.atLeast(rows, selection.records[selection.size - 1] + 1);
         long count = 1;
         for (CodedColumn column : by) {
@@ -28,13 +31,13 @@ final class Grouper {
             count = Math.min(count * column.entries, MAX_COMBINATIONS + 1);
         }
         if (count > MAX_COMBINATIONS) {
-            for (int i = 0; i < selection.size; i++) {
-                rows[selection.records[i]] = lookUp(selection.records[i], by, groups);
-            }
+            lookUp(selection, by, groups);
         } else {
-            remembered = CodedColumn.atLeast(remembered, (int) count);
+            firstOf = CodedColumn.atLeast(firstOf, (int) count);
             combine(selection, by);
-            lookUpOnce(selection, by, groups);
+            findFirsts(selection);
+            lookUp(firsts, by, groups);
+            copyFromFirsts(selection);
         }
         return rows;
     }
@@ -49,24 +52,49 @@ final class Grouper {
         }
     }
 
-    private void lookUpOnce(Selection selection, CodedColumn[] by, Cells groups) {
+    /** Without a branch, since about every other record is a first and no predictor could tell which. */
+    private void findFirsts(Selection selection) {
+        int[] records = firsts.copyOf(selection).records;
+        int found = 0;
         for (int i = 0; i < selection.size; i++) {
-            int record = selection.records[i];
-            if (remembered[combinations[i]] == 0) {
-                remembered[combinations[i]] = lookUp(record, by, groups) + 1;
-            }
-            rows[record] = remembered[combinations[i]] - 1;
+            int record = records[i];
+            int known = firstOf[combinations[i]];
+            int isFirst = (known - 1) >>> 31;
+            firstOf[combinations[i]] = known | -isFirst & record + 1;
+            records[found] = record;
+            found += isFirst;
+        }
+        firsts.size = found;
+    }
+
+    private void copyFromFirsts(Selection selection) {
+        for (int i = 0; i < selection.size; i++) {
+            rows[selection.records[i]] = rows[firstOf[combinations[i]] - 1];
         }
         for (int i = 0; i < selection.size; i++) {
-            remembered[combinations[i]] = 0;
+            firstOf[combinations[i]] = 0;
         }
     }
 
-    private int lookUp(int record, CodedColumn[] by, Cells groups) {
-        key.clear();
-        for (CodedColumn column : by) {
-            column.appendTo(key, column.codes[record]);
+    private void lookUp(Selection selection, CodedColumn[] by, Keys groups) {
+        for (int done = 0; done < selection.size; done += keys.size()) {
+            keys.clear();
+            buffer.clear();
+            while (!keys.isFull() && done + keys.size() < selection.size) {
+                addKey(selection.records[done + keys.size()], by);
+            }
+            groups.addAll(keys.in(buffer.bytes()));
+            for (int i = 0; i < keys.size(); i++) {
+                rows[selection.records[done + i]] = keys.row(i);
+            }
         }
-        return groups.row(key);
+    }
+
+    private void addKey(int record, CodedColumn[] by) {
+        int start = buffer.length();
+        for (CodedColumn column : by) {
+            column.appendTo(buffer, column.codes[record]);
+        }
+        keys.add(start, buffer.length() - start);
     }
 }

@@ -9,31 +9,30 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.cube.Filter;
-import skycube.cube.View;
 
-/** Finds each view's records. Views with equal filters share one selection. */
+/** Finds the records of each of a list of filters. Equal filters share one selection. */
 final class Router {
     interface Receiver {
         /** The selection is not empty, and is only lent. */
-        void accept(int view, Selection selection);
+        void accept(int filter, Selection selection);
     }
 
     /** @param indexed the records that an index handed out, or null if the filter has to look at all of them */
-    private record Route(@Nullable Selection indexed, Conditions.Condition rest, int[] views) {}
+    private record Route(@Nullable Selection indexed, Conditions.Condition rest, int[] numbers) {}
 
     private final Map<Column, FilterIndex> indexes = new LinkedHashMap<>();
     private final List<Route> routes = new ArrayList<>();
     private final Selection scratch = new Selection();
 
-    Router(List<View> views, Columns columns, Conditions conditions) {
-        var viewsByFilter = new LinkedHashMap<Filter, IntArrayList>();
-        for (int view = 0; view < views.size(); view++) {
-            viewsByFilter
-                    .computeIfAbsent(views.get(view).filter(), _ -> new IntArrayList())
-                    .add(view);
+    Router(List<Filter> filters, Columns columns, Conditions conditions) {
+        var numbersByFilter = new LinkedHashMap<Filter, IntArrayList>();
+        for (int number = 0; number < filters.size(); number++) {
+            numbersByFilter
+                    .computeIfAbsent(filters.get(number), _ -> new IntArrayList())
+                    .add(number);
         }
-        viewsByFilter.remove(Filter.NONE);
-        viewsByFilter.forEach((filter, sharing) -> {
+        numbersByFilter.remove(Filter.NONE);
+        numbersByFilter.forEach((filter, sharing) -> {
             var terms = new ArrayList<>(terms(filter).toList());
             Selection indexed = indexOneOf(terms, columns);
             routes.add(new Route(indexed, conditions.of(new Filter.And(terms)), sharing.toIntArray()));
@@ -52,8 +51,8 @@ final class Router {
             if (selection.size > 0) {
                 route.rest.narrow(selection);
             }
-            for (int i = 0; i < route.views.length && selection.size > 0; i++) {
-                receiver.accept(route.views[i], selection);
+            for (int i = 0; i < route.numbers.length && selection.size > 0; i++) {
+                receiver.accept(route.numbers[i], selection);
             }
             selection.size = 0;
         }

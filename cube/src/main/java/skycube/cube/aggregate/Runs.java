@@ -19,13 +19,27 @@ final class Runs {
 
     private Runs() {}
 
-    /** Codes offsets that lie below {@code width}, and may reorder them. */
-    static byte[] of(long[] offsets, int from, int to, long width) {
+    /** Codes the first offsets of an array, which it leaves as it is. */
+    static byte[] ofOffsets(long[] offsets, int count) {
+        long[] sorted = Arrays.copyOf(offsets, count);
+        Arrays.sort(sorted);
         var runs = new Runs();
-        if (width <= 16L * (to - from)) {
-            runs.addByCounting(offsets, from, to, (int) width);
-        } else {
-            runs.addBySorting(offsets, from, to);
+        int start = 0;
+        for (int i = 1; i <= count; i++) {
+            if (i == count || sorted[i] != sorted[start]) {
+                runs.add(sorted[start], i - start);
+                start = i;
+            }
+        }
+        return runs.out.toArray();
+    }
+
+    static byte[] ofCounts(int[] countByOffset) {
+        var runs = new Runs();
+        for (int offset = 0; offset < countByOffset.length; offset++) {
+            if (countByOffset[offset] > 0) {
+                runs.add(offset, countByOffset[offset]);
+            }
         }
         return runs.out.toArray();
     }
@@ -39,29 +53,6 @@ final class Runs {
             runs.add(offset, a.take(offset) + b.take(offset));
         }
         return runs.out.toArray();
-    }
-
-    private void addByCounting(long[] offsets, int from, int to, int width) {
-        int[] counts = new int[width];
-        for (int i = from; i < to; i++) {
-            counts[(int) offsets[i]]++;
-        }
-        for (int offset = 0; offset < width; offset++) {
-            if (counts[offset] > 0) {
-                add(offset, counts[offset]);
-            }
-        }
-    }
-
-    private void addBySorting(long[] offsets, int from, int to) {
-        Arrays.sort(offsets, from, to);
-        int start = from;
-        for (int i = from + 1; i <= to; i++) {
-            if (i == to || offsets[i] != offsets[start]) {
-                add(offsets[start], i - start);
-                start = i;
-            }
-        }
     }
 
     private void add(long offset, long count) {

@@ -1,6 +1,8 @@
 package skycube.cube.aggregate;
 
 import java.util.Arrays;
+import skycube.cube.Cells;
+import skycube.cube.Keys;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 
@@ -13,8 +15,9 @@ public final class Tally {
     private final Samples[] samples;
     private long memoryBytes;
 
-    Tally(Shape shape) {
-        partial = Partial.empty(shape);
+    Tally(Shape shape, Keys groups) {
+        partial = new Partial(
+                new Cells(shape.folds(), groups), Partial.empty(shape).histograms());
         samples = partial.histograms().stream()
                 .map(histogram -> new Samples(partial.groups().keys(), histogram))
                 .toArray(Samples[]::new);

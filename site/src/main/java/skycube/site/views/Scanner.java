@@ -38,7 +38,7 @@ final class Scanner {
 
     /** @throws ExpiredException if records may have been missing, in which case what was handed over is worthless */
     void tallies(Scan scan, List<BoundView> views, Consumer<Tallies> reader) {
-        var aggregator = new Aggregator(views.stream().map(BoundView::view).toList(), Grain.HOUR.millis);
+        var aggregator = new Aggregator(views.stream().map(BoundView::view).toList(), Grain.MINUTE.millis);
         requireKept(scan.span);
         records.get().scan(scan.span, scan.throughPosition, batch -> {
             requireWanted(scan.isAbandoned);
