@@ -39,6 +39,9 @@ final class TextDictionary {
     }
 
     void clear() {
+        if (entries == 0) {
+            return;
+        }
         if (slots.length > 64 * (entries + 16)) {
             slots = new long[slots.length / 4]; // One huge batch must not make all later ones pay for clearing.
         } else {

@@ -6,17 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
-import skycube.cube.BatchCodec;
 import skycube.cube.Schema;
 
 /**
@@ -80,11 +81,19 @@ class LineFuzzTest {
         Batch byJackson = records.build();
 
         boolean same = lineFeed == (flaw.isEmpty() ? end : Json.BAD)
-                && Arrays.equals(BatchCodec.encode(byFast), BatchCodec.encode(byJackson));
+                && valuesOf(byFast).equals(valuesOf(byJackson));
         assertThat(same)
                 .withFailMessage(() -> "they differ on " + new String(input, UTF_8) + "; Jackson says " + flaw)
                 .isTrue();
         return flaw.isEmpty();
+    }
+
+    private static List<String> valuesOf(Batch batch) {
+        Stream<String> columns = batch.columns().stream().map(column -> switch (column) {
+            case Batch.Integers integers -> Arrays.toString(integers.values());
+            case Batch.Texts texts -> HexFormat.of().formatHex(texts.bytes());
+        });
+        return Stream.concat(Stream.of(Arrays.toString(batch.times())), columns).toList();
     }
 
     private static byte[] mutate(byte[] line, RandomGenerator random) {
