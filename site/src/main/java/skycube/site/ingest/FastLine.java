@@ -135,8 +135,10 @@ final class FastLine {
         int first = bytes[from] == '-' ? from + 1 : from;
         int at = first;
         long value = 0;
-        for (; Json.isDigit(bytes[at]); at++) {
-            value = 10 * value + (bytes[at] - '0');
+        for (int count = Long.BYTES; count == Long.BYTES; at += count) {
+            long word = Json.word(bytes, at);
+            count = Digits.leading(word);
+            value = Digits.append(value, word, count);
         }
         slot.number = first == from ? value : -value;
         int digits = at - first;
