@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import skycube.app.Clock;
 import skycube.app.Halt;
 import skycube.app.Node;
@@ -53,6 +54,8 @@ final class SiteNode {
     private final CompiledCatalog catalog;
     private final Uplink uplink;
     private final Intake intake;
+    /** Until the uplink exists, nothing may expire. */
+    private volatile LongSupplier hubsNeedFrom = () -> 0;
 
     SiteNode(Node node) throws IOException {
         this.node = node;
@@ -65,6 +68,7 @@ final class SiteNode {
         opened.complete(log);
         catalog = new CompiledCatalog(log, schema, place(), this::keep);
         uplink = new Uplink(uplinkParts());
+        hubsNeedFrom = () -> Math.max(0, uplink.neededFrom());
         intake = new Intake(schema, log::clockMillis, log::append, HEAP_BYTES / 4);
         loop.start(uplink);
         catalog.start();
@@ -109,16 +113,6 @@ final class SiteNode {
                 .join();
     }
 
-    private long neededFrom() {
-        SiteLog current = opened.getNow(null);
-        return current == null
-                ? 0
-                : current.catalog().live().stream()
-                        .mapToLong(definition -> definition.windows().first())
-                        .min()
-                        .orElse(Long.MAX_VALUE);
-    }
-
     private SiteCube.Parts cubeParts() throws IOException {
         Topology.Retention retention = node.topology().retention();
         return new SiteCube.Parts(
@@ -145,7 +139,7 @@ final class SiteNode {
                 tls.trust(),
                 Duration.ofMillis(node.site().latenessMillis()),
                 Duration.ofMillis(node.topology().retention().recordsMillis()),
-                () -> Math.min(neededFrom(), cube.neededFrom()),
+                () -> Math.min(hubsNeedFrom.getAsLong(), cube.neededFrom()),
                 progress,
                 Halt::because);
     }
