@@ -104,8 +104,8 @@ final class Channel {
         int maxCells = refreshPrice.cellsWithin(maxBytes);
         List<Block> blocks = handOutIncrements(maxCells);
         position = cut.position();
-        windows.seal(cut.sealedBefore());
         windows.follow(cut.sealedBefore());
+        windows.seal(cut.sealedBefore());
         long bytes = report(blocks, List.of(), maxCells, refreshPrice, draft, now);
         wantedBytes = bytes
                 + windows.all().stream()
