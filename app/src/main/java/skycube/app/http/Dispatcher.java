@@ -79,7 +79,12 @@ final class Dispatcher extends Handler.Abstract {
             }
         }
         if (matches.isEmpty()) {
-            throw new Problem(404, "this node serves nothing at " + path);
+            throw new Problem(404, "this node serves nothing at " + path)
+                    .with(
+                            "routes",
+                            routes.all().stream()
+                                    .map(route -> route.method() + " " + route.template())
+                                    .toList());
         }
         String allowed = matches.stream().map(match -> match.route().method()).collect(Collectors.joining(", "));
         response.getHeaders().put("Allow", allowed);

@@ -38,7 +38,11 @@ final class HubMetrics {
                 labels);
         metrics.gauge(
                 "skycube_site_silent_seconds", "Since the site was last heard.", seconds(site.silentMillis()), labels);
-        metrics.gauge("skycube_site_position", "How far into its log the site has reported.", site.position(), labels);
+        metrics.gauge(
+                "skycube_site_reported_position",
+                "How far into its log the site has reported.",
+                site.position(),
+                labels);
         metrics.counter(
                 "skycube_site_received_bytes_total", "Bytes of the site's reports.", site.bytesReceived(), labels);
         metrics.gauge(

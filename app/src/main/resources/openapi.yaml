@@ -1,0 +1,392 @@
+openapi: 3.1.0
+info:
+  title: Skycube
+  version: 0.1.0
+  description: |
+    The HTTP interface of hubs and site nodes. Each operation's tags say which of the two serves it. Times are
+    milliseconds since the epoch. docs/api.md explains it, and docs/promises.md says what answers guarantee. Later
+    versions may add members to any object.
+security: [{operator: []}]
+tags: [{name: hub}, {name: site}]
+
+paths:
+  /health:
+    get:
+      tags: [hub, site]
+      summary: Whether the node can serve
+      security: []
+      responses:
+        "200":
+          description: It can.
+          content:
+            application/json:
+              schema: {type: object, required: [role], properties: {role: {enum: [leader, follower, hub]}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      tags: [hub, site]
+      summary: The node's own metrics
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/records:
+    post:
+      tags: [site]
+      summary: Save a batch of records
+      security: [{ingest: []}]
+      parameters:
+        - {name: Skycube-Producer, in: header, schema: {type: string, maxLength: 128}}
+        - {name: Skycube-Sequence, in: header, schema: {type: integer, minimum: 0}}
+        - {name: Content-Encoding, in: header, schema: {enum: [gzip, zstd]}}
+      requestBody:
+        required: true
+        description: Up to 16 MiB once decoded.
+        content:
+          application/x-ndjson: {}
+          application/json: {schema: {type: array, items: {type: object}}}
+      responses:
+        "200":
+          description: The batch is fsynced on two nodes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      tags: [site]
+      summary: Export the records booked in a span
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: integer}}
+        - {name: to, in: query, required: true, schema: {type: integer}}
+      responses:
+        "200": {description: "A record to a line, with its `position` and `booked` time.", content: {application/x-ndjson: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/logs:
+    post:
+      tags: [site]
+      summary: Save OpenTelemetry log records (OTLP/HTTP)
+      security: [{ingest: []}]
+      requestBody: {required: true, content: {application/x-protobuf: {}, application/json: {}}}
+      responses:
+        "200": {description: OTLP's reply., content: {application/x-protobuf: {}, application/json: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rejected:
+    get:
+      tags: [site]
+      summary: A sample of the lines that this node rejected
+      responses:
+        "200":
+          description: Newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rejected_count, samples]
+                properties:
+                  rejected_count: {type: integer}
+                  samples:
+                    type: array
+                    items:
+                      type: object
+                      required: [at, source, line, error, text]
+                      properties:
+                        at: {type: integer}
+                        source: {type: string}
+                        line: {type: integer}
+                        error: {type: string}
+                        text: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/queries:
+    get:
+      tags: [hub]
+      summary: List the standing queries
+      responses:
+        "200":
+          description: All of them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries]
+                properties: {queries: {type: array, items: {$ref: "#/components/schemas/Query"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put:
+      tags: [hub]
+      summary: Add a standing query
+      requestBody: {$ref: "#/components/requestBodies/Definition"}
+      responses:
+        "200": {$ref: "#/components/responses/Query"}
+        "201": {$ref: "#/components/responses/Query"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      tags: [hub]
+      summary: Read a query's definition
+      responses:
+        "200": {$ref: "#/components/responses/Query"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [hub]
+      summary: Delete a query, as its owner or with operator.token
+      responses:
+        "204": {description: Two machines know that it is deleted.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{name}/windows/{start}:
+    get:
+      tags: [hub]
+      summary: Read a page of one window's answer
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - {name: start, in: path, required: true, schema: {type: integer}}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/cursor"}
+        - {$ref: "#/components/parameters/after"}
+      responses:
+        "200": {$ref: "#/components/responses/Answer"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{name}/stream:
+    get:
+      tags: [hub]
+      summary: Follow a query's revisions
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/after"}
+        - {name: from, in: query, description: Begin with every window from this start., schema: {type: integer}}
+      responses:
+        "200":
+          description: Events named `answer`, each an Answer's first page, and `deleted` if the query ends.
+          content: {text/event-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{name}/metrics:
+    get:
+      tags: [hub]
+      summary: Scrape a query's latest answer
+      parameters:
+        - {$ref: "#/components/parameters/name"}
+        - {$ref: "#/components/parameters/limit"}
+        - {name: window, in: query, schema: {enum: [ended, open], default: ended}}
+      responses:
+        "200": {$ref: "#/components/responses/Prometheus"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/explain:
+    post:
+      tags: [hub]
+      summary: Check a definition and say what it would cost, without adding it
+      requestBody: {$ref: "#/components/requestBodies/Definition"}
+      responses:
+        "200":
+          description: It is valid.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [view, view_bytes_per_minute, columns, group_columns, sites, shared_with]
+                properties:
+                  view: {type: string, description: What sites would total.}
+                  view_bytes_per_minute: {type: [integer, "null"], description: Null if no query uses the view yet.}
+                  columns: {$ref: "#/components/schemas/Names"}
+                  group_columns: {$ref: "#/components/schemas/Names"}
+                  sites: {$ref: "#/components/schemas/Names"}
+                  shared_with: {$ref: "#/components/schemas/Names"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sql:
+    post:
+      tags: [hub, site]
+      summary: Answer one query over a span of the past
+      parameters: [{$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/cursor"}]
+      requestBody:
+        description: Not needed with a cursor.
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [sql, from, to]
+              properties:
+                sql: {type: string}
+                from: {type: integer, multipleOf: 5000}
+                to: {type: integer, multipleOf: 5000}
+                timeout: {$ref: "#/components/schemas/Duration", default: 10s}
+      responses:
+        "200": {$ref: "#/components/responses/Answer"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      tags: [hub]
+      summary: The cluster as this hub sees it, also while it catches up
+      responses:
+        "200": {description: The status., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sites/{site}/write-off:
+    post:
+      tags: [hub]
+      summary: Give up a lost site for good, with operator.token
+      parameters: [{name: site, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [from], properties: {from: {type: integer}}}}}
+      responses:
+        "200":
+          description: Windows that end after `from` no longer wait for the site.
+          content:
+            application/json:
+              schema: {type: object, required: [site, from], properties: {site: {type: string}, from: {type: integer}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    operator: {type: http, scheme: bearer, description: operator.token or a named operator's token.}
+    ingest: {type: http, scheme: bearer, description: ingest.token.}
+
+  parameters:
+    name: {name: name, in: path, required: true, schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 100000, default: 1000}}
+    cursor: {name: cursor, in: query, description: From the page before and for the same node., schema: {type: string}}
+    after: {name: after, in: query, description: A revision that the answer must not regress from., schema: {type: string}}
+
+  requestBodies:
+    Definition:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [sql]
+            properties:
+              sql: {type: string}
+              window: {$ref: "#/components/schemas/Duration", default: 1m}
+              slide: {$ref: "#/components/schemas/Duration"}
+              refresh: {$ref: "#/components/schemas/Duration", default: 5s}
+              live: {enum: [exact, bounded], default: exact}
+              since: {type: integer}
+
+  responses:
+    Problem:
+      description: RFC 9457. 429, 503 and 507 carry Retry-After.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Prometheus: {description: Prometheus's text format., content: {text/plain: {}}}
+    Query: {description: The query., content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
+    Answer: {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
+
+  schemas:
+    Names: {type: array, items: {type: string}}
+    Duration: {type: string, pattern: "^[0-9]+(ms|s|m|h|d)$"}
+    Degradations: {type: array, items: {enum: [time, dimensions, sketch]}}
+    Rejections:
+      type: array
+      maxItems: 100
+      items: {type: object, required: [line, error], properties: {line: {type: integer}, error: {type: string}}}
+    Problem:
+      type: object
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string, description: What was wrong and how to mend it.}
+        line: {type: integer, description: Of an error in SQL; from 1.}
+        column: {type: integer}
+        existing: {$ref: "#/components/schemas/Query"}
+        newest_sequence: {type: integer}
+        rejected: {$ref: "#/components/schemas/Rejections"}
+        rejected_count: {type: integer}
+        kept_from: {type: integer}
+        routes: {$ref: "#/components/schemas/Names", description: What the node does serve.}
+    Receipt:
+      type: object
+      required: [position, saved, late, sealed_before, rejected, rejected_count]
+      properties:
+        position: {type: integer}
+        saved: {type: integer}
+        late: {type: integer}
+        sealed_before: {type: integer}
+        rejected: {$ref: "#/components/schemas/Rejections"}
+        rejected_count: {type: integer}
+    Query:
+      type: object
+      required: [name, id, sql, window, slide, refresh, live, from, owner, created_at, view, shared_with, bytes_per_minute]
+      properties:
+        name: {type: string}
+        id: {type: string}
+        sql: {type: string}
+        window: {$ref: "#/components/schemas/Duration"}
+        slide: {$ref: "#/components/schemas/Duration"}
+        refresh: {$ref: "#/components/schemas/Duration"}
+        live: {enum: [exact, bounded]}
+        from: {type: integer, description: The start of the first window that is answered.}
+        owner: {type: string}
+        created_at: {type: integer}
+        view: {type: string}
+        shared_with: {type: integer, description: How many other queries use its view.}
+        bytes_per_minute: {type: object, additionalProperties: {type: integer}, description: What the view costs; by site.}
+    Bounds:
+      type: object
+      description: By column, the least and the most that the truth can be. Null is no limit.
+      additionalProperties: {type: array, minItems: 2, maxItems: 2, items: {type: [number, "null"]}}
+    Row:
+      type: object
+      properties: {_bounds: {$ref: "#/components/schemas/Bounds"}, _maybe: {const: true}}
+      additionalProperties: {type: [string, number, "null"]}
+    Answer:
+      type: object
+      required: [query, window, revision, final, exact, columns, sites, missing, rows, row_count, cursor, unlisted]
+      properties:
+        query: {type: [string, "null"]}
+        window: {type: object, required: [start, end], properties: {start: {type: integer}, end: {type: integer}}}
+        revision: {type: string}
+        final: {type: boolean}
+        exact: {type: boolean}
+        columns: {$ref: "#/components/schemas/Names"}
+        sites:
+          type: object
+          additionalProperties:
+            type: object
+            required: [through, complete]
+            properties:
+              through: {type: integer}
+              complete: {type: boolean}
+              late: {type: integer}
+              degraded_by: {$ref: "#/components/schemas/Degradations"}
+        missing: {$ref: "#/components/schemas/Names"}
+        written_off: {$ref: "#/components/schemas/Names"}
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        row_count: {type: integer}
+        cursor: {type: [string, "null"]}
+        unlisted: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Bounds"}]}
+        rollups: {type: array, items: {$ref: "#/components/schemas/Row"}}
+    Status:
+      type: object
+      required: [hub, version, time, you, waiting_for, peer, peer_reachable, queries, views, table, columns, sites]
+      properties:
+        hub: {type: string}
+        version: {type: string}
+        time: {type: integer}
+        you: {type: string, description: The name of the token that asked.}
+        waiting_for: {type: [string, "null"], description: Why the hub does not serve yet.}
+        peer: {type: [string, "null"]}
+        peer_reachable: {type: boolean}
+        queries: {type: integer}
+        views: {type: integer}
+        table: {type: string}
+        columns: {$ref: "#/components/schemas/Names"}
+        sites: {type: array, items: {$ref: "#/components/schemas/SiteStatus"}}
+    SiteStatus:
+      type: object
+      required: [site, region, route, reachable, retired, silent_ms, position, bytes_received, bytes_per_minute,
+        link_bytes_per_second, backlog_bytes, windows_owed, ms_to_final, degraded_by]
+      properties:
+        site: {type: string}
+        region: {type: string}
+        route: {type: [string, "null"], description: The hub that its reports come through.}
+        reachable: {type: boolean}
+        retired: {type: boolean, description: Outside its `since` and `until` and owing nothing.}
+        silent_ms: {type: [integer, "null"]}
+        position: {type: integer}
+        bytes_received: {type: integer}
+        bytes_per_minute: {type: integer}
+        link_bytes_per_second: {type: integer, description: The site's own estimate.}
+        backlog_bytes: {type: integer}
+        windows_owed: {type: integer, description: Ended windows that wait for it.}
+        ms_to_final: {type: [integer, "null"], description: Expected from the backlog and the rate.}
+        degraded_by: {$ref: "#/components/schemas/Degradations"}

@@ -1,0 +1,26 @@
+# promtool test rules alerts.test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - name: a site that either hub still hears is not missing
+    interval: 1m
+    input_series:
+      - {series: 'skycube_site_reachable{instance="east", site="fra"}', values: 0x10}
+      - {series: 'skycube_site_reachable{instance="west", site="fra"}', values: 1x4 0x5}
+    alert_rule_test:
+      - {alertname: SkycubeSiteMissing, eval_time: 4m}
+      - alertname: SkycubeSiteMissing
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: fra}
+            exp_annotations: {summary: "No hub hears fra, so answers lack it", runbook: a-site-is-missing}
+  - name: windows that are owed for a moment after each end raise nothing
+    interval: 1m
+    input_series:
+      - {series: 'skycube_site_windows_owed{instance="east", site="fra"}', values: 3x10 0 3x15}
+      - {series: 'skycube_site_windows_owed{instance="east", site="gru"}', values: 1+1x27}
+    alert_rule_test:
+      - alertname: SkycubeWindowsNotFinal
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: gru}
+            exp_annotations: {summary: Windows have been waiting for gru for 20 minutes, runbook: a-window-is-stuck}

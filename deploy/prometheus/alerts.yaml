@@ -1,0 +1,65 @@
+# Alerts on the cluster's own health. They expect every hub and site node under the job "skycube".
+# Each runbook is a heading in docs/operations.md.
+groups:
+  - name: skycube
+    rules:
+      - alert: SkycubeNodeDown
+        expr: up{job="skycube"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer", runbook: a-node-is-down}
+      - alert: SkycubeNodeNotServing
+        expr: skycube_site_serving == 0 or skycube_hub_serving == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} runs but does not serve; its /health says why", runbook: a-node-does-not-serve}
+      - alert: SkycubeSiteMissing
+        expr: max by (site) (skycube_site_reachable) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No hub hears {{ $labels.site }}, so answers lack it", runbook: a-site-is-missing}
+      - alert: SkycubeHubsApart
+        expr: skycube_hub_peer_reachable == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot reach the other hub", runbook: the-hubs-are-apart}
+      - alert: SkycubeSiteDegraded
+        expr: max by (site) (skycube_site_degraded{by="time"}) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The link of {{ $labels.site }} has no room for its queries", runbook: a-link-has-no-room}
+      - alert: SkycubeWindowsNotFinal
+        expr: min by (site) (skycube_site_windows_owed) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations: {summary: "Windows have been waiting for {{ $labels.site }} for 20 minutes", runbook: a-window-is-stuck}
+      - alert: SkycubeSealBehind
+        expr: skycube_site_seal_lag_seconds > 120 and skycube_site_leader == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The site of {{ $labels.instance }} is not sealing time", runbook: a-window-is-stuck}
+      - alert: SkycubeDiskFilling
+        expr: skycube_disk_free_bytes / skycube_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} is over 85% full", runbook: a-disk-is-full}
+      - alert: SkycubeSegmentsDamaged
+        expr: skycube_site_suspect_segments > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has damage that its peers have not mended", runbook: a-disk-is-lost-or-damaged}
+      - alert: SkycubeLinesRejected
+        expr: rate(skycube_ingest_rejected_lines_total[10m]) > 0.01 * rate(skycube_ingest_records_total[10m])
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} rejects over 1% of its lines", runbook: lines-are-rejected}
+      - alert: SkycubeLoopSaturated
+        expr: rate(skycube_loop_busy_seconds_total[5m]) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The protocol's thread at {{ $labels.instance }} is nearly always busy", runbook: a-link-has-no-room}
+      - alert: SkycubeCertificateExpiring
+        expr: skycube_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} ends within 30 days", runbook: renewing-certificates}

@@ -1,0 +1,16 @@
+# An example. Copy ca.pem, and a token from `skycube token add prometheus`, beside this file.
+global: {scrape_interval: 15s, evaluation_interval: 15s}
+rule_files: [alerts.yaml]
+scrape_configs:
+  - job_name: skycube
+    scheme: https
+    tls_config: {ca_file: ca.pem}
+    static_configs:
+      - targets: ["east.example:7000", "west.example:7000", "fra-1.example:7010", "fra-2.example:7010", "fra-3.example:7010"]
+  - job_name: skycube-errors
+    metrics_path: /v1/queries/errors/metrics
+    scheme: https
+    tls_config: {ca_file: ca.pem}
+    authorization: {credentials_file: prometheus.token}
+    static_configs:
+      - targets: ["east.example:7000", "west.example:7000"]
