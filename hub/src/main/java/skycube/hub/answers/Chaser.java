@@ -80,7 +80,7 @@ final class Chaser {
                         new Ask(
                                 ask.view(),
                                 ask.window(),
-                                sheet == null || !sheet.follows(line.chain()),
+                                ask.restart() || sheet == null || !sheet.follows(line.chain()),
                                 ask.sieves(),
                                 ask.groups(),
                                 ask.ranges()),
