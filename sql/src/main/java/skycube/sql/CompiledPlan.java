@@ -21,28 +21,46 @@ record CompiledPlan(
         List<Output> select,
         Condition having,
         List<Ordering.Sort> orderBy,
-        OptionalInt limit)
+        OptionalInt limit,
+        long fingerprint)
         implements Plan {
+    CompiledPlan(
+            View view,
+            Filter where,
+            List<Column> groupBy,
+            List<Percentile> percentiles,
+            List<Output> select,
+            Condition having,
+            List<Ordering.Sort> orderBy,
+            OptionalInt limit) {
+        this(
+                view,
+                where,
+                groupBy,
+                percentiles,
+                select,
+                having,
+                orderBy,
+                limit,
+                digest(Stream.of(
+                        Stream.of(view.canonical(), NormalForm.of(where).canonical()),
+                        groupBy.stream().map(Column::name),
+                        percentiles.stream().map(percentile -> percentile.distribution() + "@" + percentile.fraction()),
+                        select.stream().map(Output::canonical),
+                        Stream.of(having.canonical()),
+                        orderBy.stream().map(sort -> sort.value().canonical() + (sort.descending() ? " desc" : "")),
+                        limit.stream().mapToObj(Integer::toString))));
+    }
+
+    private static long digest(Stream<Stream<String>> clauses) {
+        return Digest.of(
+                clauses.map(clause -> clause.collect(Collectors.joining(", "))).collect(Collectors.joining("; ")));
+    }
+
     static List<Column> viewKeys(List<Column> groupBy) {
         return groupBy.stream()
                 .filter(column -> !(column instanceof Column.Location))
                 .toList();
-    }
-
-    @Override
-    public long fingerprint() {
-        return Digest.of(Stream.of(
-                        Stream.of(view.canonical(), NormalForm.of(where).canonical()),
-                        groupBy.stream().map(Column::name),
-                        percentiles.stream().map(percentile -> percentile.distribution() + "@" + percentile.fraction()),
-                        select.stream()
-                                .map(output -> output.name().length() + ":" + output.name() + "="
-                                        + output.value().canonical()),
-                        Stream.of(having.canonical()),
-                        orderBy.stream().map(sort -> sort.value().canonical() + (sort.descending() ? " desc" : "")),
-                        limit.stream().mapToObj(Integer::toString))
-                .map(clause -> clause.collect(Collectors.joining(", ")))
-                .collect(Collectors.joining("; ")));
     }
 
     @Override

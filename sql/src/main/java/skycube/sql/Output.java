@@ -6,6 +6,10 @@ import skycube.cube.Fold;
 
 /** One value of SELECT. */
 record Output(String name, Expression value) {
+    String canonical() {
+        return name.length() + ":" + name + "=" + value.canonical();
+    }
+
     boolean isExact(Cursor group) {
         return !(value instanceof Quantity(var term, var _, var _, var _))
                 || term.isSettled(group)
