@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -12,7 +11,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skycube.app.Subcommand;
 import skycube.lab.audit.Audit;
-import skycube.lab.audit.Finals;
 import skycube.lab.audit.Findings;
 import skycube.lab.client.Clients;
 import skycube.lab.client.Standing;
@@ -29,6 +27,9 @@ import skycube.lab.cluster.Launcher;
             "It writes findings.json when its files are complete. Its nodes go on until it is stopped."
         })
 public final class ShareCommand implements Subcommand, Callable<Integer> {
+    /** The audit is heavy, so sites hold it back for as long as the last windows may take to become final. */
+    private static final long QUIET_MILLIS = 30_000;
+
     @Option(names = "--host", required = true, description = "This machine, as the topology names it, if it does.")
     private String host = "";
 
@@ -74,10 +75,7 @@ public final class ShareCommand implements Subcommand, Callable<Integer> {
             System.out.println("The nodes here are healthy, " + (run.startMillis - System.currentTimeMillis()) / 1000
                     + " s before the start.");
             share.run();
-            // The audit is heavy, so it waits until no machine's figures can feel it.
-            Wait.until(run.workload.span(run.startMillis).end());
-            new Finals(clients.hubs(), run.workload.settling(), findings)
-                    .await(followed(clients), run.workload.span(run.startMillis));
+            Wait.until(run.workload.span(run.startMillis).end() + QUIET_MILLIS);
         }
         for (String site : cluster.links().keySet()) {
             if (clients.siteNames().contains(site)) {
@@ -95,16 +93,14 @@ public final class ShareCommand implements Subcommand, Callable<Integer> {
         audit(clients, findings).claims(run.out);
     }
 
-    private List<Standing> followed(Clients clients) throws IOException, InterruptedException {
-        return run.workload.followed(clients, Standing.list(clients.hubs().getFirst()));
-    }
-
     private Audit audit(Clients clients, Findings findings) throws IOException, InterruptedException {
+        List<Standing> queries =
+                run.workload.followed(clients, Standing.list(clients.hubs().getFirst()));
         return new Audit(
                 clients,
-                followed(clients),
+                queries,
                 run.workload.auditedSpan(run.startMillis),
-                Duration.ZERO,
+                run.workload.settling(),
                 run.scratch,
                 findings);
     }
