@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import skycube.app.Failure;
 import skycube.app.http.Json;
 
@@ -25,6 +26,9 @@ final class NginxFormat {
     /** nginx's {@code combined}, and the two things that it lacks. */
     static final String DEFAULT = "$remote_addr - $remote_user [$time_local] \"$request\" $status $body_bytes_sent"
             + " \"$http_referer\" \"$http_user_agent\" $host $request_time";
+
+    /** A request line may name its target as a whole URL. */
+    private static final Pattern ORIGIN = Pattern.compile("^https?://[^/]*/?");
 
     private static final DateTimeFormatter TIME_LOCAL =
             DateTimeFormatter.ofPattern("dd/MMM/yyyy:HH:mm:ss Z", Locale.ENGLISH);
@@ -88,7 +92,7 @@ final class NginxFormat {
         String[] words = text.split(" +", 3);
         String target = !variable.equals("request") ? text : words.length > 1 ? words[1] : "-";
         int query = variable.equals("uri") ? -1 : target.indexOf('?');
-        return query < 0 ? target : target.substring(0, query);
+        return ORIGIN.matcher(query < 0 ? target : target.substring(0, query)).replaceFirst("/");
     }
 
     private static long shifted(String decimal, int places) {

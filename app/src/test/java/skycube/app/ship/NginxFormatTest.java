@@ -19,6 +19,8 @@ class NginxFormatTest {
     @Test
     void aCombinedLineWithHostAndRequestTimeBecomesARecord() {
         assertThat(convert(standard, LINE)).isEqualTo(RECORD);
+        assertThat(convert(standard, LINE.replace("GET /", "GET http://img.example/")))
+                .isEqualTo(RECORD);
     }
 
     @Test

@@ -1,0 +1,284 @@
+package skycube.lab.intake;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.Zstd;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.cube.Span;
+import skycube.lab.client.Api;
+import skycube.lab.client.Api.Reply;
+import skycube.lab.client.Wait;
+import skycube.lab.cluster.Blueprint;
+import skycube.lab.cluster.Cluster;
+import skycube.lab.traffic.Profile;
+import skycube.lab.traffic.Traffic;
+
+/** A site's HTTP port, on three real nodes that are cut off from both hubs throughout. */
+class SiteApiTest {
+    private static final String NDJSON = "application/x-ndjson";
+
+    @TempDir
+    private static Path folder;
+
+    private static Cluster cluster;
+    private static List<Api> producers;
+    private static List<Api> operators;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = Cluster.start(Blueprint.local(1), folder);
+        cluster.link("s0").cut(true);
+        producers = cluster.clients().ingestAt("s0");
+        operators = cluster.clients().nodesOf("s0");
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        try (Cluster stopping = cluster) {
+            assertThat(stopping.crashes()).isEmpty();
+        }
+    }
+
+    @Test
+    void aRetryAtAnyNodeInAnyEncodingGetsTheSameReceiptAndAnythingOlderIsAConflict() throws Exception {
+        byte[] body = (line(now(), "/once") + line(now(), "/x").replace("200", "\"\\ud800é\"")).getBytes(UTF_8);
+
+        Reply first = post(0, body, named("retrier", 7));
+
+        assertThat(first.body().toString())
+                .contains("\"saved\":1,", "[{\"line\":2,\"error\":\"status: expected an integer");
+        assertThat(post(1, gzip(body), named("retrier", 7, "Content-Encoding", "gzip")))
+                .isEqualTo(first);
+        assertThat(post(2, Zstd.compress(body), named("retrier", 7, "Content-Encoding", "zstd")))
+                .isEqualTo(first);
+        for (Reply conflict :
+                List.of(post(1, body, named("retrier", 6)), post(2, bytes("oops"), named("retrier", 7)))) {
+            assertThat(conflict.status()).isEqualTo(409);
+            assertThat(conflict.body().path("newest_sequence").asLong()).isEqualTo(7);
+        }
+        assertThat(exported(0, first, "/once")).hasSize(1);
+    }
+
+    @Test
+    void aRetryGetsItsReceiptEvenAfterItsOnlyRecordHasGrownTooOld() throws Exception {
+        long tooOldAt = now() + 8_000;
+        byte[] body = bytes(line(tooOldAt - Duration.ofDays(7).toMillis(), "/old"));
+        Reply first = post(0, body, named("slow", 1));
+        Wait.until(tooOldAt + 1_000);
+
+        assertThat(first.body().path("late").asInt()).isEqualTo(1);
+        assertThat(post(1, body, named("slow", 1))).isEqualTo(first);
+        assertThat(post(1, body, named("slow", 2)).status()).isEqualTo(400);
+        assertThat(exported(0, first, "/old").getFirst().path("booked"))
+                .isEqualTo(first.body().path("sealed_before"));
+    }
+
+    @Test
+    void eachKindOfBadRequestGetsItsStatusAndAReason() throws Exception {
+        byte[] good = bytes(line(now(), "/refused"));
+
+        assertProblem(400, "no records", post(0, new byte[0], "Content-Type", NDJSON));
+        assertProblem(400, "line 1: ts: missing", post(0, bytes("{}"), "Content-Type", NDJSON));
+        assertProblem(400, "both", post(0, good, "Content-Type", NDJSON, "Skycube-Producer", "p"));
+        assertProblem(400, "Skycube-Sequence", post(0, good, named("p", -1)));
+        assertProblem(400, "Skycube-Producer", post(0, good, named("p".repeat(129), 1)));
+        assertProblem(400, "not valid gzip", post(0, good, named("p", 1, "Content-Encoding", "gzip")));
+        assertProblem(400, "one array", post(0, good, "Content-Type", "application/json"));
+        assertProblem(413, "16 MiB", post(0, new byte[20 << 20], "Content-Type", NDJSON));
+        assertProblem(
+                413, "16 MiB", post(0, Zstd.compress(new byte[64 << 20]), named("p", 1, "Content-Encoding", "zstd")));
+        assertProblem(415, "Content-Type", post(0, good, "Content-Type", "text/plain"));
+        assertProblem(415, "Content-Encoding", post(0, good, named("p", 1, "Content-Encoding", "br")));
+        assertProblem(400, "to: missing", operators.getFirst().get("/v1/records?from=0"));
+        assertProblem(400, "nothing", sql(0, "SELECT nothing FROM requests", new Span(0, 5_000)));
+        assertThat(operators.getFirst().read("/v1/rejected").toString())
+                .contains("\"error\":\"ts: missing\",\"text\":\"{}\"");
+    }
+
+    @Test
+    void farMoreThanANodesHeapAtOnceIsSavedOrPutOffAndNothingElse() throws Exception {
+        byte[] body = new Traffic(Profile.DEFAULT, "s0").lines(30_000, now(), now() + 1, 500);
+        var replies = new ArrayList<FutureTask<Reply>>();
+        for (int i = 0; i < 60; i++) {
+            replies.add(new FutureTask<>(() -> post(0, body, "Content-Type", NDJSON)));
+            Thread.ofVirtual().start(replies.getLast());
+        }
+
+        var statuses = new HashSet<Integer>();
+        for (var reply : replies) {
+            statuses.add(reply.get().status());
+        }
+        assertThat(statuses).contains(200).isSubsetOf(200, 429, 503);
+    }
+
+    @Test
+    void sqlAtEveryNodeIsWhatDuckDbMakesOfTheRecordsThatWereSent() throws Exception {
+        // Ahead of the other tests' records, and so still open.
+        var span = new Span(Span.sliceOf(now()) + 400_000, Span.sliceOf(now()) + 420_000);
+        byte[] body = new Traffic(Profile.DEFAULT.withDomains(300), "s0")
+                .lines(40_000, span.start() - 2_000, span.end() + 2_000);
+        Reply receipt = post(0, body, "Content-Type", NDJSON);
+        Path sent = Files.write(folder.resolve("sent.ndjson"), body);
+        String median = "percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes)";
+        String tail = "percentile_disc(0.99) WITHIN GROUP (ORDER BY latency_us) FILTER (WHERE status = 200)";
+        List<String> queries = List.of(
+                "SELECT domain, count(*) AS n, max(bytes) AS most FROM requests GROUP BY domain ORDER BY domain",
+                "SELECT %s AS m, %s AS t FROM requests".formatted(median, tail),
+                "SELECT status, site, domain, %s AS t FROM requests GROUP BY status, site, domain ORDER BY status, domain"
+                        .formatted(tail),
+                "SELECT region, domain, %s AS m FROM requests GROUP BY region, domain HAVING count(*) > 20 ORDER BY m DESC, domain LIMIT 5"
+                        .formatted(median),
+                "SELECT count(*) AS n FROM requests WHERE site = 'elsewhere'");
+
+        for (int query = 0; query < queries.size(); query++) {
+            awaitApplied(query % 3, receipt);
+            JsonNode answer = sql(query % 3, queries.get(query), span).body();
+
+            assertThat(answer.path("exact").asBoolean()).as(answer.toString()).isTrue();
+            assertThat(answer.path("rows")
+                            .valueStream()
+                            .map(row -> row.valueStream().map(JsonNode::asText).toList()))
+                    .isEqualTo(duckDb(sent, span, queries.get(query)));
+        }
+    }
+
+    @Test
+    void anAnswerAboutASealedSpanIsFinalAndTheSameAtEveryNode() throws Exception {
+        long time = now() + 1_000;
+        var span = new Span(Span.sliceOf(time), Span.sliceOf(time) + 5_000);
+        String query = "SELECT count(*) AS n FROM requests WHERE path = '/sealed'";
+        assertThat(post(0, bytes(line(time, "/sealed")), "Content-Type", NDJSON)
+                        .body()
+                        .path("late")
+                        .asInt())
+                .isZero();
+
+        var answers = new HashSet<JsonNode>();
+        for (int node : List.of(0, 1, 2)) {
+            Wait.until(
+                    "the seal",
+                    Duration.ofMinutes(2),
+                    () -> sql(node, query, span).body().path("final").asBoolean());
+            answers.add(sql(node, query, span).body());
+        }
+        assertThat(answers).singleElement().asString().contains("\"rows\":[{\"n\":1}]", "\"complete\":true");
+    }
+
+    private static List<List<String>> duckDb(Path records, Span span, String query) throws SQLException {
+        try (var duck = DriverManager.getConnection("jdbc:duckdb:");
+                var statement = duck.createStatement()) {
+            statement.execute(
+                    "CREATE VIEW requests AS SELECT *, 's0' AS site, 'europe' AS region FROM read_ndjson('%s') WHERE ts >= %d AND ts < %d"
+                            .formatted(records, span.start(), span.end()));
+            var rows = new ArrayList<List<String>>();
+            for (ResultSet results = statement.executeQuery(query); results.next(); ) {
+                rows.add(new ArrayList<>());
+                for (int column = 1; column <= results.getMetaData().getColumnCount(); column++) {
+                    rows.getLast().add(String.valueOf(results.getObject(column)));
+                }
+            }
+            return rows;
+        }
+    }
+
+    /** The records with that path among those that the node exports for the minute that the receipt left open. */
+    private static List<JsonNode> exported(int node, Reply receipt, String path) throws Exception {
+        awaitApplied(node, receipt);
+        long from = receipt.body().path("sealed_before").asLong();
+        try (InputStream in = operators.get(node).open("/v1/records?from=%d&to=%d".formatted(from, now() + 60_000))) {
+            var found = new ArrayList<JsonNode>();
+            Api.JSON.readerFor(JsonNode.class).<JsonNode>readValues(in).forEachRemaining(record -> {
+                if (record.path("path").asText().equals(path)) {
+                    assertThat(record.path("position")).isEqualTo(receipt.body().path("position"));
+                    found.add(record);
+                }
+            });
+            return found;
+        }
+    }
+
+    private static void awaitApplied(int node, Reply receipt) throws IOException, InterruptedException {
+        var open = new Span(Span.sliceOf(now()) + 900_000, Span.sliceOf(now()) + 905_000);
+        Wait.until(
+                "the node to apply " + receipt,
+                Duration.ofMinutes(1),
+                () -> sql(node, "SELECT count(*) AS n FROM requests", open)
+                                .body()
+                                .at("/sites/s0/through")
+                                .asLong()
+                        >= receipt.body().required("position").asLong());
+    }
+
+    private static void assertProblem(int status, String detail, Reply reply) {
+        assertThat(reply.body().path("detail").asText()).contains(detail);
+        assertThat(reply.status()).isEqualTo(status);
+    }
+
+    private static Reply sql(int node, String sql, Span span) throws IOException, InterruptedException {
+        var question = Map.of("sql", sql, "from", span.start(), "to", span.end(), "timeout", "50s");
+        Api api = operators.get(node);
+        return api.send(api.request("/v1/sql?limit=100000")
+                .POST(BodyPublishers.ofByteArray(Api.JSON.writeValueAsBytes(question))));
+    }
+
+    private static Reply post(int node, byte[] body, String... headers) throws IOException, InterruptedException {
+        Api api = producers.get(node);
+        return api.send(api.request("/v1/records").headers(headers).POST(BodyPublishers.ofByteArray(body)));
+    }
+
+    private static String[] named(String producer, long sequence, String... more) {
+        return Stream.concat(
+                        Stream.of(
+                                "Content-Type",
+                                NDJSON,
+                                "Skycube-Producer",
+                                producer,
+                                "Skycube-Sequence",
+                                "" + sequence),
+                        Stream.of(more))
+                .toArray(String[]::new);
+    }
+
+    private static String line(long time, String path) {
+        return "{\"status\":%s,\"ts\":%d,\"domain\":\"a.example\",\"path\":\"%s\",\"bytes\":1,\"latency_us\":1}\n"
+                .formatted(200, time, path);
+    }
+
+    private static byte[] gzip(byte[] body) throws IOException {
+        var encoded = new ByteArrayOutputStream();
+        try (var gzip = new GZIPOutputStream(encoded)) {
+            gzip.write(body);
+        }
+        return encoded.toByteArray();
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+
+    private static long now() {
+        return System.currentTimeMillis();
+    }
+}
