@@ -123,6 +123,7 @@ final class SiteNode {
                 Executors.newCachedThreadPool(
                         Thread.ofPlatform().name("cube-", 1).daemon().factory()),
                 CubeSettings.defaults()
+                        .withRollUpDelay(Duration.ofMillis(retention.recordsMillis() / 2))
                         .withRetention(
                                 Duration.ofMillis(retention.minutesMillis()),
                                 Duration.ofMillis(retention.hoursMillis())));

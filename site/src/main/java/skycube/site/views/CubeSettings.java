@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * @param memoryBytes about how much heap it may hold, apart from the totals that it hands out
  * @param threads how many loads, or scans of the records, run side by side
- * @param rollUpDelay how long after its seal a minute joins the standing roll-up. Records cannot expire before that.
+ * @param rollUpDelay how long after its seal a minute joins the standing roll-up. The records answer until then, and
+ *     cannot expire, so it should be well under their retention. It moves the work, and saves none.
  * @param minutes how long the standing roll-up keeps its minutes
  * @param hours how long it keeps its hours. With both at zero it is not made.
  */
@@ -18,7 +19,7 @@ public record CubeSettings(long memoryBytes, int threads, Duration rollUpDelay, 
         return new CubeSettings(
                 runtime.maxMemory() / 4,
                 Math.min(4, runtime.availableProcessors()),
-                Duration.ZERO,
+                Duration.ofHours(12),
                 Duration.ofDays(7),
                 Duration.ofDays(400));
     }

@@ -97,7 +97,7 @@ final class Loads {
                 .whenCompleteAsync(
                         (_, failure) -> {
                             if (failure != null) {
-                                LOG.warn(
+                                LOG.debug(
                                         "Reading {} from the records, without panes: {}",
                                         ask.span(),
                                         failure.toString());

@@ -66,6 +66,11 @@ final class Panes {
         return lost.sum();
     }
 
+    /** Where the pane that ends first starts, or {@code Long.MAX_VALUE} if there is none. */
+    synchronized long earliest() {
+        return bySpan.isEmpty() ? Long.MAX_VALUE : bySpan.firstKey().start();
+    }
+
     /** Whether the span has any file, which is not looked into. */
     synchronized boolean hasFile(Span span) {
         return bySpan.containsKey(span);

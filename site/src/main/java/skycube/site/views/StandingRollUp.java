@@ -111,16 +111,12 @@ final class StandingRollUp {
                 <= sealedBefore;
     }
 
-    /** The first whose records are all kept. A site that has expired nothing yet begins with the hour of its first. */
+    /** The first whose records are all kept, but none before the hour in which this node's history begins. */
     private Span firstMinute(Snapshot snapshot) {
-        long keptFrom = records.get().keptFrom();
-        if (keptFrom > 0) {
-            return Grain.MINUTE.around(keptFrom + Grain.MINUTE.millis - 1);
-        }
         long[] occupied = snapshot.occupied(new Span(0, snapshot.sealedBefore()), records.get());
-        return Grain.MINUTE.around(Grain.HOUR
-                .around(occupied.length > 0 ? occupied[0] : snapshot.sealedBefore())
-                .start());
+        long begun = Math.min(panes.earliest(), occupied.length > 0 ? occupied[0] : snapshot.sealedBefore());
+        return Grain.MINUTE.around(
+                Math.max(Grain.HOUR.around(begun).start(), records.get().keptFrom() + Grain.MINUTE.millis - 1));
     }
 
     private void writeMinute(Span minute, Snapshot snapshot) {

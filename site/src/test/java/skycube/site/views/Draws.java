@@ -39,6 +39,24 @@ final class Draws {
         return Schema.CDN.column(name).orElseThrow();
     }
 
+    /** Counts records, and keeps their latencies. */
+    static View speedBy(Filter filter, String... keys) {
+        return new View(
+                filter,
+                Stream.of(keys).map(Draws::column).toList(),
+                List.of(Measure.RECORDS),
+                List.of(new View.Distribution(column("latency_us"), Filter.ALL)));
+    }
+
+    /** Records no two of which have the same domain or path. */
+    Batch flood(int size, long time) {
+        var builder = new BatchBuilder(Schema.CDN);
+        for (int i = 0; i < size; i++) {
+            builder.add(time, random.nextLong() + ".victim.example", "/search/" + random.nextLong(), 404, 1, measure());
+        }
+        return builder.build();
+    }
+
     Batch batch(int size, LongSupplier times) {
         var builder = new BatchBuilder(Schema.CDN);
         for (int i = 0; i < size; i++) {

@@ -49,8 +49,7 @@ class RandomHistoryTest {
     void everyCutLoadSplitAndLookAgreesWithTheRecords(long seed) {
         var random = new SplittableRandom(seed);
         long memoryBytes = new Draws(random).pick(List.of(20_000L, 400_000L, 1L << 28));
-        var history =
-                new History(new Rig(CubeSettings.defaults().withLimits(memoryBytes, 1 + random.nextInt(3))), random);
+        var history = new History(new Rig(Rig.rollingUp().withLimits(memoryBytes, 1 + random.nextInt(3))), random);
         IntStream.range(0, STEPS).forEach(_ -> history.step(true));
         history.finish();
     }
@@ -70,7 +69,7 @@ class RandomHistoryTest {
                 }
             });
         };
-        var rig = new Rig(CubeSettings.defaults().withLimits(seed % 2 == 0 ? 400_000 : 1 << 28, 3));
+        var rig = new Rig(Rig.rollingUp().withLimits(seed % 2 == 0 ? 400_000 : 1 << 28, 3));
         var history = new History(rig.on(counted, new FolderPaneStore(folder)), new SplittableRandom(seed));
         IntStream.range(0, 2 * STEPS).forEach(_ -> history.step(false));
         history.finish();

@@ -43,6 +43,24 @@ final class Rig {
         return CubeSettings.defaults().withLimits(1 << 28, 3).withRetention(Duration.ZERO, Duration.ZERO);
     }
 
+    /** With a standing roll-up that takes each minute as soon as it is sealed. */
+    static CubeSettings rollingUp() {
+        return CubeSettings.defaults().withRollUpDelay(Duration.ZERO);
+    }
+
+    /** Adds a batch to the oldest open slice and seals it, so many times. */
+    void fillSlices(int count, Draws draws) {
+        for (int slice = 0; slice < count; slice++) {
+            add(draws.batch(20, () -> sealedBefore));
+            seal(sealedBefore + Span.SLICE_MILLIS, records.keptFrom());
+            runTasks();
+        }
+    }
+
+    long scannedSlices() {
+        return cube.stats().scannedMillis() / Span.SLICE_MILLIS;
+    }
+
     Rig on(Executor executor, PaneStore store) {
         this.executor = executor;
         this.store = store;

@@ -1,0 +1,133 @@
+package skycube.site.views;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.site.views.Rig.START;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Filter;
+import skycube.cube.Key;
+import skycube.cube.Name;
+import skycube.cube.Range;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.cube.View;
+
+class BadDiskTest {
+    private static final View VIEW = Draws.speedBy(Filter.ALL, "status_class");
+    private static final Span SLICE = new Span(START, START + 5_000);
+
+    /** Version 1, as written for {@link #oneRecord}. */
+    private static final String SAMPLE =
+            "0c01020102010104010201ed010104010201ed0280020875b5f1f6c5e98c00000000000000000000000d3822c30a00000009"
+                    + "cecf7ddc000001a2dcec3f80000001a2dcec530800000000000000030000000100000001534b59506546e5e8";
+
+    private final Draws draws = new Draws(new SplittableRandom(1));
+
+    @Test
+    void aPaneOfVersionOneIsStillRead() {
+        Rig rig = oneRecord();
+        rig.panes.put("views-" + START + "-5000-0.pane", HexFormat.of().parseHex(SAMPLE));
+        rig.restart();
+
+        assertAnswers(rig);
+        assertThat(rig.scannedSlices()).isZero();
+    }
+
+    @Test
+    void everyFlippedBitAndEveryTruncationIsFoundAndMended() {
+        byte[] intact = HexFormat.of().parseHex(SAMPLE);
+        var damaged = new ArrayList<byte[]>();
+        for (int bit = 0; bit < 8 * intact.length; bit++) {
+            damaged.add(intact.clone());
+            damaged.getLast()[bit / 8] ^= (byte) (1 << bit % 8);
+        }
+        IntStream.range(0, intact.length).forEach(length -> damaged.add(Arrays.copyOf(intact, length)));
+
+        for (byte[] bytes : damaged) {
+            Rig rig = oneRecord();
+            rig.panes.put("views-" + START + "-5000-0.pane", bytes);
+            rig.restart();
+            assertAnswers(rig);
+            assertThat(rig.cube.stats().panesLost()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aPaneMadeFromAnotherLogIsNotBelieved() {
+        var rig = new Rig(Rig.plain());
+        rig.add(draws.batch(20, () -> START));
+        rig.fillSlices(1, draws);
+        rig.panes.put("views-" + START + "-5000-0.pane", HexFormat.of().parseHex(SAMPLE));
+        rig.restart();
+
+        rig.assertLoads(VIEW, SLICE);
+    }
+
+    @Test
+    void aFullDiskCostsTimeOnly() {
+        var rig = new Rig(Rig.plain());
+        rig.on(rig.tasks::add, new FullDisk()).cube.keep(Set.of(VIEW));
+        rig.fillSlices(3, draws);
+
+        rig.assertLoads(VIEW, new Span(START, START + 60_000));
+        assertThat(rig.cube.stats().memoryBytes()).isZero();
+    }
+
+    @Test
+    void recordsAreHeldBackWhileTheStandingRollUpCannotBeWritten() {
+        var rig = new Rig(Rig.rollingUp());
+        rig.on(rig.tasks::add, new FullDisk()).fillSlices(25, draws);
+        assertThat(rig.cube.neededFrom()).isLessThanOrEqualTo(START);
+
+        rig.on(rig.tasks::add, rig.panes).fillSlices(1, draws);
+        assertThat(rig.cube.neededFrom()).isEqualTo(START + 120_000);
+    }
+
+    private static Rig oneRecord() {
+        var rig = new Rig(Rig.plain());
+        rig.add(new BatchBuilder(Schema.CDN)
+                .add(START, "a.example", "/", 200, 512, 8_100)
+                .build());
+        rig.seal(SLICE.end(), 0);
+        return rig;
+    }
+
+    private static void assertAnswers(Rig rig) {
+        rig.assertLoads(VIEW, SLICE);
+        var range = new Range(0, new Name(new Key().integer(2).toArray()), 8_000, 8_200);
+        assertThat(rig.await(rig.cube.split(VIEW, SLICE, List.of(range))))
+                .containsExactly(new Split(range, List.of(new Split.Piece(8_100, 8_100, 1))));
+    }
+
+    private static final class FullDisk implements PaneStore {
+        @Override
+        public SortedMap<String, Long> list() {
+            return new TreeMap<>();
+        }
+
+        @Override
+        public Draft create(String name) throws IOException {
+            throw new IOException("No space left on device");
+        }
+
+        @Override
+        public byte[] read(String name, long offset, int length) throws IOException {
+            throw new IOException("No such file");
+        }
+
+        @Override
+        public void delete(String name) {}
+    }
+}

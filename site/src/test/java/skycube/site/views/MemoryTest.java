@@ -1,0 +1,68 @@
+package skycube.site.views;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.site.views.Rig.START;
+
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Filter;
+import skycube.cube.Span;
+import skycube.cube.View;
+
+/** Whatever the traffic and whoever fails to listen, the cube holds no more than it was given, and stays right. */
+class MemoryTest {
+    private static final long MEMORY_BYTES = 4 << 20;
+    private static final View EVERY_KEY = Draws.speedBy(Filter.ALL, "domain", "path");
+
+    private final Draws draws = new Draws(new SplittableRandom(1));
+    private final Rig rig = new Rig(Rig.plain().withLimits(MEMORY_BYTES, 2));
+
+    MemoryTest() {
+        rig.cube.keep(Set.of(EVERY_KEY));
+        rig.runTasks();
+    }
+
+    @Test
+    void halfAnHourWithoutCutsLeavesNothingInMemory() {
+        rig.cube.cut();
+        rig.cube.stopCutting();
+        rig.fillSlices(360, draws);
+
+        assertThat(rig.cube.stats().memoryBytes()).isZero();
+        rig.assertLoads(EVERY_KEY, new Span(START, START + 1_800_000));
+    }
+
+    @Test
+    void aFloodOfKeysOverTenMinutesOfFutureStaysWithinTheBound() {
+        for (int batch = 0; batch < 120; batch++) {
+            rig.add(draws.flood(1_000, START + batch % 40 * 15_000));
+            rig.runTasks();
+            assertThat(rig.cube.stats().memoryBytes()).isLessThan(MEMORY_BYTES);
+        }
+        var tenMinutes = new Span(START, START + 600_000);
+        rig.assertLoads(EVERY_KEY, tenMinutes);
+        assertThat(rig.scannedSlices()).as("slices that were given up").isPositive();
+        rig.seal(tenMinutes.end(), 0);
+        rig.assertLoads(EVERY_KEY, tenMinutes);
+    }
+
+    @Test
+    void incrementsThatNobodyFetchesAreDroppedAndTheCutSaysSo() {
+        rig.cube.cut();
+        IntStream.range(0, 30).forEach(_ -> rig.add(draws.flood(1_000, START)));
+        rig.runTasks();
+
+        assertThat(rig.cube.cut().increments()).isEmpty();
+        assertThat(rig.cube.cut().increments()).containsOnlyKeys(EVERY_KEY.id());
+    }
+
+    @Test
+    void aLogThatOutrunsTheCubeHasToHelp() {
+        for (int batch = 0; batch < 50; batch++) {
+            rig.add(draws.flood(1_000, START));
+            assertThat(rig.cube.stats().queuedBytes()).isLessThanOrEqualTo(MEMORY_BYTES / 8);
+        }
+    }
+}

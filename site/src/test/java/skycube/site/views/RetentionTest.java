@@ -1,0 +1,128 @@
+package skycube.site.views;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skycube.site.views.Rig.START;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Column;
+import skycube.cube.Filter;
+import skycube.cube.Partial;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.cube.View.Measure;
+import skycube.cube.aggregate.Binding;
+import skycube.cube.aggregate.Derivation;
+
+/** Days pass on the log's clock, and the log expires records as the real one does. */
+class RetentionTest {
+    private static final long MINUTE = 60_000;
+    private static final long HOUR = 60 * MINUTE;
+    private static final long DAY = 24 * HOUR;
+    private static final long RECORDS_KEPT = 2 * HOUR;
+
+    private static final View BY_DOMAIN =
+            new View(Filter.ALL, List.of(Draws.column("domain")), List.of(Measure.RECORDS), List.of());
+
+    private final RandomGenerator random = new SplittableRandom(1);
+    private final Draws draws = new Draws(random);
+    private final Rig rig = new Rig(CubeSettings.defaults()
+            .withRollUpDelay(Duration.ofHours(1))
+            .withRetention(Duration.ofHours(12), Duration.ofDays(3)));
+
+    @Test
+    void theDefaultSchemaRollsUpByDomainSectionAndStatus() {
+        assertThat(StandingRollUp.viewOf(Schema.CDN).keys())
+                .map(Column::name)
+                .containsExactly("domain", "section", "status");
+    }
+
+    @Test
+    void expiredRecordsAreAnsweredByTheRollUpOrNotAtAll() {
+        live(6 * HOUR);
+        rig.restart();
+        assertThat(rig.records.keptFrom()).isEqualTo(START + 4 * HOUR);
+        View standing = StandingRollUp.viewOf(Schema.CDN);
+
+        int answered = 0;
+        for (int i = 0; i < 600; i++) {
+            View drawn = draws.view();
+            var view = new View(
+                    drawn.filter(), drawn.keys(), drawn.measures(), i % 9 == 0 ? drawn.distributions() : List.of());
+            var span = new Span(START + random.nextInt(200) * MINUTE, START + random.nextInt(200, 370) * MINUTE);
+            if (Derivation.of(standing, Binding.bind(view, Oracle.PLACE)).isPresent()) {
+                rig.assertTotals(load(view, span), view, span, rig.position);
+                answered++;
+            } else {
+                assertExpired(view, span);
+            }
+        }
+        assertThat(answered).isGreaterThan(150);
+    }
+
+    @Test
+    void theRollUpKnowsMinutesAtFirstThenHoursThenNothing() {
+        var minute = new Span(START + MINUTE, START + 2 * MINUTE);
+        var hour = new Span(START, START + HOUR);
+
+        live(3 * HOUR);
+        assertExpired(BY_DOMAIN, new Span(START, START + 5_000));
+        rig.assertTotals(load(BY_DOMAIN, minute), BY_DOMAIN, minute, rig.position);
+        live(12 * HOUR);
+        assertExpired(BY_DOMAIN, minute);
+        rig.assertTotals(load(BY_DOMAIN, hour), BY_DOMAIN, hour, rig.position);
+        live(3 * DAY);
+        assertExpired(BY_DOMAIN, hour);
+    }
+
+    @Test
+    void aLostMinuteOfTheRollUpIsNotTakenForAnEmptyOne() {
+        live(3 * HOUR);
+        rig.panes.delete(
+                rig.panes.list().tailMap("standing-" + (START + MINUTE)).firstKey());
+
+        assertExpired(BY_DOMAIN, new Span(START, START + 3 * MINUTE));
+    }
+
+    @Test
+    void diskAndMemoryLevelOff() {
+        rig.cube.keep(Set.of(BY_DOMAIN, Draws.speedBy(Filter.ALL, "path")));
+        live(4 * DAY);
+        int files = rig.panes.list().size();
+        SiteCube.Stats before = rig.cube.stats();
+        live(4 * DAY);
+
+        assertThat(rig.panes.list()).hasSize(files);
+        assertThat(rig.cube.stats().paneBytes())
+                .isBetween(before.paneBytes() * 95 / 100, before.paneBytes() * 105 / 100);
+        assertThat(rig.cube.stats().memoryBytes()).isEqualTo(before.memoryBytes());
+        var lastDay = new Span(rig.sealedBefore - DAY, rig.sealedBefore);
+        rig.assertLoads(Draws.speedBy(Filter.ALL, "path"), lastDay);
+    }
+
+    /** A batch over the same four slices of every ten minutes, which leaves most minutes empty. */
+    private void live(long millis) {
+        for (long end = rig.sealedBefore + millis; rig.sealedBefore < end; ) {
+            var times = LongStream.range(0, 12).map(record -> rig.sealedBefore + record % 4 * 30_000);
+            rig.add(draws.batch(12, times.iterator()::nextLong));
+            long before = rig.sealedBefore + 10 * MINUTE;
+            rig.seal(before, Math.max(0, Math.min(before - RECORDS_KEPT, rig.cube.neededFrom())));
+            rig.runTasks();
+        }
+    }
+
+    private Partial load(View view, Span span) {
+        return rig.await(rig.cube.look(view, span).load());
+    }
+
+    private void assertExpired(View view, Span span) {
+        assertThatThrownBy(() -> load(view, span)).hasCauseInstanceOf(ExpiredException.class);
+    }
+}
