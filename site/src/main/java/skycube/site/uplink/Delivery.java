@@ -36,6 +36,7 @@ final class Delivery {
 
         long waitingSince;
         long stirredAt;
+        boolean hasGap;
 
         Reader(HubLine line) {
             this.line = line;
@@ -108,11 +109,10 @@ final class Delivery {
             reader.sent = Math.max(reader.sent, ack.next());
             reader.waitingSince = now.elapsed();
         }
-        broken |= ack.gap() && ack.next() < reader.acknowledged;
-        // Each frame behind a gap reports it, so going back once is enough for a while.
-        if (ack.gap() && ack.next() == reader.acknowledged && now.since(reader.stirredAt) >= PROBE_MILLIS) {
+        reader.hasGap = ack.gap() && ack.next() == reader.acknowledged;
+        if (ack.gap() && ack.next() < reader.acknowledged) {
+            broken = true;
             from.abandon(chain);
-            rewind(reader, now);
         }
     }
 
@@ -124,6 +124,11 @@ final class Delivery {
         chooseWays(now);
         trim();
         for (Reader reader : readers) {
+            // Each frame behind a gap reports it, so going back once is enough for a while.
+            if (reader.hasGap && now.since(reader.stirredAt) >= PROBE_MILLIS) {
+                reader.line.abandon(chain);
+                rewind(reader, now);
+            }
             broken |= reader.way != null && !canGoOn(reader);
             while (canGoOn(reader) && reader.sent < next && budget.hasRoom()) {
                 send(reader, now);
@@ -155,6 +160,7 @@ final class Delivery {
 
     private void rewind(Reader reader, Now now) {
         reader.sent = reader.acknowledged;
+        reader.hasGap = false;
         reader.stirredAt = now.elapsed();
         reader.waitingSince = now.elapsed();
     }

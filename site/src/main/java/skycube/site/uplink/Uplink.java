@@ -169,6 +169,9 @@ public final class Uplink implements Endpoint {
         switch (reply) {
             case Ack ack -> {
                 hub.onDelivered(ack.chain(), ack.next(), now);
+                if (ack.gap() && inChain(ack.chain()).isEmpty()) {
+                    hub.abandon(ack.chain());
+                }
                 inChain(ack.chain()).ifPresent(current -> current.delivery().onAck(hub, ack, now));
             }
             case Lost(Chain chain) -> {
