@@ -1,0 +1,88 @@
+package skycube.cube;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class KeyTest {
+    @Test
+    void keysSortAsTheirColumnsDoWhateverBytesTheyHold() {
+        List<String> ascending = List.of("", "\0", "\0\0", "\1", "\1a", "\2", "a", "a\0", "ab", "é", "\uffff", "😀");
+        long[] integers = {0, 1, 255, 256, 65_536, Column.MAX_INTEGER};
+        var keys = new Keys();
+        ascending.forEach(text -> Arrays.stream(integers)
+                .forEach(integer ->
+                        keys.add(new Key().text(text).integer(integer).toArray())));
+
+        for (int row = 0; row < keys.size(); row++) {
+            byte[] key = keys.get(row);
+            assertThat(Key.textAt(key, 0)).isEqualTo(ascending.get(row / integers.length));
+            assertThat(Key.integerAt(key, Key.skip(Column.Type.TEXT, key, 0)))
+                    .isEqualTo(integers[row % integers.length]);
+            assertThat(row == 0 || keys.compare(row - 1, row) < 0).isTrue();
+        }
+    }
+
+    @Test
+    void aSnapshotKeepsItsKeysWhileTheSetGrows() {
+        var keys = new Keys();
+        IntStream.range(0, 100).forEach(i -> keys.add(key(i)));
+        Keys snapshot = keys.snapshot();
+        IntStream.range(0, 100_000).forEach(i -> keys.add(key(i)));
+
+        assertThat(snapshot.size()).isEqualTo(100);
+        assertThat(snapshot.get(99)).isEqualTo(key(99));
+        assertThat(IntStream.range(0, 100_000)).allMatch(i -> keys.find(key(i)) == i);
+        assertThat(keys.find(key(-1))).isEqualTo(Keys.ABSENT);
+    }
+
+    @Test
+    void numbersKeepTheirRowsEvenIfTheyDifferOnlyInHighBits() {
+        var numbering = new Numbering();
+        IntStream.range(0, 100_000).forEach(i -> numbering.add((long) i << 40));
+
+        assertThat(IntStream.range(0, 100_000))
+                .allMatch(i -> numbering.find((long) i << 40) == i && numbering.get(i) == (long) i << 40);
+        assertThat(numbering.find(1)).isEqualTo(Keys.ABSENT);
+    }
+
+    @Test
+    void everyValueLiesInItsBucketAndNoBucketIsThreePercentWide() {
+        for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+            assertThat(Buckets.of(Buckets.low(bucket))).isEqualTo(bucket);
+            assertThat(Buckets.of(Buckets.high(bucket))).isEqualTo(bucket);
+            assertThat(Buckets.low(bucket)).isEqualTo(bucket == 0 ? 0 : Buckets.high(bucket - 1) + 1);
+            assertThat(Buckets.high(bucket) - Buckets.low(bucket))
+                    .isLessThanOrEqualTo((long) (0.03 * Buckets.low(bucket)));
+        }
+        assertThat(Buckets.high(Buckets.COUNT - 1)).isGreaterThanOrEqualTo(Column.MAX_INTEGER);
+    }
+
+    @Test
+    void coarseKeysAreThoseOfTheContractsLevels() {
+        Schema schema = Schema.CDN;
+        var coarsener = new Coarsener(
+                schema,
+                Stream.of("domain", "status", "path")
+                        .map(name -> schema.column(name).orElseThrow())
+                        .toList());
+        var keys = new Keys();
+        keys.add(
+                new Key().text("a.b.example").integer(503).text("/video/a/b.ts").toArray());
+        keys.add(new Key().text("example.org").integer(99).text("/plain").toArray());
+
+        assertThat(coarsener.of(keys, 0).toArray())
+                .isEqualTo(new Key().text("b.example").integer(5).text("/video").toArray());
+        assertThat(coarsener.of(keys, 1).toArray())
+                .isEqualTo(
+                        new Key().text("example.org").integer(0).text("/plain").toArray());
+    }
+
+    private static byte[] key(int number) {
+        return new Key().text("host-" + number + ".example").toArray();
+    }
+}

@@ -1,0 +1,120 @@
+package skycube.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.hub.Store;
+import skycube.wire.Chain;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
+
+final class BoardTest {
+    private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
+    private static final BoardId ID = new BoardId(1, new Span(0, 60_000));
+    private static final Chain OLD = new Chain(1, 0);
+    private static final Chain NEW = new Chain(2, 0);
+
+    private final SortedMap<byte[], byte[]> disk = new TreeMap<>(Arrays::compareUnsigned);
+    private final Board board = new Board(ID, SHAPE);
+
+    @Test
+    void aNewChainNeitherCountsTwiceNorLowersABound() {
+        report(OLD, true, true, 5, Map.of("a", 100L, "b", 40L));
+        report(NEW, true, false, 60, Map.of("a", 102L));
+
+        assertThat(known(board, "a")).isEqualTo(102);
+        assertThat(known(board, "b")).isEqualTo(40);
+        assertThat(board.sheet("fra").caps()).containsExactly(5);
+
+        report(NEW, false, true, 7, Map.of("b", 44L));
+
+        assertThat(known(board, "b")).isEqualTo(44);
+        assertThat(board.sheet("fra").caps()).containsExactly(7);
+        assertThat(board.sheet("fra").isExact(row(board, "a"))).isFalse();
+    }
+
+    @Test
+    void incrementsOfAChainWhoseBeginningWasMissedAreIgnored() {
+        report(OLD, true, true, 5, Map.of("a", 100L));
+        report(NEW, false, true, 0, Map.of("a", 3L));
+
+        assertThat(known(board, "a")).isEqualTo(100);
+        assertThat(board.sheet("fra").caps()).containsExactly(5);
+    }
+
+    @Test
+    void aLongWindowIsRewrittenShortAndReadsBackTheSame() {
+        report(OLD, true, true, 5, Map.of("a", 1_000_000L, "b", 9L));
+        report(NEW, true, true, 5, Map.of("b", 10L));
+        IntStream.range(0, 20_000).forEach(_ -> report(NEW, false, true, 5, Map.of("a", 2L, "c", 1L)));
+
+        var reread = new Board(ID, SHAPE);
+        reread.load(store());
+
+        assertThat(disk.size()).isLessThan(10_000);
+        assertThat(Stream.of("a", "b", "c").map(key -> known(reread, key))).containsExactly(1_000_000L, 10L, 20_000L);
+        assertThat(Stream.of("a", "b", "c").map(key -> reread.sheet("fra").isExact(row(reread, key))))
+                .containsExactly(true, false, true);
+        assertThat(reread.sheet("fra").sources()).isEqualTo(board.sheet("fra").sources());
+        assertThat(reread.sheet("fra").total(0)).isEqualTo(board.sheet("fra").total(0));
+    }
+
+    private void report(Chain chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {
+        Partial block = Partial.empty(SHAPE);
+        counts.forEach((key, count) -> block.groups().set(block.groups().row(new Key().text(key)), 0, count));
+        Withheld withheld = cap == 0 ? null : new Withheld(new long[] {cap}, new long[] {10 * cap}, false, null);
+        var status = new Status(ID.window(), fresh, Status.OPEN, 0, withheld, List.of());
+        store().write(board.apply(List.of(new Update("fra", chain, 0, advances, status, List.of(block)))));
+    }
+
+    private static int row(Board board, String key) {
+        return board.keys().find(new Key().text(key).toArray());
+    }
+
+    private static long known(Board board, String key) {
+        Tally groups = board.sheet("fra").groups();
+        return groups.known(groups.find(row(board, key)), 0);
+    }
+
+    /** It holds one board, so every prefix is all of it. */
+    private Store store() {
+        return new Store() {
+            @Override
+            public byte[] get(byte[] key) {
+                return disk.get(key);
+            }
+
+            @Override
+            public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+                disk.forEach(visitor);
+            }
+
+            @Override
+            public void write(List<Change> changes) {
+                for (Change change : changes) {
+                    switch (change) {
+                        case Put(byte[] key, byte[] value) -> disk.put(key, value);
+                        case Delete(var _) -> disk.clear();
+                    }
+                }
+            }
+
+            @Override
+            public void sync() {}
+        };
+    }
+}

@@ -1,0 +1,87 @@
+package skycube.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.MethodSource;
+import skycube.cube.CorruptException;
+import skycube.cube.Key;
+import skycube.cube.Name;
+import skycube.cube.Range;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.wire.Message.Ack;
+import skycube.wire.Message.Ask;
+import skycube.wire.Message.Steer;
+
+/** A plain build replays the seeds and past findings. {@code JAZZER_FUZZ=1} searches for new ones. */
+final class MessagesFuzzTest {
+    private static final Chain CHAIN = new Chain(3, 1);
+    private static final Span WINDOW = new Span(1_799_000_040_000L, 1_799_000_100_000L);
+    private static final Name GROUP = new Name(new Key().text("img.example.com").toArray());
+    private static final List<Message> MESSAGES = List.of(
+            new Message.Hello(3, -7),
+            new Message.Pulse(),
+            new Message.Definitions(List.of(new Definition(
+                    -1,
+                    "errors",
+                    "SELECT count(*) FROM requests",
+                    new Series(60_000, 5_000, WINDOW.start()),
+                    5_000,
+                    true,
+                    "ada",
+                    9,
+                    false))),
+            new Message.Stored(2),
+            new Message.Facts(
+                    CHAIN, 12, Message.Role.FOLLOW, new Message.Progress(1042, WINDOW.end(), 250, 0), new byte[] {1, 2
+                    }),
+            new Message.Gone(5, WINDOW),
+            new Message.Relayed("fra", new Ack(CHAIN, 13, true)),
+            new Message.Lost(CHAIN),
+            new Message.Orders(
+                    CHAIN,
+                    13,
+                    List.of(new Steer(
+                            5,
+                            60_000,
+                            List.of(new Sieve(1, 0, 0.125f)),
+                            true,
+                            List.of(GROUP),
+                            List.of(Steer.tagOf(GROUP)))),
+                    List.of(new Ask(
+                            5,
+                            WINDOW,
+                            true,
+                            List.of(Sieve.OPEN),
+                            List.of(GROUP),
+                            List.of(new Range(0, GROUP, 8_000, 8_200))))),
+            new Message.Outlook(true, WINDOW.start()),
+            new Message.Taken(1 << 20),
+            new Message.FinalWanted(-5, WINDOW, 1),
+            new Message.FinalPart(-5, WINDOW, 1, new byte[] {3}));
+
+    static Stream<byte[]> seeds() {
+        return MESSAGES.stream().map(Messages::encode);
+    }
+
+    @Test
+    void everyKindOfMessageComesBackAsItWasSent() {
+        assertThat(seeds().map(Messages::decode).toList())
+                .usingRecursiveComparison()
+                .isEqualTo(MESSAGES);
+    }
+
+    @MethodSource("seeds")
+    @FuzzTest(maxDuration = "2m")
+    void anyBytesAreAMessageOrRefusedAsCorrupt(byte[] bytes) {
+        try {
+            assertThat(Messages.decode(bytes)).isNotNull();
+        } catch (CorruptException e) {
+            assertThat(e.getMessage()).isNotBlank();
+        }
+    }
+}
