@@ -31,6 +31,7 @@ final class Backstage implements LiveTotals.Helpers {
         writes = new Lane(parts.executor(), parts.settings().threads());
         upkeep = List.of(
                 latestOnly(parts.executor(), panes::rollUp),
+                latestOnly(parts.executor(), panes::makeUpForAbsence),
                 eachMinute(latestOnly(parts.executor(), standing::advance)),
                 eachMinute(latestOnly(parts.executor(), snapshot -> {
                     panes.expire(snapshot.sealedBefore());

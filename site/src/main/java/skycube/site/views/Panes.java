@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -69,6 +70,13 @@ final class Panes {
     /** Where the pane that ends first starts, or {@code Long.MAX_VALUE} if there is none. */
     synchronized long earliest() {
         return bySpan.isEmpty() ? Long.MAX_VALUE : bySpan.firstKey().start();
+    }
+
+    /** Where the pane that ends last ends. */
+    synchronized OptionalLong latest() {
+        return bySpan.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(bySpan.lastKey().end());
     }
 
     /** Whether the span has any file, which is not looked into. */

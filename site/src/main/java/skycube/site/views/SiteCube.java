@@ -85,6 +85,7 @@ public final class SiteCube implements Cube, SiteLog.Listener {
 
     @Override
     public void onReset(long position, long sealedBefore) {
+        panes.noteReturn(sealedBefore);
         var open = new TreeMap<Long, HeldSlice>();
         for (long slice : parts.records.get().slices(new Span(sealedBefore, Aggregator.ALL_TIME.end()))) {
             open.put(slice, HeldSlice.EMPTY);

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -21,10 +21,6 @@ import skycube.site.Records;
  * minutes and hours, and deleted when no window is likely to need them. Safe for any thread.
  */
 final class ViewPanes {
-    /** Slices outlast an outage of four times the promised one. Minutes and hours outlast the longest window. */
-    private static final Map<Grain, Duration> RETENTION = Map.of(
-            Grain.SLICE, Duration.ofHours(2), Grain.MINUTE, Duration.ofHours(26), Grain.HOUR, Duration.ofHours(50));
-
     /** An old span's pane was computed again because somebody is about to read it. */
     private static final Duration LEAST_LIFE = Duration.ofMinutes(10);
 
@@ -42,6 +38,9 @@ final class ViewPanes {
     private final NavigableSet<Span> staleMinutes = new ConcurrentSkipListSet<>();
 
     private final NavigableSet<Span> staleHours = new ConcurrentSkipListSet<>();
+
+    /** Slices that were sealed while this node was away. */
+    private final NavigableSet<Long> missed = new ConcurrentSkipListSet<>();
 
     ViewPanes(SiteCube.Parts parts, Scanner scanner, Supplier<List<BoundView>> kept) {
         this.panes = new Panes(parts, "views", false);
@@ -97,6 +96,29 @@ final class ViewPanes {
         }
     }
 
+    /** The log goes on from here. A node without any panes cannot tell how long it was away, and takes it for an hour. */
+    void noteReturn(long sealedBefore) {
+        long left = panes.latest().orElse(sealedBefore - Grain.HOUR.millis);
+        long from = Math.max(left, sealedBefore - retentionMillis(Grain.MINUTE));
+        if (from < sealedBefore) {
+            Arrays.stream(records.get().slices(new Span(from, sealedBefore))).forEach(missed::add);
+        }
+    }
+
+    /** Computes the missed slices, newest first, so that they need not be when this node has just become the leader. */
+    void makeUpForAbsence(Snapshot snapshot) {
+        for (long slice : missed.headSet(snapshot.sealedBefore(), false).reversed()) {
+            if (!kept.get().isEmpty()
+                    && missed.remove(slice)
+                    && slice >= records.get().keptFrom()) {
+                Span span = Grain.SLICE.around(slice);
+                synchronized (lockOf(slice)) {
+                    compute(span, lacking(kept.get(), span), snapshot);
+                }
+            }
+        }
+    }
+
     /** One thread at a time may call this. */
     void rollUp(Snapshot snapshot) {
         for (var stale : List.of(staleMinutes, staleHours)) {
@@ -108,10 +130,17 @@ final class ViewPanes {
 
     void expire(long sealedBefore) {
         panes.deleteIf(pane -> pane.writtenAt() + LEAST_LIFE.toMillis() <= sealedBefore
-                && pane.span().end()
-                                + requireNonNull(RETENTION.get(Grain.of(pane.span())))
-                                        .toMillis()
-                        <= sealedBefore);
+                && pane.span().end() + retentionMillis(Grain.of(pane.span())) <= sealedBefore);
+    }
+
+    /** Slices outlast an outage of four times the promised one. Minutes and hours outlast the longest window. */
+    private static long retentionMillis(Grain grain) {
+        return Grain.HOUR.millis
+                * switch (grain) {
+                    case SLICE -> 2;
+                    case MINUTE -> 26;
+                    case HOUR -> 50;
+                };
     }
 
     /** Takes the views whose shorter panes cover the span. The others are left to be repaired if anybody asks. */

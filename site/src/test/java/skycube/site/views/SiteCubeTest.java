@@ -111,6 +111,23 @@ class SiteCubeTest {
     }
 
     @Test
+    void whatWasSealedWhileANodeWasAwayIsComputedBeforeAnybodyAsks() {
+        rig.cube.keep(Set.of(BY_DOMAIN));
+        rig.fillSlices(2, draws);
+        for (int slice = 0; slice < 5; slice++) {
+            rig.addUnheard(draws.batch(20, () -> rig.sealedBefore));
+            rig.sealUnheard(rig.sealedBefore + 5_000, 0);
+        }
+        rig.restart();
+        rig.cube.keep(Set.of(BY_DOMAIN));
+        rig.fillSlices(1, draws);
+        assertThat(rig.scannedSlices()).isEqualTo(5);
+
+        rig.assertLoads(BY_DOMAIN, FIRST_MINUTE);
+        assertThat(rig.scannedSlices()).isEqualTo(5);
+    }
+
+    @Test
     void anHourLoadsFromOnePane() {
         rig.cube.keep(Set.of(BY_DOMAIN));
         rig.fillSlices(720, draws);
