@@ -1,0 +1,121 @@
+"""The faults, each a `with` block that notes its spell in the record.
+
+The kind of a spell tells the judges what is still owed:
+  node     one node of a site is lost               hub      a hub is lost
+  way      a site cannot reach one hub              between  the hubs cannot reach each other
+  tight    a link is at a tenth, or flooded         starved  a link is below a tenth
+  cut      a site cannot reach either hub           stopped  a site has no quorum
+"""
+
+import shutil
+import signal
+import time
+from contextlib import contextmanager
+
+from links import USUAL_BITS
+from record import HUBS, Spell, now
+
+
+class Faults:
+    def __init__(self, cluster, record, chance):
+        self.cluster = cluster
+        self.record = record
+        self.chance = chance
+
+    @contextmanager
+    def spell(self, kind, places, what):
+        spells = [Spell(kind, place, what, now()) for place in places]
+        self.record.spells += spells
+        yield
+        for each in spells:
+            each.end = now()
+
+    @contextmanager
+    def losing(self, names, what):
+        """Lasts until the nodes are healthy again."""
+        if names[0] in HUBS:
+            kind, places = "hub", names
+        else:
+            kind, places = "node" if len(names) == 1 else "stopped", [names[0].split("-")[0]]
+        with self.spell(kind, places, f"{what} {' '.join(names)}"):
+            yield
+            self.record.expect("nodes-return", self.cluster.await_healthy(names, 90), f"health after {what} {names}")
+
+    @contextmanager
+    def killed(self, *names, disk=None):
+        """kill -9. `disk` is what befalls their folders meanwhile."""
+        with self.losing(names, f"kill and {disk.__name__}" if disk else "kill"):
+            self.cluster.kill(*names)
+            yield
+            for name in names:
+                if disk:
+                    disk(name)
+                self.cluster.start(name)
+
+    @contextmanager
+    def paused(self, *names):
+        with self.losing(names, "pause"):
+            for name in names:
+                self.cluster.signal(name, signal.SIGSTOP)
+            yield
+            for name in names:
+                self.cluster.signal(name, signal.SIGCONT)
+
+    def back_up(self, name):
+        with self.paused(name):
+            time.sleep(0.3)
+            shutil.rmtree(self.backup_of(name), ignore_errors=True)
+            shutil.copytree(self.cluster.data(name), self.backup_of(name))
+
+    def backup_of(self, name):
+        return self.cluster.data(f"{name}.old")
+
+    def wipe(self, name):
+        self.record.disk_changes.append((name, now()))
+        shutil.rmtree(self.cluster.data(name))
+
+    def roll_back(self, name):
+        self.wipe(name)
+        shutil.copytree(self.backup_of(name), self.cluster.data(name))
+
+    def flip_bits(self, name):
+        """Flips one bit in about half of the files, short of any padding at their end."""
+        self.record.disk_changes.append((name, now()))
+        for path in sorted(self.cluster.data(name).rglob("*")):
+            if path.is_file() and self.chance.random() < 0.5 and (used := len(path.read_bytes().rstrip(b"\0"))):
+                content = bytearray(path.read_bytes())
+                content[self.chance.randrange(used)] ^= 1 << self.chance.randrange(8)
+                path.write_bytes(content)
+
+    @contextmanager
+    def severed(self, kind, place, ways, directions):
+        with self.spell(kind, [place], f"cut {ways} {'+'.join(directions)}"):
+            for way in ways:
+                self.cluster.ways[way].cut = set(directions)
+            yield
+            for way in ways:
+                self.cluster.ways[way].cut = set()
+
+    def cut(self, site):
+        return self.severed("cut", site, [(site, hub) for hub in HUBS], ("up", "down"))
+
+    def cut_way(self, site, hub, directions=("up", "down")):
+        return self.severed("way", site, [(site, hub)], directions)
+
+    def cut_between_hubs(self):
+        return self.severed("between", "hubs", [HUBS, HUBS[::-1]], ("up", "down"))
+
+    @contextmanager
+    def squeezed(self, *sites, share=0.1):
+        with self.spell("tight" if share >= 0.1 else "starved", sites, f"squeeze to {share}"):
+            for site in sites:
+                self.cluster.lines[site].bits = int(USUAL_BITS * share)
+            yield
+            for site in sites:
+                self.cluster.lines[site].bits = USUAL_BITS
+
+    def reset(self, source):
+        with self.spell("tight", [source if source not in HUBS else "hubs"], "reset"):
+            for (start, _), way in self.cluster.ways.items():
+                if start == source:
+                    way.reset()

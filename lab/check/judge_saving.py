@@ -1,0 +1,69 @@
+"""Holds receipts and exports against section 2 of the contract."""
+
+import json
+from collections import Counter
+
+from record import REGIONS
+from traffic import FIELDS
+
+PUNCTUAL_MILLIS = 1000  # half of what is promised: the rest is for the way to the node
+
+
+def judge_saving(record, ledger, findings):
+    for batch in record.batches:
+        place = f"{record.clock(batch.made)} {batch.site}/{batch.producer} #{batch.sequence}"
+        judge_replies(batch, place, findings)
+        if batch.receipts:
+            judge_receipt(batch, place, findings)
+    for site in REGIONS:
+        judge_order(record, site, ledger.entries[site], findings)
+    for site, start, end, reply in record.exports:
+        judge_export(ledger, site, start, end, reply, findings)
+
+
+def judge_replies(batch, place, findings):
+    findings.check("saved-at-last", batch.receipts, lambda: f"{place}: {[r.text for r in batch.replies[-3:]]}")
+    for reply in batch.replies:
+        if reply.status not in (0, 200):
+            findings.check("retry-after", reply.status in (429, 503, 507) and reply.retry_after,
+                           lambda: f"{place} at {reply.node}: {reply.status} {reply.text}")
+    for again in batch.receipts[1:]:
+        findings.check("same-receipt", again.json == batch.receipts[0].json,
+                       lambda: f"{place}: {batch.receipts[0].text}, then {again.text}")
+    for reply in batch.conflicts:
+        if reply.status not in (0, 429, 503):
+            findings.check("conflict", reply.status == 409 and reply.json.get("newest_sequence") == batch.sequence,
+                           lambda: f"{place}: {reply.status} {reply.text}")
+
+
+def judge_receipt(batch, place, findings):
+    receipt = batch.receipts[0].json
+    late = [each[0] for each in batch.records if each[0] < receipt["sealed_before"]]
+    listed = [each["line"] for each in receipt["rejected"]]
+    findings.check("bad-lines", (receipt["saved"], receipt["rejected_count"], listed)
+                   == (len(batch.records), len(batch.bad_lines), batch.bad_lines[:100]),
+                   lambda: f"{place}: {len(batch.records)} good, bad {batch.bad_lines}: {receipt}")
+    findings.check("booking", receipt["late"] == len(late), lambda: f"{place}: {len(late)} were late: {receipt}")
+    findings.check("punctual", max(late, default=0) < batch.made - PUNCTUAL_MILLIS,
+                   lambda: f"{place}, made {batch.made}: sealed before {receipt['sealed_before']}; tries "
+                           f"{[(r.node, r.sent - batch.made, r.got - batch.made, r.status) for r in batch.replies][-6:]}")
+
+
+def judge_order(record, site, entries, findings):
+    latest_sending = 0
+    for (before, _, earlier), (after, got, _) in zip(entries, entries[1:]):
+        latest_sending = max(latest_sending, earlier.replies[0].sent)
+        findings.check("positions", before["position"] < after["position"] and latest_sending <= got
+                       and before["sealed_before"] <= after["sealed_before"],
+                       lambda: f"{record.clock(got)} {site}: {before}, then {after}")
+
+
+def judge_export(ledger, site, start, end, reply, findings):
+    place = f"{reply.node} {reply.request}"
+    if not findings.check("export", reply.status == 200, lambda: f"{place}: {reply.status} {reply.text}"):
+        return
+    exported = Counter(tuple(line[name] for name in ("booked", "position", *FIELDS))
+                       for line in map(json.loads, reply.text.split("\n")[:-1]))
+    saved = Counter(each for each in ledger.records(site) if start <= each[0] < end)
+    for promise, surplus in (("nothing-lost", saved - exported), ("nothing-twice", exported - saved)):
+        findings.check(promise, not surplus, lambda: f"{place}: {surplus.total()} records, such as {next(iter(surplus))}")

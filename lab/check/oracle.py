@@ -1,0 +1,118 @@
+"""The truth: SQLite over the records that clients sent, booked as their receipts say."""
+
+import bisect
+import functools
+import math
+import re
+import sqlite3
+from fractions import Fraction
+
+from record import REGIONS
+
+COLUMNS = "booked, position, site, region, domain, parent_domain, path, section, status, status_class, bytes, latency_us"
+
+
+class PercentileDisc:
+    def __init__(self):
+        self.values = []
+
+    def step(self, value, fraction):
+        self.values.append(value)
+        self.fraction = fraction
+
+    def finalize(self):
+        if not self.values:
+            return None
+        return sorted(self.values)[max(1, math.ceil(Fraction(self.fraction) * len(self.values))) - 1]
+
+
+@functools.lru_cache(100_000)
+def like(pattern, text):
+    """SQLite's own ignores case and stops at a NUL."""
+    return bool(re.fullmatch("".join({"%": ".*", "_": "."}.get(c, re.escape(c)) for c in pattern), text, re.DOTALL))
+
+
+def in_sqlite(value):
+    value = re.sub(r"percentile_disc\((.*?)\) WITHIN GROUP \(ORDER BY (\w+)\)", r"percentile_disc(\2, '\1')", value)
+    return value.replace(" / ", " * 1.0 / ")
+
+
+def parent_of(domain):
+    return domain.split(".", 1)[1] if domain.count(".") >= 2 else domain
+
+
+def section_of(path):
+    return "/".join(path.split("/")[:2])
+
+
+class Ledger:
+    """Each site's saved batches in the order of its log, as (receipt, when it came, batch)."""
+
+    def __init__(self, record):
+        self.entries = {site: [] for site in REGIONS}
+        for batch in record.batches:
+            for reply in batch.receipts[:1]:
+                self.entries[batch.site].append((reply.json, reply.got, batch))
+        for entries in self.entries.values():
+            entries.sort(key=lambda entry: entry[0]["position"])
+        self.booked = {site: [sorted(max(r[0], receipt["sealed_before"]) for r in batch.records)
+                              for receipt, _, batch in entries] for site, entries in self.entries.items()}
+
+    def records(self, site):
+        for receipt, _, batch in self.entries[site]:
+            for each in batch.records:
+                yield max(each[0], receipt["sealed_before"]), receipt["position"], *each
+
+    @functools.lru_cache(None)
+    def batches_in(self, site, start, end):
+        """Those with records booked in the span, as (position, when the receipt came, late records in the span)."""
+        return [(receipt["position"], got, receipt["late"] if start <= receipt["sealed_before"] < end else 0)
+                for (receipt, got, _), booked in zip(self.entries[site], self.booked[site])
+                if bisect.bisect_left(booked, start) < bisect.bisect_left(booked, end)]
+
+
+class Oracle:
+    def __init__(self, ledger):
+        self.ledger = ledger
+        self.database = sqlite3.connect(":memory:")
+        self.database.create_aggregate("percentile_disc", 2, PercentileDisc)
+        self.database.create_function("like", 2, like, deterministic=True)
+        self.database.execute(f"CREATE TABLE requests ({COLUMNS})")
+        self.database.executemany(f"INSERT INTO requests VALUES ({','.join('?' * 12)})", sorted(
+            (booked, position, site, region, domain, parent_of(domain), path, section_of(path), status, status // 100,
+             size, latency) for site, region in REGIONS.items()
+            for booked, position, _, domain, path, status, size, latency in ledger.records(site)))
+        self.database.execute("CREATE INDEX by_time ON requests (booked)")
+        self.fetch = functools.lru_cache(256)(self.fetch)
+
+    def fetch(self, sql):
+        cursor = self.database.execute(sql)
+        names = [column[0] for column in cursor.description]
+        return [dict(zip(names, row)) for row in cursor]
+
+    def groups(self, query, answer, keys=None):
+        """Every group of the records that the answer says it covers, in the query's order, before HAVING and LIMIT."""
+        is_own = keys is None
+        keys = query.keys if is_own else keys
+        grouped = self.select(query, keys, self.covered(answer)) + (f" GROUP BY {', '.join(keys)}" if keys else "")
+        if not is_own:
+            return self.fetch(grouped)
+        order = ", ".join([*(f"{term} NULLS LAST" for term in query.order), *keys]) or "1"
+        return self.fetch(f"SELECT *, {query.having or 1} AS _passes FROM ({grouped}) ORDER BY {order}")
+
+    def empty_group(self, query):
+        return self.fetch(self.select(query, (), "0"))[0]
+
+    @staticmethod
+    def select(query, keys, condition):
+        columns = [*keys, *(f"{in_sqlite(value)} AS {alias}" for alias, value in query.values.items())]
+        return f"SELECT {', '.join(columns)} FROM requests WHERE {condition} AND ({query.where or 1})"
+
+    def covered(self, answer):
+        """Each `through` is lowered to a batch that matters, so that equal coverage gives equal text."""
+        start, end = answer["window"]["start"], answer["window"]["end"]
+        terms = []
+        for site, entry in sorted(answer["sites"].items()):
+            last = max((p for p, _, _ in self.ledger.batches_in(site, start, end) if p <= entry["through"]), default=-1)
+            terms.append(f"site = '{site}' AND position <= {last}")
+        return f"booked >= {start} AND booked < {end} AND ({' OR '.join(terms) or 0})"

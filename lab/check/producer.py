@@ -1,0 +1,85 @@
+"""A well-behaved source: it names itself, keeps its backlog in order and tries the next node when one fails."""
+
+import gzip
+import queue
+import random
+import time
+
+import traffic
+from cluster import nodes_of
+from links import spawn
+from record import Batch, now
+
+BATCH_MILLIS = 400
+
+
+class Producer:
+    def __init__(self, web, record, site, name, shape, rate, is_unruly=False):
+        """An unruly producer also sends bad lines, and records from the past and the future."""
+        self.web, self.record, self.site, self.name = web, record, site, name
+        self.shape, self.rate, self.is_unruly = shape, rate, is_unruly
+        self.chance = random.Random(f"{record.seed} {site} {name}")
+        self.whims = random.Random(self.chance.random())
+        self.backlog = queue.Queue()
+        self.turn = self.chance.randrange(3)
+        self.serial = self.sequence = 0
+        self.is_running = True
+        spawn(self.produce)
+        self.sender = spawn(self.send_backlog)
+
+    def produce(self):
+        while self.is_running:
+            due = now() + BATCH_MILLIS
+            self.backlog.put(self.next_batch(now()))
+            time.sleep(max(0, due - now()) / 1000)
+        self.backlog.put(None)
+
+    def next_batch(self, made):
+        self.sequence += self.chance.choice((1, 1, 1, 1000))
+        batch = Batch(self.site, self.name, self.sequence, made, [], [])
+        lines = []
+        for _ in range(self.rate * BATCH_MILLIS // 1000):
+            self.serial += 1
+            ts = made - self.chance.randrange(BATCH_MILLIS)
+            if self.is_unruly and self.chance.random() < 0.15:
+                ts = traffic.stray_time(self.chance, ts)
+            batch.records.append(traffic.record_of(self.shape, self.chance, self.site, ts, self.serial))
+            lines.append(traffic.line_of(batch.records[-1], self.chance))
+            for _ in range(self.bad_lines_due()):
+                lines.append(traffic.bad_line(self.chance, made))
+                batch.bad_lines.append(len(lines))
+        return batch, ("\n".join(lines) + self.chance.choice(("", "\n"))).encode()
+
+    def bad_lines_due(self):
+        return self.chance.choices((0, 1, 120), (950, 49, 1))[0] if self.is_unruly else 0
+
+    def send_backlog(self):
+        while item := self.backlog.get():
+            batch, body = item
+            self.record.batches.append(batch)
+            self.deliver(batch, body)
+            if self.backlog.empty() and self.whims.random() < 0.1:
+                self.misbehave(batch, body)
+
+    def deliver(self, batch, body):
+        while True:
+            batch.replies.append(self.post(batch.sequence, body))
+            if batch.replies[-1].status in (200, 400, 409):
+                return
+            self.turn += 1
+            time.sleep(0.2)
+
+    def misbehave(self, batch, body):
+        """Acts as if the receipt had been lost, then reuses a number."""
+        self.turn += 1
+        self.deliver(batch, body)
+        if self.whims.random() < 0.3:
+            other = traffic.line_of((now(), "never.saved", "/", 200, 1, 1), self.whims).encode()
+            batch.conflicts.append(self.post(batch.sequence - self.whims.randrange(2), other))
+
+    def post(self, sequence, body):
+        headers = {"Content-Type": "application/x-ndjson", "Skycube-Producer": self.name,
+                   "Skycube-Sequence": str(sequence)}
+        if self.is_unruly:
+            body, headers["Content-Encoding"] = gzip.compress(body, 1, mtime=0), "gzip"
+        return self.web.call(nodes_of(self.site)[self.turn % 3], "POST", "/v1/records", body, headers, "ingest", 4)

@@ -1,0 +1,106 @@
+"""The clients that read answers: by polling, by stream, from hub to hub with `after`, and by looking back."""
+
+import random
+import time
+from urllib.parse import quote
+
+from cluster import nodes_of
+from links import spawn
+from queries import QUERIES
+from record import HUBS, REGIONS, Reading, Subject, now
+
+
+class Readers:
+    def __init__(self, web, record):
+        self.web = web
+        self.record = record
+        self.chance = random.Random(record.seed)
+        self.is_running = True
+        self.finals = set()
+
+    def follow(self, subject):
+        for hub in subject.hubs:
+            spawn(self.poll, subject, hub)
+        spawn(self.stream, subject, self.chance.choice(subject.hubs))
+        if subject.hubs == HUBS:
+            spawn(self.roam, subject)
+
+    def wants(self, subject):
+        return self.is_running and now() < subject.retired
+
+    def windows(self, subject):
+        """Those that began a second ago or more, but none that ends long after the traffic."""
+        last = now() - 1000
+        if self.record.traffic_ended:
+            last = min(last, self.record.traffic_ended + 5000 - subject.query.window * 1000)
+        return range(subject.first_window, last, subject.query.slide_millis)
+
+    def unfinished(self, subject, hub):
+        """Every final is read again from a hub whose disk has changed."""
+        disk = sum(node == hub for node, _ in self.record.disk_changes)
+        return [(start, mark) for start in self.windows(subject)
+                if (mark := (id(subject), hub, disk, start)) not in self.finals]
+
+    def poll(self, subject, hub):
+        while self.wants(subject):
+            time.sleep(self.chance.uniform(1, 3))
+            due = self.unfinished(subject, hub)
+            for start, mark in due if len(due) <= 5 else due[:1] + self.chance.sample(due[1:-3], 1) + due[-3:]:
+                page = self.read(f"poll {hub}", subject, hub, start)
+                if page and page["final"]:
+                    self.finals.add(mark)
+
+    def roam(self, subject):
+        """Changes hub at every answer, and stays with one window until it is final or 25 s have passed."""
+        while self.wants(subject):
+            time.sleep(1)
+            windows, page, hub, until = self.windows(subject), None, 0, now() + 25_000
+            while windows and self.wants(subject) and now() < until and not (page and page["final"]):
+                newer = self.read("roam", subject, HUBS[hub % 2], windows[-1], page and page["revision"])
+                if newer:
+                    page, hub = newer, hub + 1
+                elif not self.web.call(HUBS[hub % 2], "GET", "/health", timeout=1).status:
+                    hub += 1
+                until += 0 if newer or not page else 1000
+                time.sleep(self.chance.uniform(0.2, 2))
+
+    def stream(self, subject, hub):
+        while self.wants(subject):
+            due = self.unfinished(subject, hub)
+            first = due[0][0] if due else max(self.windows(subject), default=subject.first_window)
+            client = f"stream {hub} {now()} {first}"
+            path = f"/v1/queries/{quote(subject.name)}/stream?limit=40&from={first}"
+            for event in self.web.events(hub, path, lambda: self.wants(subject)):
+                window = event.json["window"]
+                self.keep(subject, Reading(client, window["start"], window["end"], [event]))
+            time.sleep(1)
+
+    def read(self, client, subject, hub, start, after=None):
+        path = f"/v1/queries/{quote(subject.name)}/windows/{start}?limit={self.chance.choice((97, 1000, 5000))}"
+        pages = [self.web.call(hub, "GET", path + (f"&after={quote(after)}" if after else ""))]
+        first = page = pages[0].json if pages[0].status == 200 else None
+        while page and page["cursor"] and len(pages) < 8:
+            pages.append(self.web.call(hub, "GET", f"{path}&cursor={quote(page['cursor'])}"))
+            page = pages[-1].json if pages[-1].status == 200 else None
+        self.keep(subject, Reading(client, start, start + subject.query.window * 1000, pages, after))
+        return first
+
+    def keep(self, subject, reading):
+        if self.wants(subject):
+            subject.readings.append(reading)
+
+    def look_back(self):
+        """Asks hubs and site nodes about spans that are over, and spans that are not."""
+        while self.is_running:
+            time.sleep(1)
+            name = self.chance.choice(sorted(QUERIES))
+            node = self.chance.choice([*HUBS * 3, *(node for site in REGIONS for node in nodes_of(site))])
+            start = self.chance.randrange(self.record.began - 10_000, now()) // 5000 * 5000
+            end = start + self.chance.choice((5000, 15_000, 60_000))
+            spawn(self.ask, node, name, start, end)
+
+    def ask(self, node, name, start, end):
+        reply = self.web.call(node, "POST", "/v1/sql", {"sql": QUERIES[name].sql, "from": start, "to": end}, timeout=15)
+        if self.is_running:
+            self.record.subjects.append(Subject(f"sql:{name}", QUERIES[name],
+                                                readings=[Reading("sql", start, end, [reply])]))

@@ -1,0 +1,225 @@
+"""The scenarios. Each gets a World, begins the traffic and makes trouble; all end healed."""
+
+from dataclasses import replace
+from time import sleep
+
+import probes
+from cluster import nodes_of
+from queries import QUERIES
+from record import HUBS, REGIONS, Subject, now
+from traffic import flat, flood, hostile, skewed
+
+COSTLY = ("paths", "paths-bounded", "top-paths", "top-bytes", "domains", "domains-bounded", "percentiles",
+          "site-percentile", "total", "places", "bottom", "busy", "largest")
+
+
+def calm(world):
+    """No fault: every query on hostile text, and the promises that single requests settle."""
+    world.begin(hostile, sorted(QUERIES), rate=200)
+    sleep(20)
+    probes.run_all(world)
+    for name in ("top-paths", "percentiles", "places"):
+        world.register(f"{name}-since", replace(QUERIES[name], window=20, slide=10), "west", since=world.record.began)
+    sleep(30)
+
+
+def leaders(world):
+    """Leaders are killed and paused, on flat data. One site loses all three nodes, twice."""
+    world.begin(flat)
+    faults, ranked = world.faults, world.cluster.ranked
+    sleep(10)
+
+    def lose_leader(site, fault, *spans):
+        for seconds in spans:
+            with fault(ranked(site)[0]):
+                sleep(seconds)
+            sleep(4)
+
+    def lose_all():
+        with faults.killed(*nodes_of("osa")):
+            sleep(12)
+        sleep(8)
+        with faults.paused(*nodes_of("osa")):
+            sleep(30)
+
+    world.together(lambda: lose_leader("ams", faults.killed, 22, 1, 8),
+                   lambda: lose_leader("lis", faults.paused, 3, 62), lose_all)
+
+
+def disks(world):
+    """Nodes return on empty, old and damaged disks, and one site meets the hard case."""
+    world.begin(skewed(0.8))
+    faults, ranked = world.faults, world.cluster.ranked
+    sleep(8)
+
+    def spoil(site, *disks):
+        for disk in disks:
+            victim = world.chance.choice(ranked(site)[:2])
+            faults.back_up(victim)
+            sleep(6)
+            with faults.killed(victim, disk=disk):
+                sleep(2)
+
+    world.together(lambda: spoil("ams", faults.wipe, faults.roll_back, faults.wipe),
+                   lambda: spoil("lis", faults.flip_bits, faults.flip_bits, faults.roll_back),
+                   lambda: hard_case(world, "osa"))
+
+
+def hard_case(world, site):
+    """A and B commit while C is down. A dies and B returns on an old copy: only A has the records."""
+    cluster, faults = world.cluster, world.faults
+    a, b, c = cluster.ranked(site)
+    with faults.losing([a, b, c], "hard case"):
+        faults.back_up(b)
+        cluster.kill(c)
+        sleep(10)
+        cluster.kill(a, b)
+        faults.roll_back(b)
+        cluster.start(b)
+        cluster.start(c)
+        waiting = now()
+        sleep(20)
+        for _ in range(10):
+            reply = world.web.call(b, "GET", "/health")
+            world.record.expect("waits-for-the-record", reply.status != 200, f"{b}: {reply.text}")
+            sleep(1)
+        early = [batch.sequence for batch in list(world.record.batches) if batch.site == site
+                 and any(reply.sent > waiting for reply in batch.receipts)]
+        world.record.expect("waits-for-the-record", not early, f"{site} gave receipts without {a}: {early[:5]}")
+        cluster.start(a)
+
+
+def hubs(world):
+    """Each hub in turn is killed, paused and rolled back, while queries come and go at the other."""
+    world.begin(skewed(1.4))
+    faults = world.faults
+    doomed = world.register("doomed", QUERIES["domains"], "east")
+    sleep(10)
+    faults.back_up("west")
+    with faults.killed("east"):
+        world.register("while-east-is-dead", QUERIES["top-by-site"], "west", since=world.record.began)
+        sleep(20)
+    sleep(8)
+    with faults.paused("west"):
+        world.delete(doomed, "east")
+        sleep(22)
+    sleep(8)
+    with faults.killed("west", disk=faults.roll_back):
+        world.register("doomed", QUERIES["worst-ratio"], "east")
+    sleep(8)
+    with faults.killed(*HUBS):
+        sleep(1)
+    sleep(5)
+
+
+def amnesia(world):
+    """A hub's disk is damaged. Then one is wiped with the other dead, and then both at once."""
+    world.begin(skewed(1.1), 10)
+    faults = world.faults
+    doomed = world.register("doomed", QUERIES["total"], "west")
+    sleep(15)
+    with faults.killed("east", disk=faults.flip_bits):
+        world.delete(doomed, "west")
+    sleep(8)
+    with faults.killed("east"):
+        world.register("kept-by-a-site", QUERIES["bottom"], "west")
+        with faults.killed("west", disk=faults.wipe):
+            pass
+        sleep(18)
+    sleep(8)
+    with faults.killed(*HUBS, disk=faults.wipe):
+        sleep(3)
+    sleep(20)
+
+
+def partitions(world):
+    """Ways are cut, also in one direction only. The hubs are parted and give one name to two queries."""
+    world.begin(skewed(1.0), 12)
+    faults = world.faults
+    doomed = world.register("doomed", QUERIES["busy"], "east")
+    sleep(8)
+    with faults.cut_way("ams", "east"), faults.cut_way("lis", "west", ["up"]), faults.cut_way("osa", "east", ["down"]):
+        sleep(25)
+    sleep(8)
+    with faults.cut_between_hubs():
+        sleep(20)
+        with faults.cut_way("ams", "west"), faults.cut_way("lis", "east"), faults.cut_way("osa", "west"):
+            older = world.register("twin", QUERIES["domains"], "west", hubs=("west",))
+            older_id = world.catalog["twin"]
+            younger = world.register("twin", QUERIES["bottom"], "east", hubs=("east",))
+            younger_id = world.catalog["twin"]
+            world.delete(doomed, "west")
+            sleep(10)
+            older.retired = younger.retired = now()
+    with faults.cut("osa"):
+        world.register("while-cut", QUERIES["top-by-region"], "west", since=world.record.began)
+        sleep(25)
+    for name, twin, identity in (("twin", older, older_id), (f"twin~{younger_id}", younger, younger_id)):
+        world.catalog[name] = identity
+        world.follow(Subject(name, twin.query, twin.first_window, now()))
+    sleep(12)
+
+
+def flooded(world):
+    """Links fall to a tenth while a flood of unique keys needs more than that."""
+    world.begin(skewed(1.1), COSTLY)
+    sleep(12)
+    with world.faults.squeezed(*REGIONS):
+        source = world.produce("osa", "flood", flood, 2500)
+        sleep(45)
+        source.is_running = False
+        sleep(15)
+
+
+def starved(world):
+    """Links far below a tenth, and reset again and again: no deadline holds, but every bound must."""
+    world.begin(skewed(0.7), 18, rate=500)
+    faults = world.faults
+    sleep(8)
+    with faults.squeezed("ams", share=0.002), faults.squeezed("lis", share=0.006), faults.squeezed("osa", share=0.02):
+        source = world.produce("osa", "flood", flood, 300)
+        for _ in range(6):
+            sleep(11)
+            faults.reset(world.chance.choice([*REGIONS, *HUBS]))
+        source.is_running = False
+
+
+def storm(world):
+    """Faults drawn from the seed overlap at every site and at the hubs, while queries come and go."""
+    chance, faults = world.chance, world.faults
+    world.begin(chance.choice((flat, hostile, skewed(0.5), skewed(2.0))), 12)
+    until = now() + 75_000
+
+    def repeat(*choices):
+        while now() < until:
+            sleep(chance.uniform(1, 8))
+            with chance.choice(choices)():
+                sleep(chance.uniform(1, 14))
+
+    def at_nodes(site):
+        def victim():
+            return chance.choice(world.cluster.ranked(site)[:2])
+
+        return lambda: repeat(lambda: faults.killed(victim()), lambda: faults.paused(victim()),
+                              lambda: faults.killed(victim(), disk=chance.choice((faults.wipe, faults.flip_bits))),
+                              lambda: faults.killed(*nodes_of(site)))
+
+    def at_links(site):
+        return lambda: repeat(lambda: faults.cut(site), lambda: faults.cut_way(site, chance.choice(HUBS)),
+                              lambda: faults.squeezed(site, share=0.004))
+
+    def at_hubs():
+        repeat(lambda: faults.killed(chance.choice(HUBS)), lambda: faults.paused(chance.choice(HUBS)),
+               lambda: faults.killed(chance.choice(HUBS), disk=faults.wipe), faults.cut_between_hubs)
+
+    def at_catalog():
+        for number in range(4):
+            sleep(12)
+            hub = "east" if world.cluster.role("east") else "west"
+            world.register(f"storm-{number}", QUERIES[chance.choice(sorted(QUERIES))], hub, since=now() - 20_000)
+
+    world.together(*map(at_nodes, REGIONS), *map(at_links, REGIONS), at_hubs, at_catalog)
+
+
+SCENARIOS = {each.__name__: each for each in
+             (storm, partitions, hubs, leaders, disks, amnesia, flooded, starved, calm)}

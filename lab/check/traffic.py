@@ -1,0 +1,86 @@
+"""Records and bad lines. A shape says which domain and path come next."""
+
+import base64
+import itertools
+import json
+from datetime import datetime, timedelta, timezone
+
+FIELDS = ("ts", "domain", "path", "status", "bytes", "latency_us")
+STATUSES = (200,) * 12 + (206, 301, 304, 404, 404, 429, 499, 500, 503, 599)
+HOSTILE = ("", ".", "..", "a.", ".a.b", "a..b", "/", "//", "/a//b", "nodots", "o'brien.ie", 'q"uote.x.y', "back\\slash",
+           "%", "_", "100%_a", "tab\there", "line\nbreak", "data: x\n\n", "nul\0byte", " ", "null", "É.é.fr", "e\u0301.fr",
+           "\uffee.x.jp", "\U0001f600.x.jp", "\ud7ff.x", "\u2028", "\x7f", "<script>", "'; DROP TABLE requests; --",
+           "A.B.C", "a.b.c", "/é/ü", "/\U0001f600/x", "long" * 200)
+DAY = 86_400_000
+
+
+def ranked(count, exponent):
+    weights = list(itertools.accumulate(1 / rank ** exponent for rank in range(1, count + 1)))
+    return lambda chance: chance.choices(range(count), cum_weights=weights)[0]
+
+
+def named(domain, path):
+    return f"d{domain}.zone{domain % 7}.example", f"/s{path % 11}/item{path}"
+
+
+def skewed(exponent):
+    """Each site has favourites of its own, and they move every 20 s, so that yesterday's top list misleads."""
+    domains, paths = ranked(500, exponent), ranked(3000, exponent)
+
+    def shape(chance, site, ts, serial):
+        shift = (ord(site[0]) + ts // 20_000 * 13) % 97 if chance.random() < 0.4 else 0
+        return named(domains(chance) + shift, paths(chance) + shift)
+
+    shape.is_skewed = True
+    return shape
+
+
+def flat(chance, site, ts, serial):
+    """Every key in turn, so that nearly all counts tie."""
+    return named(serial % 150, serial % 400)
+
+
+def hostile(chance, site, ts, serial):
+    if chance.random() < 0.5:
+        return chance.choice(HOSTILE), chance.choice(HOSTILE)
+    return named(int(chance.expovariate(0.02)), int(chance.expovariate(0.01)))
+
+
+def flood(chance, site, ts, serial):
+    """Never the same path twice, and nothing to compress."""
+    noise = base64.urlsafe_b64encode(chance.randbytes(150)).decode()
+    return f"{noise[:10]}.victim.example", f"/flood/{noise}"
+
+
+def record_of(shape, chance, site, ts, serial):
+    if shape is flat:
+        measures = 1000, 50 * (serial % 3)
+    elif shape is hostile and chance.random() < 0.05:
+        measures = chance.choice((0, 1, 2 ** 40)), chance.choice((0, 1, 2 ** 40))
+    else:
+        measures = int(chance.lognormvariate(9, 1.5)), int(chance.lognormvariate(chance.choice((6, 6, 11)), 0.7))
+    return ts, *shape(chance, site, ts, serial), chance.choice(STATUSES), *measures
+
+
+def stray_time(chance, ts):
+    return ts + chance.choice((-6 * DAY, -90_000, -20_000, -7000, -4000, 3000, 12_000, 40_000, 540_000))
+
+
+def line_of(record, chance):
+    """Mostly plain, and now and then in one of the other spellings that JSON and the contract allow."""
+    fields = dict(zip(FIELDS, record))
+    if chance.random() > 0.05:
+        return json.dumps(fields, ensure_ascii=False, separators=(",", ":"))
+    moment = datetime(1970, 1, 1, tzinfo=timezone.utc) + timedelta(milliseconds=record[0])
+    zone = timezone(timedelta(minutes=chance.choice((0, 330, -480))))
+    fields["ts"] = moment.astimezone(zone).isoformat(timespec="milliseconds")
+    fields["extra"] = {"status": [1, {"bytes": "}"}], "site": "elsewhere"}
+    return json.dumps(dict(chance.sample(list(fields.items()), len(fields))))
+
+
+def bad_line(chance, ts):
+    good = dict(zip(FIELDS, (ts, "bad.example", "/bad", 200, 1, 1)))
+    flaws = ({"status": "OK"}, {"bytes": -1}, {"bytes": 2 ** 40 + 1}, {"latency_us": 2 ** 64 + 5}, {"bytes": 1.5},
+             {"ts": ts + 1_200_000}, {"ts": ts - 8 * DAY}, {"ts": "noon"}, {"domain": None})
+    return chance.choice([json.dumps({**good, **flaw}) for flaw in flaws]
+                         + [json.dumps(good)[:-1], json.dumps(good) + "x", json.dumps({"ts": ts}), "[]", "[" * 3000])

@@ -1,0 +1,146 @@
+"""Leads a record past every judge and sums up."""
+
+import itertools
+import multiprocessing
+from collections import Counter, defaultdict
+
+from judge_history import judge_history
+from judge_saving import judge_saving
+from judge_time import Timeline, is_usefulness_owed, judge_deadlines, judge_refusal
+from judge_truth import judge_coverage, judge_rows, judge_usefulness
+from oracle import Ledger, Oracle
+from record import HUBS
+
+PROCESSES = 4
+STREAM_LAG = 10_000
+
+
+class Findings:
+    def __init__(self):
+        self.checked = Counter()
+        self.broken = defaultdict(list)
+        self.worst = {}
+
+    def check(self, promise, held, evidence):
+        self.checked[promise] += 1
+        if not held:
+            self.broken[promise].append(evidence())
+        return held
+
+    def note_worst(self, name, millis):
+        self.worst[name] = max(millis, self.worst.get(name, 0))
+
+    def add(self, other):
+        self.checked += other.checked
+        for promise, evidence in other.broken.items():
+            self.broken[promise] += evidence
+        for name, millis in other.worst.items():
+            self.note_worst(name, millis)
+
+
+class Court:
+    def __init__(self, record):
+        self.record = record
+        self.ledger = Ledger(record)
+        self.oracle = Oracle(self.ledger)
+        self.timeline = Timeline(record)
+
+    def hear(self, subject):
+        findings = Findings()
+
+        def check_at(reading):
+            reply = reading.pages[0]
+            place = (f"{self.record.clock(reply.got)} {subject.name} at {reply.node} by {reading.client.split()[0]}, "
+                     f"window {reading.start} ({self.record.clock(reading.start)})")
+            return lambda promise, held, evidence: findings.check(promise, held, lambda: f"{place}: {evidence()}")
+
+        readings = sorted(subject.readings, key=lambda reading: (reading.start, reading.pages[0].got))
+        finals = []
+        for _, of_window in itertools.groupby(readings, key=lambda reading: reading.start):
+            seen = self.hear_window(subject, of_window, check_at, findings)
+            judge_history(self.record, subject.query, seen, check_at)
+            finals += [reading for reading, answer in seen if answer["final"]]
+        self.hear_streams(subject, finals, check_at)
+        return findings
+
+    def hear_window(self, subject, readings, check_at, findings):
+        seen, refused_since = [], {}
+        for reading in readings:
+            reply, check = reading.pages[0], check_at(reading)
+            if reply.status == 200:
+                refused_since.pop(reading.client, None)
+                seen.append((reading, self.hear_answer(subject, reading, check, findings)))
+            elif reading.client == "sql":
+                check("looking-back", reply.status in (0, 429, 503), lambda: f"{reply.status} {reply.text}")
+            else:
+                judge_refusal(self.timeline, subject, reading, refused_since.setdefault(reading.client, reply.sent), check)
+        return seen
+
+    def hear_answer(self, subject, reading, check, findings):
+        reply, answer = reading.pages[0], joined(reading, check)
+        answer["read_as"] = f"{self.record.clock(reply.got)} at {reply.node}"
+        judge_coverage(self.ledger, subject.query, answer, check)
+        truth = judge_rows(self.oracle, subject.query, answer, check)
+        if reading.client.startswith("poll"):
+            judge_deadlines(self.ledger, self.timeline, subject, reply, answer, check, findings.note_worst)
+            if is_usefulness_owed(self.timeline, subject, reply, answer):
+                judge_usefulness(subject.query, answer, truth, check)
+        if reading.client == "sql" and self.timeline.free_since(reply) == self.record.began:
+            check("looking-back", not answer["missing"] or not answer["is_from_hub"], lambda: f"lacks {answer['missing']}")
+        return answer
+
+    @staticmethod
+    def hear_streams(subject, finals, check_at):
+        """A stream that went on long after a poll had seen a final must have carried that final."""
+        last_events = {each.client: each.pages[0] for each in subject.readings if each.client.startswith("stream")}
+        for client, last in last_events.items():
+            carried = {each.start for each in finals if each.client == client}
+            for polled in finals:
+                if (polled.client == f"poll {last.node}" and polled.start >= int(client.split()[-1])
+                        and last.sent < polled.pages[0].got < last.got - STREAM_LAG):
+                    check_at(polled)("stream-finals", polled.start in carried, lambda: f"skipped by {client}")
+
+
+def joined(reading, check):
+    """The answer, with the rows of all the pages that were read."""
+    pages = [reply.json for reply in reading.pages if reply.status == 200]
+    answer = {**pages[0], "rows": [row for page in pages for row in page["rows"]],
+              "is_from_hub": reading.pages[0].node in HUBS}
+    answer["is_whole"] = len(answer["rows"]) == answer["row_count"]
+    check("pages", answer["window"] == {"start": reading.start, "end": reading.end}
+          and all(page["revision"] == answer["revision"] for page in pages)
+          and (answer["is_whole"] or pages[-1]["cursor"] or reading.client.startswith("stream"))
+          and reading.pages[-1].status in (0, 200),
+          lambda: f"{len(answer['rows'])} of {answer['row_count']} rows; last page {reading.pages[-1].text[:200]}")
+    return answer
+
+
+def hear_in_worker(index):
+    return hear_in_worker.court.hear(hear_in_worker.court.record.subjects[index])
+
+
+def judge(record):
+    findings = Findings()
+    for promise, held, evidence in record.expectations:
+        findings.check(promise, held, lambda: evidence)
+    court = hear_in_worker.court = Court(record)
+    judge_saving(record, court.ledger, findings)
+    with multiprocessing.get_context("fork").Pool(PROCESSES) as pool:
+        for each in pool.imap(hear_in_worker, range(len(record.subjects))):
+            findings.add(each)
+    return findings
+
+
+def summary(record, findings, examples):
+    lines = [f"{'FAILED' if findings.broken else 'passed'} {record.scenario}, seed {record.seed}: "
+             f"{sum(len(batch.records) for batch in record.batches):,} records, {findings.checked['pages']:,} answers "
+             f"({findings.checked['bounds']:,} degraded), {findings.checked.total():,} checks"]
+    lines += [f"  longest {name}: {millis / 1000:.1f} s" for name, millis in findings.worst.items()]
+    for promise, evidence in sorted(findings.broken.items()):
+        lines.append(f"  BROKEN {promise}, {len(evidence)} of {findings.checked[promise]}:")
+        lines += [f"    {each[:350 * examples]}" for each in evidence[::-(-len(evidence) // examples)]]
+    if examples > 2:
+        lines += [f"  {record.clock(spell.start)} to {record.clock(spell.end)}: {spell.what} ({spell.where})"
+                  for spell in record.spells]
+        lines.append(f"  t=0 is {record.began}; checks made: {dict(sorted(findings.checked.items()))}")
+    return "\n".join(lines)

@@ -1,0 +1,70 @@
+"""HTTP to the nodes. Every exchange comes back as a Reply, also one that failed."""
+
+import http.client
+import json
+import threading
+import time
+import zlib
+
+from record import Reply, now
+
+
+class Web:
+    def __init__(self, ports, secrets):
+        self.ports = ports
+        self.tokens = {name: (secrets / f"{name}.token").read_text().strip() for name in ("ingest", "operator")}
+        self.local = threading.local()
+
+    def call(self, node, method, path, body=None, headers=None, token="operator", timeout=5):
+        headers = {**self.authorization(token), **(headers or {})}
+        if isinstance(body, dict):
+            body = json.dumps(body).encode()
+            headers["Content-Type"] = "application/json"
+        sent = now()
+        connection = self.connection(node, timeout)
+        try:
+            connection.request(method, path, body, headers)
+            response = connection.getresponse()
+            content = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            return Reply(node, f"{method} {path}", sent, now(), 0, zlib.compress(repr(error).encode()))
+        return Reply(node, f"{method} {path}", sent, now(), response.status, zlib.compress(content, 1),
+                     response.getheader("Content-Type", ""), response.getheader("Retry-After"))
+
+    def insist(self, node, method, path, body=None, seconds=30, timeout=15):
+        """Asks again while the node is silent or says to come back."""
+        deadline = now() + seconds * 1000
+        while True:
+            reply = self.call(node, method, path, body, timeout=timeout)
+            if reply.status not in (0, 429, 503) or now() > deadline:
+                return reply
+            time.sleep(0.5)
+
+    def events(self, node, path, is_wanted):
+        """Yields the server-sent events of one connection, each dated from when the connection was asked for."""
+        connection = http.client.HTTPConnection("127.0.0.1", self.ports[node], timeout=20)
+        sent = now()
+        try:
+            connection.request("GET", path, headers=self.authorization("operator"))
+            response = connection.getresponse()
+            while response.status == 200 and is_wanted() and (line := response.readline()).endswith(b"\n"):
+                if line.startswith(b"data:"):
+                    yield Reply(node, f"GET {path}", sent, now(), 200, zlib.compress(line[5:], 1))
+        except (OSError, http.client.HTTPException):
+            return
+        finally:
+            connection.close()
+
+    def authorization(self, token):
+        return {"Authorization": f"Bearer {self.tokens.get(token, token)}"} if token else {}
+
+    def connection(self, node, timeout):
+        """One kept connection per thread and node."""
+        kept = vars(self.local)
+        if node not in kept:
+            kept[node] = http.client.HTTPConnection("127.0.0.1", self.ports[node])
+        kept[node].timeout = timeout
+        if kept[node].sock:
+            kept[node].sock.settimeout(timeout)
+        return kept[node]
