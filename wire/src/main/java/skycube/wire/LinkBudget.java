@@ -1,5 +1,6 @@
 package skycube.wire;
 
+import java.util.Arrays;
 import skycube.cube.Now;
 
 /**
@@ -26,13 +27,20 @@ public final class LinkBudget {
     private double rate = FIRST_RATE;
     private long roundTripMillis = 400;
     private long inFlight;
+    /** The last few samples that came late, and how many have in a row. */
+    private final double[] lateRates = new double[3];
+
+    private int slowSamples;
+    private long slowAt;
 
     public long bytesPerSecond() {
         return (long) rate;
     }
 
     public boolean hasRoom() {
-        return inFlight < rate * (roundTripMillis + QUEUE_MILLIS) / 1_000;
+        // While in doubt, what is on the link stays small, though the estimate has not yet fallen.
+        double trusted = slowSamples == 0 ? rate : Math.min(rate, lateRates[(slowSamples - 1) % lateRates.length]);
+        return inFlight < trusted * (roundTripMillis + QUEUE_MILLIS) / 1_000;
     }
 
     public Flight onSent(long bytes, Now now) {
@@ -50,9 +58,25 @@ public final class LinkBudget {
         if (queued <= QUEUE_MILLIS) {
             double sending = flight.bytesAhead() == 0 ? queued + QUEUE_MILLIS / 4.0 : millis;
             rate = Math.clamp(bytes * 1_000 / sending, rate, 2 * rate);
+            slowSamples = bytes >= TELLING_BYTES ? 0 : slowSamples;
         } else if (bytes >= Math.min(TELLING_BYTES, rate / 2)) {
             double sample = bytes * 1_000.0 / (flight.bytesAhead() == 0 ? queued : millis);
-            rate = Math.max(LEAST_RATE, sample < rate / 2 ? sample : (rate + sample) / 2);
+            onSlow(sample, flight, now);
+        }
+    }
+
+    /**
+     * One late acknowledgement may be a pause at either end, and would blur answers for nothing. So the rate falls only
+     * to the best of the last few samples, and acknowledgements that come in one clump count as one.
+     */
+    private void onSlow(double sample, Flight flight, Now now) {
+        boolean sameClump = slowSamples > 0 && now.since(slowAt) < QUEUE_MILLIS / 4 && flight.sentAt() < slowAt;
+        int slot = (sameClump ? slowSamples - 1 : slowSamples++) % lateRates.length;
+        lateRates[slot] = sameClump ? Math.max(lateRates[slot], sample) : sample;
+        slowAt = sameClump ? slowAt : now.elapsed();
+        if (slowSamples >= lateRates.length) {
+            rate = Math.max(LEAST_RATE, Arrays.stream(lateRates).max().orElseThrow());
+            slowSamples = lateRates.length + slowSamples % lateRates.length;
         }
     }
 

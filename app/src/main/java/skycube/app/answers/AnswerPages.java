@@ -59,7 +59,7 @@ public final class AnswerPages {
                 ? next(query, cursor, limit)
                 : first(query, source.get(), limit)
                         .orElseThrow(
-                                () -> new Problem(429, "cursors hold all the memory that they may; ask again shortly"));
+                                () -> new Problem(503, "cursors hold all the memory that they may; ask again shortly"));
         page.replyTo(call);
     }
 

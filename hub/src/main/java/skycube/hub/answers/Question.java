@@ -22,7 +22,8 @@ final class Question {
     /** An evaluation is followed by a rest this many times as long, so that a costly query cannot crowd out the others. */
     private static final int REST_FACTOR = 4;
 
-    private static final long LONGEST_GAP_MILLIS = 4_000;
+    private static final int TRICKLE_FACTOR = 100;
+    private static final long LONGEST_GAP_MILLIS = 2_500;
     /** How long a blurred answer is kept back for the sites' replies, which usually sharpen it. */
     private static final long HOLD_MILLIS = 900;
 
@@ -52,7 +53,9 @@ final class Question {
     private long heldSince;
     private long shownAt;
     private boolean stale = true;
+    private boolean trickled;
     private boolean evaluating;
+    private long tricklesUntil = Now.LONG_AGO;
     private long restsUntil = Now.LONG_AGO;
     private long sharpensUntil = Now.LONG_AGO;
     private long copyAt = Now.LONG_AGO;
@@ -94,6 +97,11 @@ final class Question {
         stale = true;
     }
 
+    /** A little more of a backlog has come, which is not worth evaluating a large answer for each time. */
+    void touchLightly() {
+        trickled = true;
+    }
+
     Optional<Shown> current() {
         return stale || evaluating || held != null ? Optional.empty() : Optional.ofNullable(shown);
     }
@@ -103,7 +111,7 @@ final class Question {
     }
 
     boolean isDue(Now now) {
-        return stale && !evaluating && now.elapsed() >= restsUntil;
+        return !evaluating && ((stale && now.elapsed() >= restsUntil) || (trickled && now.elapsed() >= tricklesUntil));
     }
 
     boolean hasReaders() {
@@ -116,6 +124,7 @@ final class Question {
 
     void onEvaluating() {
         stale = false;
+        trickled = false;
         evaluating = true;
     }
 
@@ -123,6 +132,7 @@ final class Question {
     void onEvaluated(Shown result, boolean blurred, long workMillis, Now now) {
         evaluating = false;
         restsUntil = now.elapsed() + Math.clamp(REST_FACTOR * workMillis, LEAST_GAP_MILLIS, LONGEST_GAP_MILLIS);
+        tricklesUntil = now.elapsed() + Math.clamp(TRICKLE_FACTOR * workMillis, LEAST_GAP_MILLIS, FORGET_MILLIS / 2);
         heldSince = held == null ? now.elapsed() : heldSince;
         held = result;
         if (!blurred) {

@@ -83,7 +83,10 @@ final class Topic {
         if (!siteNames.contains(news.site())) {
             return;
         }
-        news.named().stream().map(questions::get).filter(Objects::nonNull).forEach(Question::touch);
+        news.named().stream()
+                .map(questions::get)
+                .filter(Objects::nonNull)
+                .forEach(news.unfinished() ? Question::touchLightly : Question::touch);
         for (Question question :
                 questions.tailMap(new Span(Long.MIN_VALUE, news.grownFrom())).values()) {
             if (question.window().start() >= news.grownFrom()) {

@@ -37,8 +37,12 @@ public final class Ledger {
 
     public record Arrival(String site, Chain chain, long number, long position, Frame frame) {}
 
-    /** Which of a view's windows have changed for a site: those named, and all that start at {@code grownFrom} or later. */
-    public record News(String site, long view, Set<Span> named, long grownFrom) {}
+    /**
+     * Which of a view's windows have changed for a site: those named, and all that start at {@code grownFrom} or later.
+     *
+     * @param unfinished whether more of them is on its way
+     */
+    public record News(String site, long view, Set<Span> named, boolean unfinished, long grownFrom) {}
 
     private final Store store;
     private final Crew crew;
@@ -180,7 +184,12 @@ public final class Ledger {
         if (grownFrom != Long.MAX_VALUE || !statuses.isEmpty()) {
             changes.add(save(report.view(), arrival.site(), marks));
         }
-        return new News(arrival.site(), report.view(), blocks.keySet(), grownFrom);
+        boolean unfinished = !statuses.isEmpty()
+                && statuses.size() == blocks.size()
+                && report.statuses().stream()
+                        .allMatch(status ->
+                                status.withheld() != null && status.withheld().pressed());
+        return new News(arrival.site(), report.view(), blocks.keySet(), unfinished, grownFrom);
     }
 
     private SortedMap<String, Bookmarks> marksOf(long view) {
