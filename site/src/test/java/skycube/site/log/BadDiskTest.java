@@ -62,6 +62,40 @@ class BadDiskTest {
 
     /** Ratis's leader would insist on what the follower once acknowledged, for as long as it leads. */
     @Test
+    void aFollowerRolledBackToAnEntryThatWasNeverCommittedCatchesUp() throws Exception {
+        try (var site = new TestSite(folder, "-DcheckpointBytes=1000000000")) {
+            NodeProcess deposed = site.leader();
+            site.isolate(deposed);
+            assertThat(site.offer(deposed, 10, 40)).startsWith("UNAVAILABLE");
+            deposed.backUp();
+            site.save(5);
+            site.heal();
+            site.assertEveryNodeHasEveryReceiptOnce();
+
+            deposed.kill();
+            deposed.restoreBackup();
+            deposed.start();
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    @Test
+    void aFollowerThatWasRolledBackFarCatchesUpUnderLoad() throws Exception {
+        try (var site = new TestSite(folder, "-DcheckpointBytes=1000000000")) {
+            NodeProcess follower = site.others(site.leader()).getFirst();
+            site.startLoad();
+            follower.backUp();
+            site.saveMegabytes(30);
+
+            follower.kill();
+            follower.restoreBackup();
+            follower.start();
+            site.awaitAllServing();
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    @Test
     void aFollowerOnAnOldAndThenAnEmptyDiskIsFedFromTheLeadersLog() throws Exception {
         try (var site = new TestSite(folder)) {
             NodeProcess follower = site.others(site.leader()).getFirst();
