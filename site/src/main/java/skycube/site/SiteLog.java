@@ -12,9 +12,9 @@ import skycube.cube.Booked;
  * its own. Safe for any thread.
  */
 public interface SiteLog extends CatalogKeeper, AutoCloseable {
-    /** Hears of committed entries, in order, on one thread, after {@link Records} has them. Blocking slows the log. */
+    /** Hears of committed entries, in order, one at a time, after {@link Records} has them. Blocking slows the log. */
     interface Listener {
-        /** Comes first, and again whenever the state was replaced: forget what was heard, and go on from here. */
+        /** Comes first, once the node has caught up, and again whenever the state was replaced: forget what was heard, and go on from here. */
         void onReset(long position, long sealedBefore);
 
         void onBatch(Booked batch);
@@ -57,7 +57,7 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
     /** @param detail why the node is not serving, and what it waits for */
     record Health(Role role, String detail) {}
 
-    /** Works at any node. Always completes normally, within a few seconds. */
+    /** Works at any node. Always completes normally, within a few seconds and two more for each megabyte. */
     CompletableFuture<Outcome> append(Submission submission);
 
     Health health();

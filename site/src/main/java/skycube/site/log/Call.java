@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.KnownLength;
@@ -19,13 +20,13 @@ import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 /** What the nodes of a site ask of each other besides Raft: gRPC calls of plain bytes, at the log port. */
 enum Call {
     /** Nothing, for a {@link Status}. */
-    STATUS(Duration.ofSeconds(1)),
+    STATUS(_ -> Duration.ofSeconds(1)),
     /** A command, for its outcome. */
-    FORWARD(Intake.PATIENCE),
+    FORWARD(Intake::patience),
     /** An offset, for a chunk of the checkpoint. */
-    CHECKPOINT(Duration.ofSeconds(5)),
+    CHECKPOINT(_ -> Duration.ofSeconds(5)),
     /** A segment's name and an offset, for a chunk of it. */
-    SEGMENT(Duration.ofSeconds(10));
+    SEGMENT(_ -> Duration.ofSeconds(10));
 
     private static final String SERVICE = "skycube.log.v1";
 
@@ -34,10 +35,10 @@ enum Call {
         CompletableFuture<byte[]> handle(Call call, byte[] request) throws IOException;
     }
 
-    private final Duration deadline;
+    private final Function<byte[], Duration> deadline;
     private final MethodDescriptor<byte[], byte[]> method;
 
-    Call(Duration deadline) {
+    Call(Function<byte[], Duration> deadline) {
         this.deadline = deadline;
         this.method = MethodDescriptor.newBuilder(new Bytes(), new Bytes())
                 .setType(MethodDescriptor.MethodType.UNARY)
@@ -56,7 +57,8 @@ enum Call {
 
     CompletableFuture<byte[]> make(Channel channel, byte[] request) {
         var reply = new CompletableFuture<byte[]>();
-        var options = CallOptions.DEFAULT.withDeadlineAfter(deadline.toMillis(), TimeUnit.MILLISECONDS);
+        var options =
+                CallOptions.DEFAULT.withDeadlineAfter(deadline.apply(request).toMillis(), TimeUnit.MILLISECONDS);
         ClientCalls.asyncUnaryCall(channel.newCall(method, options), request, new StreamObserver<>() {
             @Override
             public void onNext(byte[] bytes) {

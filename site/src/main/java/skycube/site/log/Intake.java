@@ -5,17 +5,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Trouble;
 import skycube.site.log.state.Outcomes;
 
 /** Bounds the memory of the batches that are on their way into the log, and the time that their senders wait. */
 final class Intake {
-    static final Duration PATIENCE = Duration.ofSeconds(5);
 
     /** Futures, a gRPC call and the like. */
     private static final int OVERHEAD_BYTES = 2_048;
+
+    private static final Refusal UNCONFIRMED =
+            new Refusal(Trouble.UNAVAILABLE, "the leader did not confirm the batch; send it again");
 
     private final long maxBytes;
     private final AtomicLong bytes = new AtomicLong();
@@ -24,8 +25,10 @@ final class Intake {
         this.maxBytes = maxBytes;
     }
 
-    /** A batch counts until its route has let go of it, even if its sender has long been told to try again. */
-    CompletableFuture<Outcome> admit(byte[] command, Function<byte[], CompletableFuture<byte[]>> route) {
+    /**
+     * Completes with the encoded outcome. A batch counts until its route has let go of it, even if its sender has long been told to try again.
+     */
+    CompletableFuture<byte[]> admit(byte[] command, Function<byte[], CompletableFuture<byte[]>> route) {
         long weight = command.length + OVERHEAD_BYTES;
         long before = bytes.getAndUpdate(held -> fits(held, weight) ? held + weight : held);
         if (!fits(before, weight)) {
@@ -33,18 +36,22 @@ final class Intake {
         }
         return route.apply(command)
                 .whenComplete((_, _) -> bytes.addAndGet(-weight))
-                .thenApply(Outcomes::decode)
-                .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                .exceptionally(
-                        _ -> new Refusal(Trouble.UNAVAILABLE, "the leader did not confirm the batch; send it again"));
+                .copy()
+                .orTimeout(patience(command).toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> Outcomes.encode(UNCONFIRMED));
+    }
+
+    /** Five seconds, and two for each megabyte: a slow site would otherwise be sent a large batch again and again. */
+    static Duration patience(byte[] command) {
+        return Duration.ofSeconds(5).plusMillis(command.length / 500);
     }
 
     long waitingBytes() {
         return bytes.get();
     }
 
-    static CompletableFuture<Outcome> refuse(Trouble trouble, String detail) {
-        return CompletableFuture.completedFuture(new Refusal(trouble, detail));
+    static CompletableFuture<byte[]> refuse(Trouble trouble, String detail) {
+        return CompletableFuture.completedFuture(Outcomes.encode(new Refusal(trouble, detail)));
     }
 
     /** However large a batch is, it may go alone. */

@@ -7,7 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.site.log.raft.Tls;
@@ -24,20 +27,25 @@ final class Peer implements Mender.Source {
     /** After this long a silence the connection is no longer trusted to recover by itself. */
     private static final long REDIAL_MILLIS = 5_000;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+
     private record Heard(Status status, long atElapsed) {}
 
     private final String name;
+    private final long fieldsDigest;
     private final ManagedChannel channel;
     private final SiteClock clock;
     private final Supplier<Now> time;
     private volatile @Nullable Heard heard;
+    private volatile String trouble = "it has not answered";
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
     private long askedAt = Now.LONG_AGO;
     private long dialledAt;
     private boolean wasAway;
 
-    Peer(LogConfig.Member member, Tls tls, SiteClock clock, Supplier<Now> time) {
+    Peer(LogConfig.Member member, long fieldsDigest, Tls tls, SiteClock clock, Supplier<Now> time) {
         this.name = member.name();
+        this.fieldsDigest = fieldsDigest;
         this.channel = tls.channel(member.host(), member.port());
         this.clock = clock;
         this.time = time;
@@ -56,6 +64,11 @@ final class Peer implements Mender.Source {
     /** Empty if the node is unreachable. */
     Optional<Status> status() {
         return silence(time.get()) < SILENCE_MILLIS ? lastStatus() : Optional.empty();
+    }
+
+    /** The node's name, and why the last call to it failed. */
+    String describeTrouble() {
+        return name + " (" + trouble + ")";
     }
 
     boolean isReachable() {
@@ -80,7 +93,11 @@ final class Peer implements Mender.Source {
             asking = Call.STATUS
                     .make(channel, new byte[0])
                     .thenApply(Status::decode)
-                    .thenAccept(this::onStatus);
+                    .thenAccept(this::onStatus)
+                    .exceptionally(this::onSilence);
+        }
+        if (isAway != wasAway && heard != null) {
+            LOG.info(isAway ? "Lost touch with {}: {}" : "In touch with {}", name, trouble);
         }
         boolean hasReturned = wasAway && !isAway;
         wasAway = isAway;
@@ -119,7 +136,21 @@ final class Peer implements Mender.Source {
         }
     }
 
+    private @Nullable Void onSilence(Throwable failure) {
+        Throwable root = failure;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        trouble = root instanceof StatusRuntimeException refused
+                ? refused.getStatus().getCode().name()
+                : String.valueOf(root.getMessage());
+        return null;
+    }
+
     private void onStatus(Status status) {
+        if (status.fieldsDigest() != fieldsDigest) {
+            throw new IllegalStateException("its schema has other fields");
+        }
         Now now = time.get();
         clock.onReading(name, status.wallMillis(), now);
         heard = new Heard(status, now.elapsed());

@@ -197,7 +197,7 @@ final class Recovery {
     }
 
     private String names(Predicate<Peer> test) {
-        return peers.stream().filter(test).map(Peer::name).collect(Collectors.joining(" and "));
+        return peers.stream().filter(test).map(Peer::describeTrouble).collect(Collectors.joining(" and "));
     }
 
     private Path overrideFile() {

@@ -49,6 +49,7 @@ public final class ReplicatedLog implements SiteLog {
 
     private final LogConfig config;
     private final Surroundings surroundings;
+    private final long fieldsDigest;
     private final SiteClock clock = new SiteClock();
     private final SegmentFolder segments;
     private final SegmentStore store;
@@ -68,9 +69,10 @@ public final class ReplicatedLog implements SiteLog {
     private ReplicatedLog(LogConfig config, Surroundings surroundings) {
         this.config = config;
         this.surroundings = surroundings;
+        fieldsDigest = Fields.digest(config.schema());
         var tls = new Tls(config.keys(), config.trust());
         peers = config.others().stream()
-                .map(member -> new Peer(member, tls, clock, surroundings::now))
+                .map(member -> new Peer(member, fieldsDigest, tls, clock, surroundings::now))
                 .toList();
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
@@ -92,10 +94,15 @@ public final class ReplicatedLog implements SiteLog {
         loops = new Loops(engine::onFailure);
     }
 
-    /** Returns at once. The node then finds its peers and catches up, as {@link #health} tells. */
+    /**
+     * Returns at once. The node then finds its peers and catches up, as {@link #health} tells.
+     *
+     * @throws IllegalArgumentException if the folder holds records with other fields than the schema's
+     */
     public static ReplicatedLog open(LogConfig config) {
         try {
             Disk.makeFolder(config.folder());
+            Fields.claim(config.folder(), config.schema());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -119,9 +126,11 @@ public final class ReplicatedLog implements SiteLog {
     public CompletableFuture<Outcome> append(Submission submission) {
         Health health = health();
         if (health.role() == Role.NOT_SERVING) {
-            return Intake.refuse(isDiskFull ? Trouble.DISK_FULL : Trouble.UNAVAILABLE, health.detail());
+            return CompletableFuture.completedFuture(
+                    new Refusal(isDiskFull ? Trouble.DISK_FULL : Trouble.UNAVAILABLE, health.detail()));
         }
-        return admit(Commands.encode(new Command.Save(submission, BatchCodec.encode(submission.batch()))), this::route);
+        byte[] command = Commands.encode(new Command.Save(submission, BatchCodec.encode(submission.batch())));
+        return admit(command, this::route).thenApply(Outcomes::decode);
     }
 
     @Override
@@ -198,7 +207,7 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     /** One full disk stops the whole site's intake: to go on without that node would only fill the other two. */
-    private CompletableFuture<Outcome> admit(byte[] command, Function<byte[], CompletableFuture<byte[]>> route) {
+    private CompletableFuture<byte[]> admit(byte[] command, Function<byte[], CompletableFuture<byte[]>> route) {
         Optional<String> full = isDiskFull
                 ? Optional.of(config.node())
                 : peers.stream()
@@ -229,7 +238,7 @@ public final class ReplicatedLog implements SiteLog {
         var in = new ByteReader(request);
         return switch (call) {
             case STATUS -> CompletableFuture.completedFuture(status().encode());
-            case FORWARD -> admit(request, proposer::propose).thenApply(Outcomes::encode);
+            case FORWARD -> admit(request, proposer::propose);
             case CHECKPOINT ->
                 CompletableFuture.completedFuture(Disk.read(checkpointFile(), in.varint(), Mender.CHUNK_BYTES));
             case SEGMENT ->
@@ -242,7 +251,12 @@ public final class ReplicatedLog implements SiteLog {
         Raft raft = engine.raft().orElseThrow(() -> new IOException("the log is not running"));
         boolean leads = raft.leadingTerm().isPresent();
         return new Status(
-                surroundings.now().wall(), raft.mark(), replica.summary().applied(), leads, isDiskFull);
+                fieldsDigest,
+                surroundings.now().wall(),
+                raft.mark(),
+                replica.summary().applied(),
+                leads,
+                isDiskFull);
     }
 
     private List<Peer> reachablePeers() {

@@ -42,6 +42,7 @@ final class Sealer {
     private synchronized long due(OptionalLong leadingTerm, long sealedBefore, int reachable, Now now) {
         if (!leadingTerm.equals(term)) {
             term = leadingTerm;
+            pending.cancel(false);
             policy = term.isEmpty() ? null : new SealPolicy(config.lateness().toMillis(), sealedBefore == 0, now);
         }
         return policy == null ? sealedBefore : policy.poll(sealedBefore, reachable, now);

@@ -33,7 +33,7 @@ class BadDiskTest {
             NodeProcess a = site.leader();
             NodeProcess b = loseAllButOneCopy(site, a, machineRestarted);
 
-            site.awaitHealth(b, machineRestarted ? "waiting to hear from n" + a.number + "," : "disk lacks entry");
+            site.awaitHealth(b, machineRestarted ? "waiting to hear from n" + a.number + " (" : "disk lacks entry");
             site.assertStandstill(site.others(a));
             a.start();
             site.assertEveryNodeHasEveryReceiptOnce();
@@ -45,7 +45,7 @@ class BadDiskTest {
         try (var site = new TestSite(folder)) {
             NodeProcess a = site.leader();
             NodeProcess b = loseAllButOneCopy(site, a, true);
-            site.awaitHealth(b, "waiting to hear from n" + a.number + ",");
+            site.awaitHealth(b, "waiting to hear from n" + a.number + " (");
             assertThat(b.health()).contains(Recovery.OVERRIDE);
 
             Files.createFile(b.folder.resolve(Recovery.OVERRIDE));

@@ -110,7 +110,7 @@ class CrashTest {
 
             restarted.powerOff();
             restarted.start();
-            site.awaitHealth(restarted, "waiting to hear from n" + away.number + ",");
+            site.awaitHealth(restarted, "waiting to hear from n" + away.number + " (");
             away.start();
             site.assertEveryNodeHasEveryReceiptOnce();
         }

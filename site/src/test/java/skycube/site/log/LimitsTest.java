@@ -142,6 +142,21 @@ class LimitsTest {
         }
     }
 
+    /** A batch that the others cannot decode would stop all three, again at every restart. */
+    @Test
+    void aNodeWithOtherFieldsIsKeptOutAndSaysWhy() throws Exception {
+        try (var site = new TestSite(folder)) {
+            NodeProcess odd = site.others(site.leader()).getFirst();
+            odd.kill();
+            odd.wipe();
+            Files.createFile(folder.resolve("narrow" + odd.number));
+            odd.start();
+
+            site.awaitHealth(odd, "its schema has other fields");
+            site.assertHaveEveryReceiptOnce(site.others(odd));
+        }
+    }
+
     @Test
     void theLogPortAnswersOnlyThoseWithTheSitesCertificate() throws Exception {
         try (var site = new TestSite(folder)) {

@@ -34,6 +34,9 @@ import skycube.wire.Definition;
 final class NodeMain implements SiteLog.Listener {
     static final int FATAL_EXIT = 70;
 
+    private static final Schema NARROW =
+            new Schema("requests", Schema.CDN.fields().subList(0, 2), List.of());
+
     private final ReplicatedLog log;
     private volatile long heard;
     private volatile long skewMillis;
@@ -46,7 +49,7 @@ final class NodeMain implements SiteLog.Listener {
                 members.get(number).name(),
                 members,
                 site.resolve("n" + number),
-                Schema.CDN,
+                Files.exists(site.resolve("narrow" + number)) ? NARROW : Schema.CDN,
                 tls.keys(),
                 tls.trust(),
                 LogConfig.DEFAULT_LATENESS,

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -29,6 +30,9 @@ import skycube.site.log.LogConfig.Member;
 /** One run of a Ratis server, from a checkpoint until it is closed. Safe for any thread. */
 public final class Raft implements Closeable {
     public static final int MAX_ENTRY_BYTES = 1 << 20;
+
+    /** Callers hold memory until a proposal ends, so none may hang for ever, whatever Ratis does. */
+    private static final long PROPOSAL_LIFE_MINUTES = 2;
 
     /** Whoever gives the entries their meaning. */
     public interface User {
@@ -64,6 +68,7 @@ public final class Raft implements Closeable {
     /** Repairs the folder. Nothing runs before {@link #start}. */
     public Raft(Parts parts, EntryId checkpoint) throws IOException {
         ExitUtils.disableSystemExit();
+
         gate = parts.gate();
         gate.beforeStart();
         folder = new RaftFolder(parts.folder());
@@ -101,7 +106,8 @@ public final class Raft implements Closeable {
                     .thenCompose(reply -> reply.isSuccess()
                             ? CompletableFuture.completedFuture(
                                     reply.getMessage().getContent().toByteArray())
-                            : CompletableFuture.failedFuture(reply.getException()));
+                            : CompletableFuture.<byte[]>failedFuture(reply.getException()))
+                    .orTimeout(PROPOSAL_LIFE_MINUTES, TimeUnit.MINUTES);
         } catch (IOException | RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

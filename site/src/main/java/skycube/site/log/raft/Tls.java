@@ -4,6 +4,8 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -20,10 +22,14 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 public final class Tls {
     private static final String PROTOCOL = "TLSv1.3";
 
+    /** gRPC logs through java.util.logging, which forgets the level of a logger that nobody holds. */
+    private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
+
     private final X509KeyManager keys;
     private final X509TrustManager trust;
 
     public Tls(X509KeyManager keys, X509TrustManager trust) {
+        GRPC_LOG.setLevel(Level.WARNING);
         this.keys = keys;
         this.trust = new AnyAddress(trust);
     }

@@ -34,20 +34,23 @@ public final class SealPolicy {
     /** The policy is polled many times a second, so a longer gap means that this node was paused. */
     private static final long PAUSE_MILLIS = 1_500;
 
+    /** Within one term, a shorter loss of the quorum counts as a node's failure: no producer has gone far in it. */
+    private static final long BLIP_MILLIS = 5_000;
+
     private record Hold(long untilElapsed, long limit) {}
 
     private final long latenessMillis;
     private final Map<String, Progress> producers = new LinkedHashMap<>();
     private final List<Hold> holds = new ArrayList<>();
     private long quorumSince;
-    private long polledAt;
+    private long quorumSeenAt;
     private int reachableBefore;
 
     /** @param isNewSite whether nothing was ever sealed, so that no failure can have held anybody up */
     public SealPolicy(long latenessMillis, boolean isNewSite, Now now) {
         this.latenessMillis = latenessMillis;
         this.quorumSince = isNewSite ? Now.LONG_AGO : now.elapsed();
-        this.polledAt = now.elapsed();
+        this.quorumSeenAt = now.elapsed();
     }
 
     /** A named producer's batch was committed. */
@@ -67,7 +70,7 @@ public final class SealPolicy {
      * @param reachable how many of the other two nodes have answered lately
      */
     public long poll(long sealedBefore, int reachable, Now now) {
-        noticeFailures(sealedBefore, reachable, now);
+        noticeFailures(reachable, now);
         producers.values().removeIf(progress -> now.since(progress.heardAt) >= HOLD_MILLIS);
         if (reachable == 0 || now.since(quorumSince) < QUORUM_HOLD_MILLIS) {
             return sealedBefore;
@@ -84,15 +87,16 @@ public final class SealPolicy {
         return Math.max(sealedBefore, Span.sliceOf(limit - latenessMillis));
     }
 
-    private void noticeFailures(long sealedBefore, int reachable, Now now) {
+    private void noticeFailures(int reachable, Now now) {
         holds.removeIf(hold -> now.elapsed() >= hold.untilElapsed());
-        if (sealedBefore > 0 && (reachable == 0 || now.since(polledAt) > PAUSE_MILLIS)) {
+        long gap = now.since(quorumSeenAt);
+        if (gap > BLIP_MILLIS) {
             quorumSince = now.elapsed();
-        } else if (reachable < reachableBefore) {
+        } else if (gap > PAUSE_MILLIS || reachable < reachableBefore) {
             // The node failed a little before that was noticed.
-            holds.add(new Hold(now.elapsed() + HOLD_MILLIS, now.wall() - 2 * PAUSE_MILLIS));
+            holds.add(new Hold(now.elapsed() + HOLD_MILLIS, now.wall() - gap - 2 * PAUSE_MILLIS));
         }
-        polledAt = now.elapsed();
+        quorumSeenAt = reachable > 0 ? now.elapsed() : quorumSeenAt;
         reachableBefore = reachable;
     }
 

@@ -37,7 +37,7 @@ public final class Mender {
     private final SegmentStore store;
     private final SegmentFolder folder;
     private final Supplier<List<Source>> sources;
-    private final Deque<Segment.Content> toScrub = new ArrayDeque<>();
+    private final Deque<Long> toScrub = new ArrayDeque<>();
     private long nextScrubNanos = System.nanoTime();
     private volatile long mended;
 
@@ -76,10 +76,11 @@ public final class Mender {
 
     private void scrubOne() throws IOException {
         if (toScrub.isEmpty() && System.nanoTime() - nextScrubNanos >= 0) {
-            toScrub.addAll(store.contents());
+            store.contents().forEach(content -> toScrub.add(content.name()));
             nextScrubNanos = System.nanoTime() + SCRUB_INTERVAL.toNanos();
         }
-        Segment.Content content = toScrub.pollLast();
+        Segment.Content content =
+                toScrub.isEmpty() ? null : store.content(toScrub.removeLast()).orElse(null);
         if (content != null && !isSound(folder.file(content.name()), content)) {
             folder.suspect(List.of(content.name()));
         }

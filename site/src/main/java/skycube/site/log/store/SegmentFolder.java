@@ -19,6 +19,7 @@ public final class SegmentFolder {
 
     private final Path folder;
     private final TreeSet<Long> suspects = new TreeSet<>();
+    private final TreeSet<Long> givenUp = new TreeSet<>();
 
     public SegmentFolder(Path folder) {
         this.folder = folder;
@@ -32,8 +33,9 @@ public final class SegmentFolder {
         return suspects.size();
     }
 
-    /** Stops waiting for the suspects' repair. Reading them fails, and makes them suspects again. */
+    /** Stops waiting for the suspects' repair. Reading what is damaged in them fails. */
     public synchronized void giveUp() {
+        givenUp.addAll(suspects);
         suspects.clear();
         notifyAll();
     }
@@ -61,6 +63,7 @@ public final class SegmentFolder {
     synchronized void suspect(List<Long> names) throws IOException {
         Disk.makeFolder(folder);
         suspects.addAll(names);
+        suspects.removeAll(givenUp);
         notifyAll();
         List<Path> unmarked =
                 names.stream().map(this::marker).filter(Files::notExists).toList();

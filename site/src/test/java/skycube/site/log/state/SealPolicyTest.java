@@ -60,6 +60,16 @@ class SealPolicyTest {
     }
 
     @Test
+    void aLeaderThatStalledBrieflyHoldsTheSealForFifteenSeconds() {
+        runTo(6_000);
+        elapsed += 3_000;
+        runTo(24_000);
+        assertThat(sealed).isEqualTo(START);
+        runTo(24_200);
+        assertThat(sealed).isEqualTo(START + 20_000);
+    }
+
+    @Test
     void aNodeThatBecomesUnreachableHoldsTheSealForFifteenSeconds() {
         runTo(6_000);
         reachable = 1;
