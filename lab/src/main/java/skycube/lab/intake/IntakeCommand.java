@@ -30,7 +30,7 @@ import skycube.site.ingest.NdjsonReader;
 @Command(
         name = "intake",
         showDefaultValues = true,
-        description = "Compare readers of NDJSON, and formats for batches, on the same records and one core.")
+        description = "Lab: compare readers of NDJSON, and formats for batches, on the same records and one core.")
 public final class IntakeCommand implements Subcommand, Callable<Integer> {
     private static final long NOW = 1_800_000_000_000L;
     private static final long BATCH_MILLIS = 100;
