@@ -25,6 +25,7 @@ final class CellModel {
     private final int[] echoed;
 
     private final int[] misses;
+    private float usualRecords;
 
     CellModel(Memory memory, Roster roster, Rates rates, List<Fold> folds, int kind, int own) {
         this.odds = memory.odds;
@@ -46,7 +47,13 @@ final class CellModel {
         }
     }
 
-    void beginBlock() {
+    /** About how many records a table has, with no key counting for very many. */
+    float usualRecords() {
+        return 1 + usualRecords;
+    }
+
+    void beginTable() {
+        usualRecords *= 0.75f;
         Arrays.fill(echoed, 1);
         Arrays.fill(misses, 0);
     }
@@ -59,6 +66,7 @@ final class CellModel {
             long wanted = listing.value(cell, 0);
             long records = isEcho(coder, cue, 0, wanted) ? echoes.get(cue) : rates.count(coder, slot, wanted);
             rates.learn(slot, Math.max(0, records));
+            usualRecords += Math.clamp(records, 0, 2_000) / 4f;
             keep(coder, listing, cell, 0, cue, records);
             for (int measure = 1; measure < folds.length; measure++) {
                 codeMeasure(coder, listing, cell, measure, Odds.of(cue + folds[measure].ordinal(), records));

@@ -2,7 +2,6 @@ package skycube.wire.codec;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.cube.Fold;
 import skycube.cube.Partial;
@@ -10,7 +9,6 @@ import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
-import skycube.wire.Report.Status;
 import skycube.wire.codec.Fields.Field;
 
 /** One end of a chain: it codes report after report, and learns from each. */
@@ -56,44 +54,44 @@ final class Chain {
         isFrameBegun = true;
         boolean slowed = fields.flag(Field.SLOWED, 0, report.slowed());
         var windows = new Windows(fields, view.calendar, position);
-        var blocks = new ArrayList<Block>();
-        for (long left = windows.size(Field.BLOCKS, report.blocks().size()); left != 0; left--) {
-            Block given =
-                    blocks.size() < report.blocks().size() ? report.blocks().get(blocks.size()) : null;
-            blocks.add(block(view, windows, given, report.statuses()));
-        }
         return new Report(
                 view.id,
                 view.shape,
                 position,
                 view.series,
                 slowed,
-                blocks,
+                blocks(view, windows, report),
                 statuses.code(view, position, windows, report.statuses()));
     }
 
-    private Block block(Views.Known view, Windows windows, @Nullable Block given, List<Status> statuses) {
+    private List<Block> blocks(Views.Known view, Windows windows, Report report) {
+        var blocks = new ArrayList<Block>();
+        for (long left = windows.size(Field.BLOCKS, report.blocks().size()); left != 0; left--) {
+            fields.coder().spend(512L * (view.shape.distributions() + 1) + view.shape.width());
+            Block block = blocks.size() < report.blocks().size()
+                    ? report.blocks().get(blocks.size())
+                    : new Block(List.of(), Partial.empty(view.shape));
+            List<Span> spans = windows.list(block.windows());
+            Regime regime = windows.regime(view.regimes.of(block, report));
+            tables(view, regime, spans.isEmpty() ? Windows.NO_WINDOW : spans.getFirst(), block.totals());
+            blocks.add(new Block(spans, block.totals()));
+        }
+        view.regimes.onSent(report);
+        return blocks;
+    }
+
+    private void tables(Views.Known view, Regime regime, Span window, Partial totals) {
         Coder coder = fields.coder();
         Shape shape = view.shape;
-        coder.spend(512L * (shape.distributions() + 1) + shape.width());
-        Block block = given != null ? given : new Block(List.of(), Partial.empty(shape));
-        List<Span> spans = windows.list(block.windows());
-        Regime wanted = Regime.of(view, block, statuses, memory);
-        int regime = fields.below(
-                Field.REGIME,
-                spans.isEmpty() ? 0 : Odds.of(0, spans.getFirst().length()),
-                Regime.LIMIT,
-                wanted.number());
-        Partial totals = block.totals();
-        memory.lane(coder, new Lane.Id(view.number, regime, Lane.GROUPS), shape.keys(), shape.folds())
-                .code(coder, totals.groups(), wanted.isComplete());
+        var occasion = new Occasion(regime.isComplete(), window.start(), position);
+        memory.lane(coder, regime.lane(view.number, window, Lane.GROUPS), shape.keys(), shape.folds())
+                .code(coder, totals.groups(), occasion);
         for (int table = 0; table < shape.distributions(); table++) {
             coder.spend(shape.keys().size());
             var types = new ArrayList<>(shape.keys());
             types.add(Column.Type.INTEGER);
-            memory.lane(coder, new Lane.Id(view.number, regime, table), types, COUNT)
-                    .code(coder, totals.histograms().get(table), wanted.isComplete());
+            memory.lane(coder, regime.lane(view.number, window, table), types, COUNT)
+                    .code(coder, totals.histograms().get(table), occasion);
         }
-        return new Block(spans, totals);
     }
 }

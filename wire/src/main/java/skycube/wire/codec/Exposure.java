@@ -1,54 +1,103 @@
 package skycube.wire.codec;
 
+import java.util.function.DoubleSupplier;
+
 /**
- * Estimates and codes how much traffic a block stands for, relative to its lane's {@link Rates}. It is sent as a
- * logarithm, no more finely than the lane's cells can tell it.
+ * How much traffic a lane's table stands for, in units that its first table sets. Time would not do, since a window's
+ * end cuts it unevenly and the load varies. The encoder states it as a logarithm, no more finely than the cells can
+ * tell it.
  */
 final class Exposure {
     private static final int CHANGE = Odds.of(0, 501);
-    private static final int STEPS_PER_OCTAVE = 64;
-    private static final int LIMIT = 20 * STEPS_PER_OCTAVE;
+    private static final int LEVELS_PER_OCTAVE = 64;
+    private static final int LIMIT = 20 * LEVELS_PER_OCTAVE;
 
     private final Odds odds;
     private final int own;
-    /** The level of a block that no window's end has cut. */
-    private int usual;
+    private final Average usual = new Average(1, 16);
+    private Occasion occasion = new Occasion(false, -1, -1);
+    private boolean beginsWindow;
+    private boolean isRepeat;
+    /** The level of a table that no window's end has cut. */
+    private int usualLevel;
 
-    private int last;
+    private boolean wasCut;
+    private float ofTable;
+    private float elapsed;
+    private float ofWindow;
+    private float ofAllCompleteTables;
 
     Exposure(Odds odds, int own) {
         this.odds = odds;
         this.own = own;
     }
 
-    /** Only the encoder's estimate is used. A decoder's listing is empty. */
-    float code(Coder coder, Listing listing, Rates rates, Roster roster, int known, boolean isComplete) {
-        int grain = rates.grain();
-        int wanted = level(estimate(listing, rates, roster, known, isComplete));
-        int context = Odds.of(CHANGE, grain << 1 | (last < usual - STEPS_PER_OCTAVE / 4 ? 1 : 0));
-        long change = odds.signed(coder, context, Odds.of(own, context), Math.round((wanted - usual) / (float) grain));
-        last = Math.clamp(usual + change * grain, -LIMIT, LIMIT);
-        usual += last > usual + STEPS_PER_OCTAVE / 4 ? (last - usual) / 2 : (last - usual) / 16;
-        return (float) StrictMath.pow(2, (double) last / STEPS_PER_OCTAVE);
-    }
-
-    private static int level(double exposure) {
-        return Math.clamp(Math.round(Math.log(exposure) / Math.log(2) * STEPS_PER_OCTAVE), -LIMIT, LIMIT);
-    }
-
-    /** Counts over rates, where a busy key has less say than its size, since it drifts on its own. */
-    private double estimate(Listing listing, Rates rates, Roster roster, int known, boolean isComplete) {
-        double unit = Math.pow(2, (double) usual / STEPS_PER_OCTAVE);
-        double counted = 0;
-        double expected = 0;
-        for (int cell = 0; cell < listing.size() && listing.slot(cell) < known; cell++) {
-            int slot = listing.slot(cell);
-            double say = 1 / (1 + rates.rate(slot) * unit / 500);
-            if (isComplete || (roster.history(slot) & 3) != 0) {
-                counted += say * Math.max(0, listing.records(cell));
-                expected += say * rates.rate(slot);
-            }
+    /**
+     * Moves on to the next table.
+     *
+     * @param records about how many the lane's tables have; 0 if it knows no keys, and nothing is coded
+     * @param fit the encoder's estimate
+     */
+    void code(Coder coder, Occasion next, float records, DoubleSupplier fit) {
+        ofAllCompleteTables = occasion.isComplete() ? ofAllCompleteTables / (1 + elapsed / 32) + ofTable : 0;
+        beginsWindow = next.window() != occasion.window();
+        isRepeat = !next.isComplete() && !beginsWindow && next.position() == occasion.position();
+        occasion = next;
+        if (isRepeat) {
+            ofTable = usual() / 64;
+        } else {
+            int level = records == 0 ? usualLevel : level(coder, records, fit.getAsDouble());
+            ofTable = (float) StrictMath.pow(2, (double) level / LEVELS_PER_OCTAVE);
+            usual.add(ofTable);
         }
-        return expected > 0 ? Math.max(counted, 0.5) / expected : unit;
+        elapsed = ofTable / usual();
+        ofWindow = (beginsWindow ? 0 : ofWindow) + ofTable;
+    }
+
+    boolean isComplete() {
+        return occasion.isComplete();
+    }
+
+    boolean beginsWindow() {
+        return beginsWindow;
+    }
+
+    /** Whether the table only adds to the last one, with no new records. */
+    boolean isRepeat() {
+        return isRepeat;
+    }
+
+    float usual() {
+        return usual.get();
+    }
+
+    float ofTable() {
+        return ofTable;
+    }
+
+    /** In usual tables. */
+    float elapsed() {
+        return elapsed;
+    }
+
+    /** Of this table and the earlier ones of its window. */
+    float ofWindow() {
+        return ofWindow;
+    }
+
+    /** How long a key that is new to the lane is known to have had no records. */
+    float ofAllCompleteTables() {
+        return ofAllCompleteTables;
+    }
+
+    private int level(Coder coder, float records, double fit) {
+        int grain = 1 << Math.clamp(7 - Forecast.grade(records) / 8, 0, 6);
+        long wanted = Math.round((Math.log(fit) / Math.log(2) * LEVELS_PER_OCTAVE - usualLevel) / grain);
+        int context = Odds.of(CHANGE, grain << 2 | (wasCut ? 2 : 0) | (beginsWindow ? 1 : 0));
+        long change = odds.signed(coder, context, Odds.of(own, context), Math.clamp(wanted, -LIMIT, LIMIT));
+        int level = Math.clamp(usualLevel + change * grain, -LIMIT, LIMIT);
+        wasCut = level < usualLevel - LEVELS_PER_OCTAVE / 4;
+        usualLevel += (level - usualLevel) / (level > usualLevel + LEVELS_PER_OCTAVE / 4 ? 2 : 16);
+        return level;
     }
 }

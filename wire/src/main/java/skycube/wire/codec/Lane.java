@@ -36,7 +36,7 @@ final class Lane {
     private static final int NEW_KEYS = Odds.of(0, 401);
     private static final int IS_SPARSE = Odds.of(0, 403);
     private static final int SLOT_GAP = Odds.of(0, 404);
-    private static final int IS_COMPLETE = Odds.of(0, 405);
+
     /** With this many known keys for each cell, a pass over them takes too long. */
     private static final int SPARSE_RATIO = 128;
 
@@ -54,7 +54,9 @@ final class Lane {
     /** The encoder's index from keys to slots, rebuilt when keys were forgotten. */
     private @Nullable Keys slots;
 
+    /** The size of the largest recent table. */
     private float peakCells;
+
     private long lastFrame;
 
     Lane(Memory memory, Id id, List<Column.Type> types, List<Fold> folds) {
@@ -64,8 +66,8 @@ final class Lane {
         own = Odds.of(Odds.of(id.view(), id.regime()), id.table());
         roster = new Roster(Math.max(1, types.size()), Rates.FLOATS + Measure.FLOATS * Math.max(0, width() - 1));
         int kind = Odds.of(Math.min(0, id.table()), types.size());
-        rates = new Rates(roster, memory.odds, kind, own);
         exposure = new Exposure(memory.odds, own);
+        rates = new Rates(roster, exposure, memory.odds, kind, own);
         values = new CellModel(memory, roster, rates, folds, kind, own);
     }
 
@@ -81,23 +83,18 @@ final class Lane {
         return lastFrame;
     }
 
-    /** The size of the largest recent table. */
-    float peakCells() {
-        return peakCells;
-    }
-
     /**
      * @param cells to a decoder, an empty table, which it fills
-     * @param isComplete see {@link Rates#beginBlock}
+     *
      */
-    Cells code(Coder coder, Cells cells, boolean isComplete) {
+    Cells code(Coder coder, Cells cells, Occasion occasion) {
         long before = keyBytes();
         boolean isEncoding = coder instanceof RangeEncoder;
         Draft draft = isEncoding ? Draft.of(cells, types, slots(), memory.names) : Draft.blank(width());
         Listing listing = draft.listing();
         int known = roster.size();
         introduce(coder, draft);
-        codeCells(coder, listing, known, flag(coder, IS_COMPLETE, isComplete));
+        codeCells(coder, listing, known, occasion);
         fill(coder, listing, isEncoding ? null : cells);
         lastFrame = memory.frames();
         peakCells = Math.max(listing.size(), peakCells * 0.98f);
@@ -124,17 +121,17 @@ final class Lane {
         }
     }
 
-    private void codeCells(Coder coder, Listing listing, int known, boolean isComplete) {
+    private void codeCells(Coder coder, Listing listing, int known, Occasion occasion) {
         boolean isSparse = known > SPARE_KEYS && flag(coder, IS_SPARSE, known > SPARSE_RATIO * (long) listing.size());
-        boolean countsAbsence = isComplete && !isSparse;
-        rates.beginBlock(
-                known == 0 ? 1 : exposure.code(coder, listing, rates, roster, known, isComplete), countsAbsence);
-        values.beginBlock();
+        Occasion met = isSparse ? new Occasion(false, occasion.window(), occasion.position()) : occasion;
+        exposure.code(
+                coder, met, known == 0 ? 0 : values.usualRecords(), () -> rates.fit(listing, known, met.isComplete()));
+        values.beginTable();
         int cell = isSparse ? byGaps(coder, listing, known) : byBits(coder, listing, known);
         for (int slot = known; slot < roster.size(); slot++) {
             values.code(coder, listing, cell++, slot);
         }
-        rates.endBlock();
+        rates.endTable();
     }
 
     private int byBits(Coder coder, Listing listing, int known) {
@@ -143,7 +140,7 @@ final class Lane {
         for (int slot = 0; slot < known; slot++) {
             if (rates.listed(coder, slot, listing.slot(cell) == slot)) {
                 values.code(coder, listing, cell++, slot);
-            } else {
+            } else if (!exposure.isRepeat()) {
                 roster.attend(slot, false);
             }
         }

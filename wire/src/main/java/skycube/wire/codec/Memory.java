@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.cube.Fold;
 
@@ -39,11 +38,6 @@ final class Memory {
 
     void endFrame() {
         frames++;
-    }
-
-    @Nullable
-    Lane find(Lane.Id id) {
-        return lanes.get(id);
     }
 
     Lane lane(Coder coder, Lane.Id id, List<Column.Type> types, List<Fold> folds) {

@@ -17,6 +17,8 @@ final class Statuses {
     private final Fields fields;
     private final Memory memory;
     private final Splits splits;
+    /** Coarse cells do not build on earlier ones, so each table passes for a new window. */
+    private long coarseTables;
 
     Statuses(Fields fields, Memory memory) {
         this.fields = fields;
@@ -71,7 +73,7 @@ final class Statuses {
         Coarse coarse = given != null ? given : new Coarse(new Cells(shape.folds()), shape.identities());
         Lane lane = memory.lane(fields.coder(), new Lane.Id(view.number, 0, Lane.COARSE), shape.keys(), shape.folds());
         return new Coarse(
-                lane.code(fields.coder(), coarse.cells(), false),
+                lane.code(fields.coder(), coarse.cells(), new Occasion(false, ++coarseTables, 0)),
                 totals(Field.CAP, shape, Odds.of(cue, 3), coarse.caps()));
     }
 

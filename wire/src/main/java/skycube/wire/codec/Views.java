@@ -25,6 +25,8 @@ final class Views {
         /** Equal for views with equal series, whose reports tend to name the same windows. */
         int calendar;
 
+        final Regimes regimes = new Regimes();
+
         private int place;
         private int follower;
 

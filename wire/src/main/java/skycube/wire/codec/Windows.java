@@ -9,7 +9,7 @@ import skycube.wire.codec.Fields.Field;
  * series named at the same point of its report, since all views report at the same moments.
  */
 final class Windows {
-    private static final Span NO_WINDOW = new Span(0, 0);
+    static final Span NO_WINDOW = new Span(0, 0);
 
     private final Fields fields;
     /** A hash of the position, the series, and the windows and sizes of lists so far. */
@@ -27,6 +27,11 @@ final class Windows {
         long result = fields.echo(field, trail, size, value -> fields.number(field, 0, value));
         trail = Odds.of(trail, result);
         return result;
+    }
+
+    Regime regime(Regime regime) {
+        int cue = Odds.of(0, lastLength);
+        return Regime.values()[fields.below(Field.REGIME, cue, Regime.values().length, regime.ordinal())];
     }
 
     List<Span> list(List<Span> windows) {

@@ -69,7 +69,7 @@ final class LearningTest {
             var cells = new Cells(Tables.COUNTS.folds());
             flood(cells, block % 50 == 0 ? 9_000 : 1);
             memory.lane(coder, new Lane.Id(block, 0, Lane.GROUPS), Tables.COUNTS.keys(), Tables.COUNTS.folds())
-                    .code(coder, cells, true);
+                    .code(coder, cells, new Occasion(true, 0, block));
             assertThat(memory.bytes()).isLessThanOrEqualTo(200_000);
         }
     }
