@@ -51,7 +51,7 @@ export function updateCost(query) {
 
 function begin(name, sql, query) {
   view?.ending.abort();
-  view = {query, answers: new Map(), ending: new AbortController(), keyOf: row => JSON.stringify(view.keys.map(key => String(row[key])))};
+  view = {query, sql, answers: new Map(), ending: new AbortController(), keyOf: row => JSON.stringify(view.keys.map(key => String(row[key])))};
   show('answer-name', name);
   show('answer-sql', sql);
   show('charted');
@@ -98,6 +98,8 @@ function draw() {
   const shown = view.answers.get(view.pinned) ?? windows.slice(-2).findLast(answer => answer.row_count > 0) ?? windows.at(-1);
   const values = shown?.columns.filter(column => !view.keys.includes(column)) ?? [];
   if (byId('charted').length === 0) show('charted', values.map(column => html('option', {value: column}, column)));
+  // Without ORDER BY, rows come by name, and those on the chart would be out of sight.
+  const sortedBy = 'sortedBy' in view || /\border\s+by\b(?![^(]*\))/i.test(view.sql) ? view.sortedBy : values[0];
   const series = view.series ?? largestFirst(shown?.rows ?? [], values[0]).slice(0, SERIES).map(view.keyOf);
   const toggle = key => choose({series: series.includes(key) ? series.filter(other => other !== key) : [...series, key].slice(-SERIES)});
   byId('newest').hidden = !view.answers.has(view.pinned);
@@ -106,8 +108,8 @@ function draw() {
     drawChart({windows, shown, series, keyOf: view.keyOf, column: byId('charted').value, slide: millisOf(view.query.slide),
       onWindow: pinned => choose({pinned})});
   }
-  drawAnswer(shown, {...view, series: view.query ? series : [], onRow: toggle,
-    onColumn: column => choose({sortedBy: column === view.sortedBy ? undefined : column})});
+  drawAnswer(shown, {...view, sortedBy, series: view.query ? series : [], onRow: toggle,
+    onColumn: column => choose({sortedBy: column === sortedBy ? undefined : column})});
 }
 
 byId('charted').onchange = draw;

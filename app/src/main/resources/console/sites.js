@@ -30,15 +30,20 @@ function stateOf(site) {
 
 function facts(site) {
   const word = stateOf(site) === 'degraded' ? site.degraded_by.join(', ') : stateOf(site);
-  const heard = site.silent_ms === null ? 'never heard' : `heard ${duration(site.silent_ms)} ago`;
-  const rate = site.link_bytes_per_second > 0 ? `link ${bytes(site.link_bytes_per_second)}/s` : 'link unmeasured';
-  const final = site.ms_to_final === null || !site.reachable ? '' : `, final in ${duration(site.ms_to_final)}`;
-  const owed = site.windows_owed > 0 ? `owes ${counted(site.windows_owed, 'window')}${final}` : 'owes nothing';
+  const heard = site.silent_ms === null ? 'never heard' : `${duration(site.silent_ms)} ago`;
+  const capacity = site.link_bytes_per_second > 0 ? ` of ${bytes(site.link_bytes_per_second)}` : '';
   return [
-    html('div', {}, html('b', {}, site.site), ' ', html('span', {class: 'quiet'}, site.region), ' ', html('span', {class: 'word'}, word)),
-    html('div', {class: 'quiet', title: site.route ? `by way of hub ${site.route}` : ''}, `${heard} · ${rate}`),
-    html('div', {class: 'quiet'}, `${bytes(site.bytes_per_minute)}/min · ${owed}`, site.backlog_bytes > 0 && ` · ${bytes(site.backlog_bytes)} behind`),
+    html('div', {title: `${site.site} in ${site.region}: ${word}`}, html('b', {}, site.site), ' ', html('span', {class: 'word'}, word)),
+    html('div', {class: 'quiet', title: `When it was last heard, and what it sends of what its link can carry. By way of hub ${site.route ?? '(none)'}.`},
+      `${heard} · ${bytes(Math.round(site.bytes_per_minute / 60))}${capacity}/s`),
+    html('div', {class: 'quiet', title: `${counted(site.windows_owed, 'ended window')} waiting for it`}, backlog(site)),
   ];
+}
+
+function backlog(site) {
+  if (site.windows_owed === 0) return 'owes nothing';
+  return site.reachable && site.ms_to_final !== null
+    ? `owes ${bytes(site.backlog_bytes)} · final in ${duration(site.ms_to_final)}` : `owes ${counted(site.windows_owed, 'window')}`;
 }
 
 function newTile(site) {

@@ -48,8 +48,8 @@ function rollups(answer, keys) {
   const isKey = column => keys.includes(column) || !answer.columns.includes(column);
   const name = columns.filter(isKey).map(column => value(answer.rollups[0][column])).join(' ');
   return [
-    name && html('p', {}, 'Not every group is listed. Counting those that are not, most records fall under ',
-      html('b', {id: 'victim'}, name), '. In a flood of new keys, look there for the victim.'),
+    name && html('p', {}, 'These totals include the groups that are not listed. The largest is ',
+      html('b', {id: 'victim'}, name), ': in a flood of new keys, the likely victim.'),
     table(columns, answer.rollups.slice(0, ROLLUPS), isKey, {}),
   ];
 }
@@ -58,7 +58,7 @@ function rest(answer, sortedBy) {
   const bounds = Object.entries(answer.unlisted ?? {}).map(([column, ends]) => `${column} ${range(ends)}`);
   return [
     answer.rows.length < answer.row_count
-      ? `The first ${value(answer.rows.length)} of ${counted(answer.row_count, 'row')}${sortedBy ? ', and only those are sorted' : ''}.`
+      ? `Only the first ${value(answer.rows.length)} of ${counted(answer.row_count, 'row')}${sortedBy ? ', sorted here' : ''}. ORDER BY chooses which.`
       : `${counted(answer.row_count, 'row')}.`,
     answer.unlisted && ` There may be more${bounds.length > 0 ? `, each with ${bounds.join(', ')}` : ''}.`,
   ];

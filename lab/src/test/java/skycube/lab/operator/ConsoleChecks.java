@@ -1,0 +1,99 @@
+package skycube.lab.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import skycube.app.security.Secrets;
+import skycube.lab.client.Api;
+
+abstract class ConsoleChecks {
+    private final Stage stage = OperatorTest.stage();
+
+    @Test
+    void hostileTextIsShownAsTextAndRunsNothing() throws Exception {
+        try (Browser browser = signedIn()) {
+            browser.await("#rows td", Stage.MARKUP);
+            browser.await("#rows td", Stage.SCRIPT);
+            browser.await("#rows td", "/\\u001b[2J\\u202e,\"\\u000aevent: deleted");
+            browser.await("#chart .window.final", "final");
+            browser.await("#chart .value", "");
+            browser.await(".site.ok", "s1");
+
+            assertThat(browser.texts("main img, main script")).isEmpty();
+            assertThat(browser.driver().getTitle()).isEqualTo("Skycube");
+            assertThat(browser.driver().getCurrentUrl()).doesNotContain(stage.hub("east").token());
+            assertThat(browser.complaints()).isEmpty();
+        }
+    }
+
+    @Test
+    void withoutAnOperatorsTokenItShowsOnlyTheSignIn() throws Exception {
+        try (Browser browser = Browser.open(stage.hub("west").address().toString())) {
+            browser.type("token", Secrets.read(stage.secrets().ingestToken()) + "\n");
+            browser.await("#sign-in-error", "not an operator");
+            assertThat(browser.texts(".site, #queries button")).isEmpty();
+
+            browser.type("token", stage.hub("west").token() + "\n");
+
+            browser.await("#hub", "hub west");
+        }
+    }
+
+    @Test
+    void theEditorMarksAnErrorInPlaceTellsTheCostAndAddsAQuery() throws Exception {
+        try (Browser browser = signedIn()) {
+            browser.await("#verdict", "new view at 2 sites");
+            browser.type("sql", "SELECT count(*)\nFROM requests WHERE domian = 'x'");
+            browser.await("#sql-marks mark", "domian");
+            browser.await("#verdict .error", "line 2, column 21");
+
+            browser.type("sql", Stage.SQL + " LIMIT 1");
+            browser.await("#verdict", "Shares the view of " + Stage.QUERY);
+
+            browser.type("sql", "SELECT site, max(bytes) AS largest FROM requests GROUP BY site");
+            browser.type("name", "largest");
+            browser.type("window", "5s");
+            browser.click("#add");
+            browser.await("#answer-name", "largest");
+            browser.await("#rows tr", "s11,000");
+
+            browser.click("#remove");
+            browser.driver().switchTo().alert().accept();
+            browser.await("#state", "removed");
+            assertThat(browser.complaints()).isEmpty();
+        }
+    }
+
+    /** A healthy cluster makes none of these, so the page's own modules are handed them. */
+    @Test
+    void boundsAreBandsAGapIsNotAZeroAndTheVictimIsNamed() throws Exception {
+        try (Browser browser = Browser.open(stage.hub("east").address() + "/console/")) {
+            browser.driver().executeAsyncScript("""
+                    const at = (start, rows, more) => ({window: {start, end: start + 5000}, columns: ['d', 'n'], rows,
+                        row_count: rows.length, sites: {}, missing: [], ...more});
+                    const windows = [at(0, [{d: 'a', n: 0}], {final: true}), at(5000, [], {missing: ['s1']}),
+                        at(15000, [{d: 'a', n: 7, _maybe: true, _bounds: {n: [0.123456, null]}}],
+                            {unlisted: {n: [1, 4]}, rollups: [{parent: arguments[0], n: 9007199254740993n}]})];
+                    const view = {windows, series: ['a'], keys: ['d'], keyOf: row => row.d, column: 'n', slide: 5000};
+                    document.querySelector('main').hidden = document.getElementById('history').hidden = false;
+                    Promise.all([import('./chart.js'), import('./table.js')]).then(([chart, table]) => {
+                        chart.drawChart(view);
+                        table.drawAnswer(windows[2], view);
+                    }).then(arguments[1], arguments[1]);
+                    """, Stage.MARKUP);
+
+            assertThat(browser.texts("#chart .value")).hasSize(2);
+            assertThat(browser.texts("#chart .band")).hasSize(1);
+            assertThat(browser.texts("#chart .window.missing")).containsExactly("00:00:05: missing s1");
+            assertThat(browser.texts("#rows tr.maybe .bounded")).containsExactly("0.12345 to ∞");
+            assertThat(browser.texts("#victim")).containsExactly(Stage.MARKUP);
+            assertThat(browser.texts("#rollups td.number")).containsExactly("9,007,199,254,740,993");
+            assertThat(browser.texts("#rest").getFirst()).contains("n 1 to 4");
+        }
+    }
+
+    private Browser signedIn() {
+        Api hub = stage.hub("east");
+        return Browser.open(hub.address() + "/#token=" + hub.token() + "&query=" + Stage.QUERY);
+    }
+}

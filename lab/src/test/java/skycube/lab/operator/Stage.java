@@ -1,0 +1,108 @@
+package skycube.lab.operator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import skycube.app.Main;
+import skycube.app.security.Secrets;
+import skycube.lab.client.Api;
+import skycube.lab.client.Wait;
+import skycube.lab.cluster.Blueprint;
+import skycube.lab.cluster.Cluster;
+import skycube.lab.load.Load;
+
+/** A real cluster of two sites under a trickle of records whose text is hostile, with one standing query on it. */
+final class Stage implements AutoCloseable {
+    static final String QUERY = "paths";
+    static final String SQL = "SELECT domain, path, count(*) AS requests, sum(bytes) AS total FROM requests GROUP BY domain, path";
+    static final String MARKUP = "<img src=x onerror=\"document.title='owned'\">";
+    static final String SCRIPT = "/</td><script>document.title='owned'</script>\\";
+    static final String CONTROLS = "/\u001b[2J\u202e,\"\nevent: deleted\n\n";
+    static final Map<String, String> PATHS = Map.of(MARKUP, SCRIPT, "plain.example", CONTROLS, "__proto__", "/");
+    static final Duration PATIENCE = Duration.ofSeconds(90);
+    static final long WINDOW_MILLIS = 5_000;
+
+    /** What a command did. */
+    record Ran(int exitCode, String out, String err) {
+        JsonNode json() throws IOException {
+            assertThat(exitCode).as(err).isZero();
+            return Api.JSON.readTree(out);
+        }
+    }
+
+    final Path folder;
+    final Cluster cluster;
+    final Map<String, Load> loads = new TreeMap<>();
+    /** The start of a window that is final at both hubs, and full of records. */
+    final long settled;
+
+    Stage(Path folder) throws Exception {
+        this.folder = folder;
+        cluster = Cluster.start(Blueprint.local(2), folder);
+        run("query", "add", QUERY, SQL, "--window=5s", "--refresh=1s", "--json").json();
+        settled = Wait.next(WINDOW_MILLIS);
+        for (String site : cluster.clients().siteNames()) {
+            Load.Lines lines = Stage::lines;
+            var load = new Load(cluster.clients().ingestAt(site), List.of(lines), 300, folder.resolve(site + ".receipts"));
+            loads.put(site, load.start(System.currentTimeMillis(), settled + 3_600_000));
+        }
+        for (Api hub : cluster.clients().hubs()) {
+            Wait.until("a final answer", PATIENCE, () -> answer(hub, settled).get("final").asBoolean());
+        }
+    }
+
+    Api hub(String name) {
+        return cluster.clients().node(name);
+    }
+
+    Secrets secrets() {
+        return new Secrets(cluster.clients().topology().secrets());
+    }
+
+    JsonNode answer(Api hub, long start) throws IOException, InterruptedException {
+        return hub.read("/v1/queries/" + QUERY + "/windows/" + start);
+    }
+
+    /** Runs {@code skycube} with these arguments, on this cluster. */
+    Ran run(String... arguments) {
+        return run(new StringWriter(), arguments);
+    }
+
+    Ran run(StringWriter out, String... arguments) {
+        var err = new StringWriter();
+        String[] all = Stream.concat(Stream.of(arguments), Stream.of("--topology=" + folder.resolve(Cluster.TOPOLOGY))).toArray(String[]::new);
+        int exitCode = Main.commandLine(all).setOut(new PrintWriter(out, true)).setErr(new PrintWriter(err, true)).execute(all);
+        return new Ran(exitCode, out.toString(), err.toString());
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (cluster) {
+            for (Load load : loads.values()) {
+                load.close();
+            }
+        }
+    }
+
+    private static byte[] lines(int count, long fromMillis, long toMillis) {
+        var domains = List.copyOf(PATHS.keySet());
+        return IntStream.range(0, count)
+                .mapToObj(line -> domains.get(line % domains.size()))
+                .map(domain -> Api.JSON.createObjectNode().put("ts", fromMillis).put("domain", domain).put("path", PATHS.get(domain))
+                        .put("status", 200).put("bytes", 1_000).put("latency_us", 40) + "\n")
+                .collect(Collectors.joining())
+                .getBytes(UTF_8);
+    }
+}

@@ -1,0 +1,106 @@
+package skycube.lab.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import skycube.app.Failure;
+import skycube.lab.client.Api;
+import skycube.lab.client.Wait;
+import skycube.lab.load.Load;
+
+/** The runbook, followed. Each step leaves the cluster the worse for it, so they come last and in order. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+abstract class TroubleChecks {
+    private final Stage stage = OperatorTest.stage();
+
+    @Test
+    @Order(1)
+    void watchMovesToTheOtherHubWithoutRegressingOrSkippingAFinalAnswer() throws Exception {
+        var out = new StringWriter();
+        var watching = CompletableFuture.supplyAsync(
+                () -> stage.run(out, "query", "watch", Stage.QUERY, "--hub=east", "--json", "--count=3"), Thread::startVirtualThread);
+        Wait.until("an open window", Stage.PATIENCE, () -> out.toString().contains("\"final\":false"));
+
+        stage.cluster.node("east").kill();
+
+        Stage.Ran ran = watching.get();
+        stage.cluster.node("east").start();
+        assertThat(ran.exitCode()).isZero();
+        assertThat(ran.err()).contains("trying on");
+        var through = new HashMap<String, Long>();
+        var finals = new ArrayList<Long>();
+        for (String line : ran.out().lines().toList()) {
+            JsonNode answer = Api.JSON.readTree(line);
+            long start = answer.at("/window/start").asLong();
+            for (String site : List.of("s0", "s1")) {
+                long now = answer.at("/sites/" + site + "/through").asLong(-1);
+                assertThat(now).isGreaterThanOrEqualTo(Objects.requireNonNullElse(through.put(start + site, now), -1L));
+            }
+            if (answer.get("final").asBoolean()) {
+                finals.add(start);
+            }
+        }
+        long first = Collections.min(finals);
+        assertThat(finals).containsExactlyInAnyOrder(first, first + Stage.WINDOW_MILLIS, first + 2 * Stage.WINDOW_MILLIS);
+        stage.cluster.awaitHealthy();
+    }
+
+    @Test
+    @Order(2)
+    void renewedCertificatesAndARollingRestartLoseNothing() throws Exception {
+        JsonNode before = stage.answer(stage.hub("west"), stage.settled);
+        assertThat(stage.run("init", "--renew").exitCode()).isZero();
+
+        for (String node : List.of("s0-1", "s0-2", "s0-3", "west")) {
+            stage.cluster.node(node).stop();
+            stage.cluster.node(node).start();
+            stage.cluster.awaitHealthy();
+        }
+
+        Load load = stage.loads.get("s0");
+        load.endAt(System.currentTimeMillis());
+        load.join();
+        Stage.Ran count = stage.run("sql", "SELECT count(*) AS n FROM requests WHERE site = 's0'", "--from=-10m",
+                "--to=" + Wait.next(Stage.WINDOW_MILLIS), "--site=s0", "--json");
+        assertThat(Api.JSON.readTree(count.out()).at("/rows/0/n").asLong()).isEqualTo(load.savedRecords());
+        assertThat(stage.answer(stage.hub("west"), stage.settled).get("rows")).isEqualTo(before.get("rows"));
+    }
+
+    @Test
+    @Order(3)
+    void aLostSiteIsPlainToSeeAndWindowsBecomeFinalOnlyOnceItIsWrittenOff() throws Exception {
+        Api hub = stage.hub("east");
+        stage.cluster.link("s1").cut(true);
+        long start = Wait.next(Stage.WINDOW_MILLIS);
+        try (Browser browser = Browser.open(hub.address() + "/#token=" + hub.token() + "&query=" + Stage.QUERY)) {
+            browser.await(".site.missing", "s1");
+            browser.await("#state .missing", "s1");
+            browser.await("#chart .window.missing", "s1");
+        }
+        String[] span = {"--from=" + start, "--to=" + (start + Stage.WINDOW_MILLIS)};
+        assertThat(stage.run("status")).matches(ran -> ran.exitCode() == Failure.UNAVAILABLE && ran.out().contains("MISSING"));
+        assertThat(stage.run("sql", Stage.SQL, span[0], span[1], "--timeout=1s"))
+                .matches(ran -> ran.exitCode() == Failure.NOT_FINAL && ran.out().matches("(?s).*MISSING: (s0, )?s1.*"));
+        assertThat(stage.run("sql", Stage.SQL, span[0], span[1], "--site=s1").out()).contains("plain.example");
+        assertThat(stage.run("export", "--query=" + Stage.QUERY, span[0], span[1]).exitCode()).isEqualTo(Failure.NOT_FINAL);
+        assertThat(stage.run("write-off", "s1", span[0]).err()).contains("--yes");
+
+        assertThat(stage.run("write-off", "s1", span[0], "--yes").exitCode()).isZero();
+
+        for (Api each : stage.cluster.clients().hubs()) {
+            Wait.until("a final answer", Stage.PATIENCE, () -> stage.answer(each, start).get("final").asBoolean());
+            assertThat(stage.answer(each, start).get("written_off")).hasToString("[\"s1\"]");
+        }
+    }
+}
