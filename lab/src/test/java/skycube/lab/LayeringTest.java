@@ -6,7 +6,6 @@ import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
@@ -25,32 +24,43 @@ class LayeringTest {
 
     @Test
     void modulesDependOneWay() {
-        var layers = layeredArchitecture().consideringOnlyDependenciesInLayers().ensureAllClassesAreContainedInArchitecture();
+        var layers = layeredArchitecture()
+                .consideringOnlyDependenciesInLayers()
+                .ensureAllClassesAreContainedInArchitecture();
         for (String module : List.of("cube", "sql", "wire", "site", "hub", "app", "lab")) {
             layers = layers.layer(module).definedBy("skycube." + module + "..");
         }
-        layers.whereLayer("cube").mayNotAccessAnyLayer()
-                .whereLayer("sql").mayOnlyAccessLayers("cube")
-                .whereLayer("wire").mayOnlyAccessLayers("cube")
-                .whereLayer("site").mayOnlyAccessLayers("cube", "wire")
-                .whereLayer("hub").mayOnlyAccessLayers("cube", "wire", "sql")
-                .whereLayer("lab").mayNotBeAccessedByAnyLayer()
+        layers.whereLayer("cube")
+                .mayNotAccessAnyLayer()
+                .whereLayer("sql")
+                .mayOnlyAccessLayers("cube")
+                .whereLayer("wire")
+                .mayOnlyAccessLayers("cube")
+                .whereLayer("site")
+                .mayOnlyAccessLayers("cube", "wire")
+                .whereLayer("hub")
+                .mayOnlyAccessLayers("cube", "wire", "sql")
+                .whereLayer("lab")
+                .mayNotBeAccessedByAnyLayer()
                 .check(ALL);
     }
 
     @Test
     void logicIsToldTheTime() {
-        logicNeverUses("java.lang.System.(currentTimeMillis|nanoTime).*|java.time.\\w+.(now|system\\w*)\\(.*|java.util.Date.<init>\\(\\)|.*\\.(orTimeout|completeOnTimeout|delayedExecutor)\\(.*");
+        logicNeverUses(
+                "java.lang.System.(currentTimeMillis|nanoTime).*|java.time.\\w+.(now|system\\w*)\\(.*|java.util.Date.<init>\\(\\)|.*\\.(orTimeout|completeOnTimeout|delayedExecutor)\\(.*");
     }
 
     @Test
     void logicStartsNoThreadAndNeverSleeps() {
-        logicNeverUses("java.lang.Thread.(<init>|sleep|start\\w*|of\\w+)\\(.*|java.util.concurrent.(Executors|ForkJoinPool)\\..*|java.util.Timer\\..*|.*\\.parallel(Stream)?\\(\\)");
+        logicNeverUses(
+                "java.lang.Thread.(<init>|sleep|start\\w*|of\\w+)\\(.*|java.util.concurrent.(Executors|ForkJoinPool)\\..*|java.util.Timer\\..*|.*\\.parallel(Stream)?\\(\\)");
     }
 
     @Test
     void logicIsGivenItsRandomness() {
-        logicNeverUses("java.lang.Math.random.*|java.util.(Splittable)?Random.<init>\\(\\)|.*\\.ThreadLocalRandom\\..*|java.util.UUID.randomUUID.*");
+        logicNeverUses(
+                "java.lang.Math.random.*|java.util.(Splittable)?Random.<init>\\(\\)|.*\\.ThreadLocalRandom\\..*|java.util.UUID.randomUUID.*");
     }
 
     @Test
@@ -60,21 +70,33 @@ class LayeringTest {
 
     @Test
     void aHubNeverSeesARecord() {
-        noClasses().that().resideInAnyPackage("skycube.hub..", "skycube.app.hub..", "skycube.wire..")
-                .should().dependOnClassesThat().haveNameMatching("skycube\\.cube\\.(Batch|Booked).*|skycube\\.(app\\.)?site\\..*")
+        noClasses()
+                .that()
+                .resideInAnyPackage("skycube.hub..", "skycube.app.hub..", "skycube.wire..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("skycube\\.cube\\.(Batch|Booked).*|skycube\\.(app\\.)?site\\..*")
                 .check(ALL);
     }
 
     @Test
     void theOperatorsCommandsKnowNodesOnlyByHttp() {
-        noClasses().that().resideInAPackage("skycube.app.cli..")
-                .should().dependOnClassesThat().resideInAnyPackage("skycube.hub..", "skycube.site..", "skycube.app.hub..", "skycube.app.site..")
+        noClasses()
+                .that()
+                .resideInAPackage("skycube.app.cli..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("skycube.hub..", "skycube.site..", "skycube.app.hub..", "skycube.app.site..")
                 .check(ALL);
     }
 
     private static void logicNeverUses(String members) {
-        noClasses().that().resideInAnyPackage(LOGIC)
-                .should().accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(members, access -> access.getTarget().getFullName().matches(members)))
+        noClasses()
+                .that()
+                .resideInAnyPackage(LOGIC)
+                .should()
+                .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
+                        members, access -> access.getTarget().getFullName().matches(members)))
                 .check(ALL);
     }
 }

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A process that a test has started. Its output goes to {@code output.log} in its folder. Closing it sends SIGKILL. */
-final class Program implements AutoCloseable {
+public final class Program implements AutoCloseable {
     private final Process process;
     private final Path output;
 
@@ -29,7 +29,7 @@ final class Program implements AutoCloseable {
     }
 
     /** Fetches Debian packages if need be, and returns the folder that they are unpacked in. */
-    static Path unpack(String... packages) throws IOException, InterruptedException {
+    public static Path unpack(String... packages) throws IOException, InterruptedException {
         var command = new ArrayList<>(List.of("../bin/debian-packages"));
         command.addAll(List.of(packages));
         Process script =
@@ -40,16 +40,19 @@ final class Program implements AutoCloseable {
     }
 
     /** Starts one of the programs that {@link #unpack} put there, with the libraries that came with it. */
-    static Program unpacked(Path folder, Path root, String program, String... arguments) throws IOException {
+    public static Program unpacked(Path folder, Path root, String program, String... arguments) throws IOException {
         var command = new ArrayList<>(List.of(root.resolve(program).toString()));
         command.addAll(List.of(arguments));
+        return new Program(folder, command, Map.of("LD_LIBRARY_PATH", libraryPath(root)));
+    }
+
+    public static String libraryPath(Path root) throws IOException {
         try (Stream<Path> libraries =
-                Files.find(root, 4, (path, _) -> path.getFileName().toString().contains(".so"))) {
-            String path = libraries
+                Files.find(root, 5, (path, _) -> path.getFileName().toString().contains(".so"))) {
+            return libraries
                     .map(library -> library.getParent().toString())
                     .distinct()
                     .collect(Collectors.joining(":"));
-            return new Program(folder, command, Map.of("LD_LIBRARY_PATH", path));
         }
     }
 

@@ -1,8 +1,10 @@
 package skycube.lab.operator;
 
-import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.openqa.selenium.By;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.StaleElementReferenceException;
@@ -12,14 +14,31 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogEntry;
 import skycube.lab.client.Wait;
+import skycube.lab.intake.Program;
 
 /** Chromium without a screen, and without a way to any host but this one. */
 record Browser(ChromeDriver driver) implements AutoCloseable {
-    static Browser open(String url) {
-        var options = new ChromeOptions().setBinary(Programs.find("chromium")).addArguments("--headless=new", "--no-sandbox",
-                "--disable-dev-shm-usage", "--disable-background-networking", "--no-proxy-server",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--window-size=1400,1000");
-        var service = new ChromeDriverService.Builder().usingDriverExecutable(new File(Programs.find("chromedriver"))).build();
+    static Browser open(String url) throws IOException, InterruptedException {
+        Path root = Program.unpack("chromium", "chromium-common", "chromium-driver", "fonts-dejavu-core");
+        Path fonts = Files.writeString(
+                root.resolve("fonts.conf"),
+                "<fontconfig><dir>%1$s/usr/share/fonts</dir><cachedir>%1$s/cache</cachedir></fontconfig>"
+                        .formatted(root));
+        var options = new ChromeOptions()
+                .setBinary(root.resolve("usr/lib/chromium/chromium").toFile())
+                .addArguments(
+                        "--headless=new",
+                        "--no-sandbox",
+                        "--disable-dev-shm-usage",
+                        "--disable-background-networking",
+                        "--no-proxy-server",
+                        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                        "--window-size=1400,1000");
+        var service = new ChromeDriverService.Builder()
+                .usingDriverExecutable(root.resolve("usr/bin/chromedriver").toFile())
+                .withEnvironment(
+                        Map.of("LD_LIBRARY_PATH", Program.libraryPath(root), "FONTCONFIG_FILE", fonts.toString()))
+                .build();
         var browser = new Browser(new ChromeDriver(service, options));
         browser.driver.get(url);
         return browser;
@@ -27,12 +46,16 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
 
     /** The text of each element that matches, all read at one moment. */
     List<String> texts(String selector) {
-        var found = (List<?>) driver.executeScript("return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)", selector);
+        var found = (List<?>) driver.executeScript(
+                "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)", selector);
         return found.stream().map(String::valueOf).toList();
     }
 
     void await(String selector, String text) throws IOException, InterruptedException {
-        Wait.until(selector + " to show " + text, Stage.PATIENCE, () -> texts(selector).stream().anyMatch(each -> each.contains(text)));
+        Wait.until(
+                selector + " to show " + text,
+                Stage.PATIENCE,
+                () -> texts(selector).stream().anyMatch(each -> each.contains(text)));
     }
 
     /** The page redraws itself, so an element may be replaced between finding and clicking it. */
@@ -55,8 +78,10 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
 
     /** Script errors and breaches of the content policy. Requests that the hub refused are left out. */
     List<String> complaints() {
-        return driver.manage().logs().get("browser").getAll().stream().map(LogEntry::getMessage)
-                .filter(message -> !message.contains("Failed to load resource")).toList();
+        return driver.manage().logs().get("browser").getAll().stream()
+                .map(LogEntry::getMessage)
+                .filter(message -> !message.contains("Failed to load resource"))
+                .toList();
     }
 
     @Override

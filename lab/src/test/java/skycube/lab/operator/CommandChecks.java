@@ -22,8 +22,12 @@ abstract class CommandChecks {
 
     @Test
     void aQueryIsAddedListedShownAndRemoved() throws Exception {
-        assertThat(run("query", "add", "count", COUNT, "--window=1h", "--slide=5m").out()).contains("is added");
-        assertThat(run("query", "add", "count", COUNT, "--window=1h", "--slide=5m").out()).contains("already");
+        assertThat(run("query", "add", "count", COUNT, "--window=1h", "--slide=5m")
+                        .out())
+                .contains("is added");
+        assertThat(run("query", "add", "count", COUNT, "--window=1h", "--slide=5m")
+                        .out())
+                .contains("already");
         assertThat(run("query", "add", "count", COUNT).exitCode()).isEqualTo(Failure.REFUSED);
         assertThat(run("query", "list").out()).containsPattern("count +1h +5m +exact +operator");
         assertThat(run("query", "show", "count").out()).contains(COUNT);
@@ -31,15 +35,22 @@ abstract class CommandChecks {
 
         assertThat(run("query", "rm", "count").exitCode()).isZero();
 
-        assertThat(run("query", "show", "count")).isEqualTo(new Stage.Ran(Failure.REFUSED, "",
-                "skycube: there is no query named \"count\"; GET /v1/queries lists those there are\n"));
+        assertThat(run("query", "show", "count"))
+                .isEqualTo(new Stage.Ran(
+                        Failure.REFUSED,
+                        "",
+                        "skycube: there is no query named \"count\"; GET /v1/queries lists those there are\n"));
     }
 
     @Test
     void aMistakeIsPointedAt() {
-        assertThat(run("query", "add", "bad", "SELECT sum(bites) FROM requests").err()).endsWith("  SELECT sum(bites) FROM requests\n             ^\n");
-        assertThat(run("query", "add", "bad", COUNT, "--window=7s").err()).contains("window: expected a multiple of 5s");
-        assertThat(run("query", "add", "bad", COUNT, "--window=1h", "--slide=5s").err()).contains("at most 60 times");
+        assertThat(run("query", "add", "bad", "SELECT sum(bites) FROM requests").err())
+                .endsWith("  SELECT sum(bites) FROM requests\n             ^\n");
+        assertThat(run("query", "add", "bad", COUNT, "--window=7s").err())
+                .contains("window: expected a multiple of 5s");
+        assertThat(run("query", "add", "bad", COUNT, "--window=1h", "--slide=5s")
+                        .err())
+                .contains("at most 60 times");
         assertThat(run("query", "add", "bad", COUNT, "--refresh=11s").err()).contains("refresh: expected 1s to 10s");
         assertThat(run("sql", COUNT, "--from=yesterday").exitCode()).isEqualTo(Failure.MISCONFIGURED);
         assertThat(run("status", "--url=http://127.0.0.1:1").exitCode()).isEqualTo(Failure.UNAVAILABLE);
@@ -47,9 +58,12 @@ abstract class CommandChecks {
 
     @Test
     void strangersTextCannotReachTheTerminal() {
-        String shown = run("query", "show", Stage.QUERY, "--at=" + stage.settled).out();
+        String shown =
+                run("query", "show", Stage.QUERY, "--at=" + stage.settled).out();
 
-        assertThat(shown).contains("final; sites: 2 covered, 2 complete", "/\\u001b[2J\\u202e").doesNotContain("\u001b", "\u202e");
+        assertThat(shown)
+                .contains("final; sites: 2 covered, 2 complete", "/\\u001b[2J\\u202e")
+                .doesNotContain("\u001b", "\u202e");
         assertThat(shown.strip().lines()).hasSize(2 + Stage.PATHS.size());
     }
 
@@ -60,11 +74,22 @@ abstract class CommandChecks {
         long exported = run("export", "--site=s0", from, to).out().lines().count();
         JsonNode rows = stage.answer(stage.hub("west"), stage.settled).get("rows");
 
-        assertThat(run("sql", COUNT, "--site=s0", from, to, "--json").json().at("/rows/0/n").asLong()).isEqualTo(exported).isPositive();
-        assertThat(run("sql", Stage.SQL, from, to, "--timeout=1m", "--json").json().get("rows")).isEqualTo(rows);
+        assertThat(run("sql", COUNT, "--site=s0", from, to, "--json")
+                        .json()
+                        .at("/rows/0/n")
+                        .asLong())
+                .isEqualTo(exported)
+                .isPositive();
+        assertThat(run("sql", Stage.SQL, from, to, "--timeout=1m", "--json")
+                        .json()
+                        .get("rows"))
+                .isEqualTo(rows);
         assertThat(exported + run("export", "--site=s1", from, to).out().lines().count())
-                .isEqualTo(rows.valueStream().mapToLong(row -> row.get("requests").asLong()).sum());
-        assertThat(run("export", "--query=" + Stage.QUERY, "--format=csv", from, to).out())
+                .isEqualTo(rows.valueStream()
+                        .mapToLong(row -> row.get("requests").asLong())
+                        .sum());
+        assertThat(run("export", "--query=" + Stage.QUERY, "--format=csv", from, to)
+                        .out())
                 .startsWith("window_start,window_end,domain,path,requests,total\n" + stage.settled)
                 .contains(",plain.example,\"" + Stage.CONTROLS.replace("\"", "\"\"") + "\",");
     }
@@ -85,8 +110,10 @@ abstract class CommandChecks {
 
         Files.writeString(folder.resolve("a.yaml"), "sql: " + COUNT + "\nwindow: 1h");
         Files.delete(folder.resolve("b.yaml"));
-        assertThat(run(apply)).matches(ran -> ran.exitCode() == Failure.REFUSED && ran.out().equals("differs   a\nremoved   b\n"));
-        assertThat(run("query", "apply", folder.toString(), ada, "--replace").out()).isEqualTo("replaced  a\n");
+        assertThat(run(apply))
+                .matches(ran -> ran.exitCode() == Failure.REFUSED && ran.out().equals("differs   a\nremoved   b\n"));
+        assertThat(run("query", "apply", folder.toString(), ada, "--replace").out())
+                .isEqualTo("replaced  a\n");
         assertThat(run("query", "rm", "a").exitCode()).isZero();
     }
 
@@ -94,7 +121,8 @@ abstract class CommandChecks {
     void revokingATokenEndsItsStream() throws Exception {
         String eve = newToken("eve");
         var out = new StringWriter();
-        var watching = CompletableFuture.supplyAsync(() -> stage.run(out, "query", "watch", Stage.QUERY, eve), Thread::startVirtualThread);
+        var watching = CompletableFuture.supplyAsync(
+                () -> stage.run(out, "query", "watch", Stage.QUERY, eve), Thread::startVirtualThread);
         Wait.until("an answer", Stage.PATIENCE, () -> !out.toString().isEmpty());
 
         run("token", "rm", "eve");
@@ -113,9 +141,15 @@ abstract class CommandChecks {
     }
 
     private String newToken(String name) throws Exception {
-        Path file = Files.writeString(stage.folder.resolve(name + ".token"), run("token", "add", name).out());
-        Wait.until("the token to be taken", Stage.PATIENCE, () -> Stream.of("east", "west")
-                .allMatch(hub -> run("query", "list", "--hub=" + hub, "--token-file=" + file).exitCode() == 0));
+        Path file = Files.writeString(
+                stage.folder.resolve(name + ".token"), run("token", "add", name).out());
+        Wait.until(
+                "the token to be taken",
+                Stage.PATIENCE,
+                () -> Stream.of("east", "west")
+                        .allMatch(hub -> run("query", "list", "--hub=" + hub, "--token-file=" + file)
+                                        .exitCode()
+                                == 0));
         return "--token-file=" + file;
     }
 

@@ -2,6 +2,7 @@ package skycube.lab.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import skycube.app.security.Secrets;
 import skycube.lab.client.Api;
@@ -21,7 +22,8 @@ abstract class ConsoleChecks {
 
             assertThat(browser.texts("main img, main script")).isEmpty();
             assertThat(browser.driver().getTitle()).isEqualTo("Skycube");
-            assertThat(browser.driver().getCurrentUrl()).doesNotContain(stage.hub("east").token());
+            assertThat(browser.driver().getCurrentUrl())
+                    .doesNotContain(stage.hub("east").token());
             assertThat(browser.complaints()).isEmpty();
         }
     }
@@ -92,7 +94,7 @@ abstract class ConsoleChecks {
         }
     }
 
-    private Browser signedIn() {
+    private Browser signedIn() throws IOException, InterruptedException {
         Api hub = stage.hub("east");
         return Browser.open(hub.address() + "/#token=" + hub.token() + "&query=" + Stage.QUERY);
     }

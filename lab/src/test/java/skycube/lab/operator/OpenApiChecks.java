@@ -27,9 +27,13 @@ import skycube.lab.client.Api;
 
 /** Holds the description that a hub serves against what both kinds of node do. */
 abstract class OpenApiChecks {
-    private static final String DEFINITION = "{\"sql\": \"SELECT status, count(*) AS n FROM requests GROUP BY status\", \"window\": \"10s\"}";
+    private static final String DEFINITION =
+            "{\"sql\": \"SELECT status, count(*) AS n FROM requests GROUP BY status\", \"window\": \"10s\"}";
 
-    private final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY).build();
+    private final HttpClient client = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
     private final Set<String> succeeded = new TreeSet<>();
     private JsonNode description;
 
@@ -44,7 +48,12 @@ abstract class OpenApiChecks {
     @Test
     void itNamesExactlyTheRoutesThatEachRoleServes() throws Exception {
         for (String role : List.of("hub", "site")) {
-            var served = node(role).get("/nowhere").body().get("routes").valueStream().map(JsonNode::asText)
+            var served = node(role)
+                    .get("/nowhere")
+                    .body()
+                    .get("routes")
+                    .valueStream()
+                    .map(JsonNode::asText)
                     .filter(route -> !route.matches("GET /(console.*|openapi.yaml)?"));
             assertThat(served).containsExactlyInAnyOrderElementsOf(operations(role));
         }
@@ -52,14 +61,27 @@ abstract class OpenApiChecks {
 
     @Test
     void everyOperationRefusesAllButTheTokenThatItNames() throws Exception {
-        var tokens = Map.of("operator", node("hub").token(), "ingest", Secrets.read(stage.secrets().ingestToken()), "foreign", Tokens.generate(), "none", "");
+        var tokens = Map.of(
+                "operator",
+                node("hub").token(),
+                "ingest",
+                Secrets.read(stage.secrets().ingestToken()),
+                "foreign",
+                Tokens.generate(),
+                "none",
+                "");
         for (String role : List.of("hub", "site")) {
             for (String route : operations(role)) {
-                JsonNode security = operation(route).has("security") ? operation(route).get("security") : description.get("security");
+                JsonNode security = operation(route).has("security")
+                        ? operation(route).get("security")
+                        : description.get("security");
                 for (var token : tokens.entrySet()) {
                     if (!security.path(0).has(token.getKey())) {
-                        int status = send(role, route, route.split(" ")[1].replaceAll("\\{\\w+}", "1"), null, token.getValue());
-                        assertThat(status).as("%s with %s", route, token.getKey()).isIn(security.isEmpty() ? List.of(200) : List.of(401, 403));
+                        int status = send(
+                                role, route, route.split(" ")[1].replaceAll("\\{\\w+}", "1"), null, token.getValue());
+                        assertThat(status)
+                                .as("%s with %s", route, token.getKey())
+                                .isIn(security.isEmpty() ? List.of(200) : List.of(401, 403));
                     }
                 }
             }
@@ -69,7 +91,8 @@ abstract class OpenApiChecks {
     @Test
     void everyOperationRepliesAsDescribed() throws Exception {
         long settled = stage.settled;
-        String lookBack = "{\"sql\": \"%s\", \"from\": %d, \"to\": %d, \"timeout\": \"1m\"}".formatted(Stage.SQL, settled, settled + 5_000);
+        String lookBack = "{\"sql\": \"%s\", \"from\": %d, \"to\": %d, \"timeout\": \"1m\"}"
+                .formatted(Stage.SQL, settled, settled + 5_000);
         for (String role : List.of("hub", "site")) {
             expect(200, role, "GET /health", "", null);
             expect(200, role, "GET /metrics", "", null);
@@ -107,8 +130,9 @@ abstract class OpenApiChecks {
     }
 
     private void exerciseSite(long settled) throws Exception {
-        String record = "{\"ts\": %d, \"domain\": \"d\", \"path\": \"/\", \"status\": 200, \"bytes\": 1, \"latency_us\": 1}"
-                .formatted(System.currentTimeMillis() + 540_000);
+        String record =
+                "{\"ts\": %d, \"domain\": \"d\", \"path\": \"/\", \"status\": 200, \"bytes\": 1, \"latency_us\": 1}"
+                        .formatted(System.currentTimeMillis() + 540_000);
         expect(200, "site", "POST /v1/records", "", "[" + record + ", {}]");
         expect(400, "site", "POST /v1/records", "", "[{}]");
         expect(200, "site", "POST /v1/logs", "", "{\"resourceLogs\": []}");
@@ -124,20 +148,33 @@ abstract class OpenApiChecks {
             path = path.replaceFirst("\\{\\w+}", segment);
         }
         boolean ingests = operation(route).at("/security/0").has("ingest");
-        String token = ingests ? Secrets.read(stage.secrets().ingestToken()) : node(role).token();
+        String token = ingests
+                ? Secrets.read(stage.secrets().ingestToken())
+                : node(role).token();
         assertThat(send(role, route, path, body, token)).as(request).isEqualTo(status);
     }
 
     private int send(String role, String route, String path, String body, String token) throws Exception {
         var request = HttpRequest.newBuilder(node(role).address().resolve(path))
-                .header("Authorization", "Bearer " + token).header("Content-Type", "application/json")
-                .method(route.split(" ")[0], body == null ? HttpRequest.BodyPublishers.noBody() : HttpRequest.BodyPublishers.ofString(body));
+                .header("Authorization", "Bearer " + token)
+                .header("Content-Type", "application/json")
+                .method(
+                        route.split(" ")[0],
+                        body == null ? HttpRequest.BodyPublishers.noBody() : HttpRequest.BodyPublishers.ofString(body));
         var reply = client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
         try (InputStream content = reply.body()) {
-            JsonNode described = operation(route).at("/responses/" + (reply.statusCode() < 300 ? reply.statusCode() : "default"));
-            assertThat(described.isObject()).as("%s gave %d", route, reply.statusCode()).isTrue();
+            JsonNode described =
+                    operation(route).at("/responses/" + (reply.statusCode() < 300 ? reply.statusCode() : "default"));
+            assertThat(described.isObject())
+                    .as("%s gave %d", route, reply.statusCode())
+                    .isTrue();
             String type = reply.headers().firstValue("Content-Type").orElse("").split(";")[0];
-            check(described.has("$ref") ? description.at(described.get("$ref").asText().substring(1)) : described, type, content);
+            check(
+                    described.has("$ref")
+                            ? description.at(described.get("$ref").asText().substring(1))
+                            : described,
+                    type,
+                    content);
         }
         if (reply.statusCode() < 300) {
             succeeded.add(route);
@@ -146,12 +183,21 @@ abstract class OpenApiChecks {
     }
 
     private void check(JsonNode response, String type, InputStream content) throws IOException {
-        assertThat(type.isEmpty() ? !response.has("content") : response.path("content").has(type)).as(type).isTrue();
+        assertThat(
+                        type.isEmpty()
+                                ? !response.has("content")
+                                : response.path("content").has(type))
+                .as(type)
+                .isTrue();
         if (response.path("content").path(type).get("schema") instanceof ObjectNode schema) {
-            String whole = schema.deepCopy().set("components", description.get("components")).toString();
+            String whole = schema.deepCopy()
+                    .set("components", description.get("components"))
+                    .toString();
             String text = new String(content.readAllBytes(), UTF_8);
             var registry = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
-            assertThat(registry.getSchema(whole, InputFormat.JSON).validate(text, InputFormat.JSON)).as(text).isEmpty();
+            assertThat(registry.getSchema(whole, InputFormat.JSON).validate(text, InputFormat.JSON))
+                    .as(text)
+                    .isEmpty();
         }
     }
 
@@ -162,9 +208,15 @@ abstract class OpenApiChecks {
     }
 
     private List<String> operations(String role) {
-        return description.get("paths").propertyStream()
-                .flatMap(path -> path.getValue().propertyStream()
-                        .filter(method -> method.getValue().path("tags").valueStream().anyMatch(tag -> tag.asText().equals(role)))
+        return description
+                .get("paths")
+                .propertyStream()
+                .flatMap(path -> path.getValue()
+                        .propertyStream()
+                        .filter(method -> method.getValue()
+                                .path("tags")
+                                .valueStream()
+                                .anyMatch(tag -> tag.asText().equals(role)))
                         .map(method -> method.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey()))
                 .toList();
     }

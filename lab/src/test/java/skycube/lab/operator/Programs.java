@@ -5,25 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 
-/** The outside programs that {@code bin/test-tools} fetches. */
+/** Outside programs that run once and pass judgement. */
 final class Programs {
     /** Tests run in their module's folder. */
     static final Path CHECKOUT = Path.of("..").toAbsolutePath().normalize();
 
     private Programs() {}
-
-    static String find(String program) {
-        return Stream.concat(Stream.of(System.getenv("PATH").split(":")).map(Path::of), Stream.of(CHECKOUT.resolve("target/tools/usr/bin")))
-                .map(folder -> folder.resolve(program))
-                .filter(Files::isExecutable)
-                .findFirst()
-                .orElseThrow(() -> new AssertionError(program + " is missing; run bin/test-tools"))
-                .toString();
-    }
 
     static void succeeds(String input, String... command) throws IOException, InterruptedException {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();

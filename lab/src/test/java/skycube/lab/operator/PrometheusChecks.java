@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import skycube.lab.client.Api;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Ports;
+import skycube.lab.intake.Program;
 
 abstract class PrometheusChecks {
     private static final Path DEPLOY = Programs.CHECKOUT.resolve("deploy/prometheus");
@@ -26,9 +27,21 @@ abstract class PrometheusChecks {
 
     @Test
     void theAlertRulesPassTheirTestsAndNameOnlyMetricsAndRunbooksThatExist() throws Exception {
-        String promtool = Programs.find("promtool");
-        Programs.succeeds("", promtool, "test", "rules", DEPLOY.resolve("alerts.test.yaml").toString());
-        Programs.succeeds("", promtool, "check", "config", "--syntax-only", DEPLOY.resolve("prometheus.yaml").toString());
+        String promtool =
+                Program.unpack("prometheus").resolve("usr/bin/promtool").toString();
+        Programs.succeeds(
+                "",
+                promtool,
+                "test",
+                "rules",
+                DEPLOY.resolve("alerts.test.yaml").toString());
+        Programs.succeeds(
+                "",
+                promtool,
+                "check",
+                "config",
+                "--syntax-only",
+                DEPLOY.resolve("prometheus.yaml").toString());
         var served = new StringBuilder();
         for (String node : List.of("east", "s0-1")) {
             String metrics = new String(stage.hub(node).open("/metrics").readAllBytes(), UTF_8);
@@ -38,7 +51,9 @@ abstract class PrometheusChecks {
 
         String rules = Files.readString(DEPLOY.resolve("alerts.yaml"));
         assertThat(found("(skycube_\\w+)", rules)).isNotEmpty().isSubsetOf(found("(?m)^(skycube_\\w+)", served));
-        String runbook = Files.readString(Programs.CHECKOUT.resolve("docs/operations.md")).toLowerCase(Locale.ROOT).replace(' ', '-');
+        String runbook = Files.readString(Programs.CHECKOUT.resolve("docs/operations.md"))
+                .toLowerCase(Locale.ROOT)
+                .replace(' ', '-');
         assertThat(found("runbook: ([a-z-]+)", rules)).isNotEmpty().isSubsetOf(found("(?m)^#+-(.+)", runbook));
     }
 
@@ -52,28 +67,43 @@ abstract class PrometheusChecks {
                     metrics_path: /v1/queries/%s/metrics
                     authorization: {credentials_file: %s}
                     static_configs: [{targets: ["%s"]}]
-                """.formatted(DEPLOY.resolve("alerts.yaml"), Stage.QUERY, stage.secrets().operatorToken(), stage.hub("west").address().getAuthority()));
+                """.formatted(
+                        DEPLOY.resolve("alerts.yaml"),
+                        Stage.QUERY,
+                        stage.secrets().operatorToken(),
+                        stage.hub("west").address().getAuthority()));
         String address = "127.0.0.1:" + Ports.take();
-        Process process = new ProcessBuilder(Programs.find("prometheus"), "--config.file=" + config, "--storage.tsdb.path=" + folder.resolve("data"), "--web.listen-address=" + address)
-                .redirectErrorStream(true).redirectOutput(folder.resolve("log").toFile()).start();
-        try {
+        try (var _ = Program.unpacked(
+                folder,
+                Program.unpack("prometheus"),
+                "usr/bin/prometheus",
+                "--config.file=" + config,
+                "--storage.tsdb.path=" + folder.resolve("data"),
+                "--web.listen-address=" + address)) {
             var prometheus = new Api("prometheus", URI.create("http://" + address), "none");
-            String exact = "skycube_answer_value{column='total'} == ignoring (column) 1000 * skycube_answer_low{column='requests'}"
-                    + " and ignoring (column) skycube_answer_high == skycube_answer_low and on (query) skycube_answer_sites{state='covered'} == 2";
+            String exact =
+                    "skycube_answer_value{column='total'} == ignoring (column) 1000 * skycube_answer_low{column='requests'}"
+                            + " and ignoring (column) skycube_answer_high == skycube_answer_low and on (query) skycube_answer_sites{state='covered'} == 2";
             var paths = new HashMap<String, String>();
             Wait.until("a scrape", Stage.PATIENCE, () -> {
-                prometheus.read("/api/v1/query?query=" + URLEncoder.encode(exact, UTF_8)).at("/data/result")
-                        .forEach(series -> paths.put(series.at("/metric/domain").asText(), series.at("/metric/path").asText()));
+                prometheus
+                        .read("/api/v1/query?query=" + URLEncoder.encode(exact, UTF_8))
+                        .at("/data/result")
+                        .forEach(series -> paths.put(
+                                series.at("/metric/domain").asText(),
+                                series.at("/metric/path").asText()));
                 return !paths.isEmpty();
             });
 
             assertThat(paths).isEqualTo(Stage.PATHS);
-        } finally {
-            process.destroyForcibly().waitFor();
         }
     }
 
     private static Set<String> found(String pattern, CharSequence text) {
-        return Pattern.compile(pattern).matcher(text).results().map(match -> match.group(1)).collect(Collectors.toSet());
+        return Pattern.compile(pattern)
+                .matcher(text)
+                .results()
+                .map(match -> match.group(1))
+                .collect(Collectors.toSet());
     }
 }

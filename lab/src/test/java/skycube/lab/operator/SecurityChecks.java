@@ -33,25 +33,40 @@ abstract class SecurityChecks {
 
         assertThat(logPortTakes(showing(authority.issue(PEER, now, A_DAY)))).isTrue();
 
-        assertThat(logPortTakes(Tls.forClients(secrets.authorityCertificate()))).as("none").isFalse();
-        assertThat(logPortTakes(showing(Authority.create(now).issue(PEER, now, A_DAY)))).as("foreign").isFalse();
-        assertThat(logPortTakes(showing(authority.issue(PEER, now.minus(A_DAY.multipliedBy(2)), A_DAY)))).as("expired").isFalse();
-        assertThat(logPortTakes(showing(Credential.read(secrets.credential("s1-1"))))).as("another site").isFalse();
-        assertThat(logPortTakes(showing(Credential.read(secrets.credential("east"))))).as("a hub").isFalse();
+        assertThat(logPortTakes(Tls.forClients(secrets.authorityCertificate())))
+                .as("none")
+                .isFalse();
+        assertThat(logPortTakes(showing(Authority.create(now).issue(PEER, now, A_DAY))))
+                .as("foreign")
+                .isFalse();
+        assertThat(logPortTakes(showing(authority.issue(PEER, now.minus(A_DAY.multipliedBy(2)), A_DAY))))
+                .as("expired")
+                .isFalse();
+        assertThat(logPortTakes(showing(Credential.read(secrets.credential("s1-1")))))
+                .as("another site")
+                .isFalse();
+        assertThat(logPortTakes(showing(Credential.read(secrets.credential("east")))))
+                .as("a hub")
+                .isFalse();
     }
 
     @Test
     void noLogHoldsASecret() throws IOException {
         try (Stream<Path> logs = Files.list(stage.folder.resolve("logs"))) {
             for (Path log : logs.toList()) {
-                assertThat(Files.readString(log)).doesNotContain("PRIVATE KEY", stage.hub("east").token(), Secrets.read(stage.secrets().ingestToken()));
+                assertThat(Files.readString(log))
+                        .doesNotContain(
+                                "PRIVATE KEY",
+                                stage.hub("east").token(),
+                                Secrets.read(stage.secrets().ingestToken()));
             }
         }
     }
 
     /** A server that takes a client goes on to send its HTTP/2 settings. */
     private boolean logPortTakes(SSLContext client) throws IOException {
-        Address log = stage.cluster.clients().topology().site("s0").nodes().getFirst().log();
+        Address log =
+                stage.cluster.clients().topology().site("s0").nodes().getFirst().log();
         try (var socket = (SSLSocket) client.getSocketFactory().createSocket(log.host(), log.port())) {
             var parameters = socket.getSSLParameters();
             parameters.setApplicationProtocols(new String[] {"h2"});

@@ -26,7 +26,8 @@ import skycube.lab.load.Load;
 /** A real cluster of two sites under a trickle of records whose text is hostile, with one standing query on it. */
 final class Stage implements AutoCloseable {
     static final String QUERY = "paths";
-    static final String SQL = "SELECT domain, path, count(*) AS requests, sum(bytes) AS total FROM requests GROUP BY domain, path";
+    static final String SQL =
+            "SELECT domain, path, count(*) AS requests, sum(bytes) AS total FROM requests GROUP BY domain, path";
     static final String MARKUP = "<img src=x onerror=\"document.title='owned'\">";
     static final String SCRIPT = "/</td><script>document.title='owned'</script>\\";
     static final String CONTROLS = "/\u001b[2J\u202e,\"\nevent: deleted\n\n";
@@ -55,11 +56,15 @@ final class Stage implements AutoCloseable {
         settled = Wait.next(WINDOW_MILLIS);
         for (String site : cluster.clients().siteNames()) {
             Load.Lines lines = Stage::lines;
-            var load = new Load(cluster.clients().ingestAt(site), List.of(lines), 300, folder.resolve(site + ".receipts"));
+            var load =
+                    new Load(cluster.clients().ingestAt(site), List.of(lines), 300, folder.resolve(site + ".receipts"));
             loads.put(site, load.start(System.currentTimeMillis(), settled + 3_600_000));
         }
         for (Api hub : cluster.clients().hubs()) {
-            Wait.until("a final answer", PATIENCE, () -> answer(hub, settled).get("final").asBoolean());
+            Wait.until(
+                    "a final answer",
+                    PATIENCE,
+                    () -> answer(hub, settled).get("final").asBoolean());
         }
     }
 
@@ -82,8 +87,12 @@ final class Stage implements AutoCloseable {
 
     Ran run(StringWriter out, String... arguments) {
         var err = new StringWriter();
-        String[] all = Stream.concat(Stream.of(arguments), Stream.of("--topology=" + folder.resolve(Cluster.TOPOLOGY))).toArray(String[]::new);
-        int exitCode = Main.commandLine(all).setOut(new PrintWriter(out, true)).setErr(new PrintWriter(err, true)).execute(all);
+        String[] all = Stream.concat(Stream.of(arguments), Stream.of("--topology=" + folder.resolve(Cluster.TOPOLOGY)))
+                .toArray(String[]::new);
+        int exitCode = Main.commandLine(all)
+                .setOut(new PrintWriter(out, true))
+                .setErr(new PrintWriter(err, true))
+                .execute(all);
         return new Ran(exitCode, out.toString(), err.toString());
     }
 
@@ -100,8 +109,15 @@ final class Stage implements AutoCloseable {
         var domains = List.copyOf(PATHS.keySet());
         return IntStream.range(0, count)
                 .mapToObj(line -> domains.get(line % domains.size()))
-                .map(domain -> Api.JSON.createObjectNode().put("ts", fromMillis).put("domain", domain).put("path", PATHS.get(domain))
-                        .put("status", 200).put("bytes", 1_000).put("latency_us", 40) + "\n")
+                .map(domain -> Api.JSON
+                                .createObjectNode()
+                                .put("ts", fromMillis)
+                                .put("domain", domain)
+                                .put("path", PATHS.get(domain))
+                                .put("status", 200)
+                                .put("bytes", 1_000)
+                                .put("latency_us", 40)
+                        + "\n")
                 .collect(Collectors.joining())
                 .getBytes(UTF_8);
     }

@@ -29,7 +29,8 @@ abstract class TroubleChecks {
     void watchMovesToTheOtherHubWithoutRegressingOrSkippingAFinalAnswer() throws Exception {
         var out = new StringWriter();
         var watching = CompletableFuture.supplyAsync(
-                () -> stage.run(out, "query", "watch", Stage.QUERY, "--hub=east", "--json", "--count=3"), Thread::startVirtualThread);
+                () -> stage.run(out, "query", "watch", Stage.QUERY, "--hub=east", "--json", "--count=3"),
+                Thread::startVirtualThread);
         Wait.until("an open window", Stage.PATIENCE, () -> out.toString().contains("\"final\":false"));
 
         stage.cluster.node("east").kill();
@@ -52,7 +53,8 @@ abstract class TroubleChecks {
             }
         }
         long first = Collections.min(finals);
-        assertThat(finals).containsExactlyInAnyOrder(first, first + Stage.WINDOW_MILLIS, first + 2 * Stage.WINDOW_MILLIS);
+        assertThat(finals)
+                .containsExactlyInAnyOrder(first, first + Stage.WINDOW_MILLIS, first + 2 * Stage.WINDOW_MILLIS);
         stage.cluster.awaitHealthy();
     }
 
@@ -71,8 +73,13 @@ abstract class TroubleChecks {
         Load load = stage.loads.get("s0");
         load.endAt(System.currentTimeMillis());
         load.join();
-        Stage.Ran count = stage.run("sql", "SELECT count(*) AS n FROM requests WHERE site = 's0'", "--from=-10m",
-                "--to=" + Wait.next(Stage.WINDOW_MILLIS), "--site=s0", "--json");
+        Stage.Ran count = stage.run(
+                "sql",
+                "SELECT count(*) AS n FROM requests WHERE site = 's0'",
+                "--from=-10m",
+                "--to=" + Wait.next(Stage.WINDOW_MILLIS),
+                "--site=s0",
+                "--json");
         assertThat(Api.JSON.readTree(count.out()).at("/rows/0/n").asLong()).isEqualTo(load.savedRecords());
         assertThat(stage.answer(stage.hub("west"), stage.settled).get("rows")).isEqualTo(before.get("rows"));
     }
@@ -89,17 +96,25 @@ abstract class TroubleChecks {
             browser.await("#chart .window.missing", "s1");
         }
         String[] span = {"--from=" + start, "--to=" + (start + Stage.WINDOW_MILLIS)};
-        assertThat(stage.run("status")).matches(ran -> ran.exitCode() == Failure.UNAVAILABLE && ran.out().contains("MISSING"));
+        assertThat(stage.run("status"))
+                .matches(ran ->
+                        ran.exitCode() == Failure.UNAVAILABLE && ran.out().contains("MISSING"));
         assertThat(stage.run("sql", Stage.SQL, span[0], span[1], "--timeout=1s"))
                 .matches(ran -> ran.exitCode() == Failure.NOT_FINAL && ran.out().matches("(?s).*MISSING: (s0, )?s1.*"));
-        assertThat(stage.run("sql", Stage.SQL, span[0], span[1], "--site=s1").out()).contains("plain.example");
-        assertThat(stage.run("export", "--query=" + Stage.QUERY, span[0], span[1]).exitCode()).isEqualTo(Failure.NOT_FINAL);
+        assertThat(stage.run("sql", Stage.SQL, span[0], span[1], "--site=s1").out())
+                .contains("plain.example");
+        assertThat(stage.run("export", "--query=" + Stage.QUERY, span[0], span[1])
+                        .exitCode())
+                .isEqualTo(Failure.NOT_FINAL);
         assertThat(stage.run("write-off", "s1", span[0]).err()).contains("--yes");
 
         assertThat(stage.run("write-off", "s1", span[0], "--yes").exitCode()).isZero();
 
         for (Api each : stage.cluster.clients().hubs()) {
-            Wait.until("a final answer", Stage.PATIENCE, () -> stage.answer(each, start).get("final").asBoolean());
+            Wait.until(
+                    "a final answer",
+                    Stage.PATIENCE,
+                    () -> stage.answer(each, start).get("final").asBoolean());
             assertThat(stage.answer(each, start).get("written_off")).hasToString("[\"s1\"]");
         }
     }
