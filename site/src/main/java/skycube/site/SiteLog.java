@@ -57,6 +57,15 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
     /** @param detail why the node is not serving, and what it waits for */
     record Health(Role role, String detail) {}
 
+    /** A batch that is still being read or parsed. Close it once it has an outcome, or will have none. */
+    interface Expected extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** A request has arrived. For up to 15 s, no seal makes its records later than they are now. */
+    Expected expect();
+
     /** Works at any node. Always completes normally, within a few seconds and two more for each megabyte. */
     CompletableFuture<Outcome> append(Submission submission);
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Call;
@@ -29,10 +30,12 @@ final class RecordsApi {
 
     private final Intake intake;
     private final Runnable requireServing;
+    private final Supplier<SiteLog.Expected> expect;
 
-    RecordsApi(Intake intake, Runnable requireServing) {
+    RecordsApi(Intake intake, Runnable requireServing, Supplier<SiteLog.Expected> expect) {
         this.intake = intake;
         this.requireServing = requireServing;
+        this.expect = expect;
     }
 
     void save(Call call) throws IOException {
@@ -68,7 +71,7 @@ final class RecordsApi {
     /** @param formats tells the format from the media type, or throws a 415 */
     Receipt take(Call call, Function<String, Format> formats) throws IOException {
         InputStream body = call.bodyStream();
-        try {
+        try (var _ = expect.get()) {
             var request = new Intake.Request(
                     body, formats.apply(mediaType(call)), encodingOf(call), sequenceOf(call), call.peer());
             requireServing.run(); // Until it serves, a node does not know the site's time, by which lines are judged.

@@ -75,7 +75,7 @@ final class SiteNode {
     }
 
     Routes routes() {
-        var records = new RecordsApi(intake, this::role);
+        var records = new RecordsApi(intake, this::role, log::expect);
         var export = new ExportApi(schema, this::recordsIfServing, progress);
         var pages = new AnswerPages(HEAP_BYTES / 8, Clock::elapsed);
         var sql = new SqlApi(schema, node.site().layout(), cube, this::role, pages);

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.site.log.raft.Tls;
+import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteClock;
 import skycube.site.log.store.Mender;
 
@@ -21,7 +22,7 @@ import skycube.site.log.store.Mender;
 final class Peer implements Mender.Source {
     private static final long POLL_MILLIS = 500;
 
-    /** Two polls and a half. A seal is due 2.25 s after a slice, so a failure is noticed before it can matter. */
+    /** Two polls and a half. */
     private static final long SILENCE_MILLIS = 1_250;
 
     /** After this long a silence the connection is no longer trusted to recover by itself. */
@@ -29,7 +30,7 @@ final class Peer implements Mender.Source {
 
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
-    private record Heard(Status status, long atElapsed) {}
+    private record Heard(Status status, long askedAt, long atElapsed) {}
 
     private final String name;
     private final long fieldsDigest;
@@ -71,6 +72,14 @@ final class Peer implements Mender.Source {
         return name + " (" + trouble + ")";
     }
 
+    /** The age that a request at that node may have by now, for all that is known; zero once that holds no seal. */
+    long unsettledMillis(Now now) {
+        Heard last = heard;
+        return last != null && SealPolicy.holdsFor(now.since(last.askedAt()))
+                ? now.since(last.askedAt()) + last.status().unsettledMillis()
+                : 0;
+    }
+
     boolean isReachable() {
         return status().isPresent();
     }
@@ -93,7 +102,7 @@ final class Peer implements Mender.Source {
             asking = Call.STATUS
                     .make(channel, new byte[0])
                     .thenApply(Status::decode)
-                    .thenAccept(this::onStatus)
+                    .thenAccept(status -> onStatus(status, now))
                     .exceptionally(this::onSilence);
         }
         if (isAway != wasAway && heard != null) {
@@ -147,13 +156,13 @@ final class Peer implements Mender.Source {
         return null;
     }
 
-    private void onStatus(Status status) {
+    private void onStatus(Status status, Now asked) {
         if (status.fieldsDigest() != fieldsDigest) {
             throw new IllegalStateException("its schema has other fields");
         }
         Now now = time.get();
         clock.onReading(name, status.wallMillis(), now);
-        heard = new Heard(status, now.elapsed());
+        heard = new Heard(status, asked.elapsed(), now.elapsed());
     }
 
     private long silence(Now now) {

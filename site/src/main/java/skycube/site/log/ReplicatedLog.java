@@ -21,6 +21,7 @@ import skycube.site.log.raft.Tls;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.Outcomes;
+import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteClock;
 import skycube.site.log.store.CheckpointFile;
 import skycube.site.log.store.Disk;
@@ -50,6 +51,7 @@ public final class ReplicatedLog implements SiteLog {
     private final LogConfig config;
     private final Surroundings surroundings;
     private final long fieldsDigest;
+    private final Arrivals arrivals = new Arrivals();
     private final SiteClock clock = new SiteClock();
     private final SegmentFolder segments;
     private final SegmentStore store;
@@ -120,6 +122,11 @@ public final class ReplicatedLog implements SiteLog {
         log.loops.start("log-checkpoints", TICK.multipliedBy(5), log.engine::checkpointIfDue);
         log.loops.start("log-mender", Duration.ZERO, log.mender::turn);
         return log;
+    }
+
+    @Override
+    public Expected expect() {
+        return arrivals.expect(surroundings.now());
     }
 
     @Override
@@ -196,14 +203,19 @@ public final class ReplicatedLog implements SiteLog {
     private void tick() {
         isDiskFull = surroundings.isDiskFull().getAsBoolean();
         Optional<Raft> raft = engine.raft();
-        boolean isUrgent = raft.isPresent() && recovery.caughtUp().isEmpty();
+        OptionalLong term = raft.map(Raft::leadingTerm).orElse(OptionalLong.empty());
+        Now now = siteNow();
+        boolean isUrgent = raft.isPresent() && recovery.caughtUp().isEmpty()
+                || term.isPresent()
+                        && SealPolicy.isSliceFallingDue(config.lateness().toMillis(), now);
+        long unsettledMillis = arrivals.unsettledMillis(now);
         for (Peer peer : peers) {
-            if (peer.poll(surroundings.now(), isUrgent)) {
+            if (peer.poll(now, isUrgent)) {
                 raft.ifPresent(running -> Thread.startVirtualThread(() -> running.reconnect(peer.name())));
             }
+            unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
         }
-        OptionalLong term = raft.map(Raft::leadingTerm).orElse(OptionalLong.empty());
-        sealer.poll(term, replica.summary().sealedBefore(), reachablePeers().size(), siteNow());
+        sealer.poll(term, replica.summary().sealedBefore(), reachablePeers().size(), unsettledMillis, now);
     }
 
     /** One full disk stops the whole site's intake: to go on without that node would only fill the other two. */
@@ -250,9 +262,11 @@ public final class ReplicatedLog implements SiteLog {
     private Status status() throws IOException {
         Raft raft = engine.raft().orElseThrow(() -> new IOException("the log is not running"));
         boolean leads = raft.leadingTerm().isPresent();
+        Now now = surroundings.now();
         return new Status(
                 fieldsDigest,
-                surroundings.now().wall(),
+                now.wall(),
+                arrivals.unsettledMillis(now),
                 raft.mark(),
                 replica.summary().applied(),
                 leads,

@@ -30,8 +30,8 @@ final class Sealer {
     }
 
     /** One thread calls it, several times a second. */
-    void poll(OptionalLong leadingTerm, long sealedBefore, int reachable, Now now) {
-        long before = due(leadingTerm, sealedBefore, reachable, now);
+    void poll(OptionalLong leadingTerm, long sealedBefore, int reachable, long unsettledMillis, Now now) {
+        long before = due(leadingTerm, sealedBefore, reachable, unsettledMillis, now);
         if (before > sealedBefore && pending.isDone()) {
             long keepFrom = Math.min(
                     before - config.retention().toMillis(), config.neededFrom().getAsLong());
@@ -39,12 +39,17 @@ final class Sealer {
         }
     }
 
-    private synchronized long due(OptionalLong leadingTerm, long sealedBefore, int reachable, Now now) {
+    private synchronized long due(
+            OptionalLong leadingTerm, long sealedBefore, int reachable, long unsettledMillis, Now now) {
         if (!leadingTerm.equals(term)) {
             term = leadingTerm;
             pending.cancel(false);
             policy = term.isEmpty() ? null : new SealPolicy(config.lateness().toMillis(), sealedBefore == 0, now);
         }
-        return policy == null ? sealedBefore : policy.poll(sealedBefore, reachable, now);
+        if (policy == null) {
+            return sealedBefore;
+        }
+        policy.onUnsettled(unsettledMillis, now);
+        return policy.poll(sealedBefore, reachable, now);
     }
 }

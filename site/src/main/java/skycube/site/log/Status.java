@@ -9,11 +9,19 @@ import skycube.site.log.raft.Mark;
  * What a node tells the other two, twice a second.
  *
  * @param fieldsDigest see {@link Fields}
+ * @param unsettledMillis see {@link Arrivals#unsettledMillis}
  * @param leads whether it leads, in which case {@code applied} is all that earlier terms committed, or more
  */
-record Status(long fieldsDigest, long wallMillis, Mark mark, EntryId applied, boolean leads, boolean isDiskFull) {
+record Status(
+        long fieldsDigest,
+        long wallMillis,
+        long unsettledMillis,
+        Mark mark,
+        EntryId applied,
+        boolean leads,
+        boolean isDiskFull) {
     byte[] encode() {
-        var out = new ByteWriter().fixed(fieldsDigest).signed(wallMillis);
+        var out = new ByteWriter().fixed(fieldsDigest).signed(wallMillis).signed(unsettledMillis);
         mark.write(out);
         applied.write(out);
         return out.flag(leads).flag(isDiskFull).toArray();
@@ -21,6 +29,6 @@ record Status(long fieldsDigest, long wallMillis, Mark mark, EntryId applied, bo
 
     static Status decode(byte[] bytes) {
         var in = new ByteReader(bytes);
-        return new Status(in.fixed(), in.signed(), Mark.read(in), EntryId.read(in), in.flag(), in.flag());
+        return new Status(in.fixed(), in.signed(), in.signed(), Mark.read(in), EntryId.read(in), in.flag(), in.flag());
     }
 }

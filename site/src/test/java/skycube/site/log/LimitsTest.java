@@ -41,6 +41,14 @@ class LimitsTest {
     }
 
     @Test
+    void aSealWaitsForABatchThatIsSlowInsideAFollower() throws Exception {
+        try (var site = new TestSite(folder)) {
+            NodeProcess follower = site.others(site.leader()).getFirst();
+            assertThat(follower.ask("slowly 7000")).isEqualTo("LATE 0");
+        }
+    }
+
+    @Test
     void batchesAreRefusedWhileTheLeaderCannotKeepUp() throws Exception {
         try (var site = new TestSite(folder);
                 var senders = Executors.newFixedThreadPool(8)) {

@@ -11,7 +11,9 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import skycube.cube.Batch;
@@ -129,6 +131,7 @@ final class NodeMain implements SiteLog.Listener {
                 case "skew" -> String.valueOf(skewMillis = Long.parseLong(words[1]));
                 case "need" -> String.valueOf(neededFrom = Long.parseLong(words[1]));
                 case "stick" -> String.valueOf(isListenerStuck = Boolean.parseBoolean(words[1]));
+                case "slowly" -> appendSlowly(Long.parseLong(words[1]));
                 case "remember" -> remember(Long.parseLong(words[1]));
                 default -> throw new IllegalArgumentException(words[0]);
             };
@@ -147,6 +150,21 @@ final class NodeMain implements SiteLog.Listener {
             case Conflict conflict -> "CONFLICT " + conflict.newestSequence();
             case Refusal refusal -> refusal.trouble() + " " + refusal.detail();
         };
+    }
+
+    /** A nameless batch, punctual when it arrives, that takes this long to parse. Returns how many records were late. */
+    private String appendSlowly(long millis) {
+        try (var _ = log.expect()) {
+            var submission =
+                    new SiteLog.Submission(null, batch(0, System.currentTimeMillis() - 1_900, 10, 4), List.of(), 0);
+            return new CompletableFuture<SiteLog.Submission>()
+                                    .completeOnTimeout(submission, millis, TimeUnit.MILLISECONDS)
+                                    .thenCompose(log::append)
+                                    .join()
+                            instanceof Receipt receipt
+                    ? "LATE " + receipt.late()
+                    : "REFUSED";
+        }
     }
 
     /** Position and number of each batch, once its content has been checked. */

@@ -16,6 +16,7 @@ import skycube.cube.Span;
  * <ul>
  *   <li>for 25 s after a quorum returns, which includes every change of leader;
  *   <li>for 15 s after a node becomes unreachable, from that moment on;
+ *   <li>for a request that has reached a node but not yet the log, up to 15 s;
  *   <li>for a named producer that has not got past it yet, as {@link Progress} decides.
  * </ul>
  *
@@ -23,7 +24,7 @@ import skycube.cube.Span;
  * Not safe for several threads.
  */
 public final class SealPolicy {
-    /** For a record that was sent just in time to be parsed and to reach the leader. */
+    /** For a record that was sent just in time to reach a node. */
     static final long MARGIN_MILLIS = 250;
 
     /** A producer tries another node at least every 10 s, and may need two tries to find one that is up. */
@@ -45,12 +46,28 @@ public final class SealPolicy {
     private long quorumSince;
     private long quorumSeenAt;
     private int reachableBefore;
+    private long settledBefore = Long.MAX_VALUE;
 
     /** @param isNewSite whether nothing was ever sealed, so that no failure can have held anybody up */
     public SealPolicy(long latenessMillis, boolean isNewSite, Now now) {
         this.latenessMillis = latenessMillis;
         this.quorumSince = isNewSite ? Now.LONG_AGO : now.elapsed();
         this.quorumSeenAt = now.elapsed();
+    }
+
+    /** Whether a request of that age still holds the seal. */
+    public static boolean holdsFor(long ageMillis) {
+        return ageMillis < HOLD_MILLIS;
+    }
+
+    /** Whether the clock alone makes a slice due at about this moment, so that fresh news of the nodes is worth having. */
+    public static boolean isSliceFallingDue(long latenessMillis, Now now) {
+        return Math.floorMod(now.wall() - latenessMillis - MARGIN_MILLIS, Span.SLICE_MILLIS) < MARGIN_MILLIS;
+    }
+
+    /** Each request that reached any node longer ago than this is known to have its outcome. */
+    public void onUnsettled(long ageMillis, Now now) {
+        settledBefore = now.wall() - ageMillis;
     }
 
     /** A named producer's batch was committed. */
@@ -75,7 +92,7 @@ public final class SealPolicy {
         if (reachable == 0 || now.since(quorumSince) < QUORUM_HOLD_MILLIS) {
             return sealedBefore;
         }
-        long limit = now.wall() - MARGIN_MILLIS;
+        long limit = Math.min(now.wall(), settledBefore) - MARGIN_MILLIS;
         for (Hold hold : holds) {
             limit = Math.min(limit, hold.limit());
         }
