@@ -7,30 +7,39 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed run of zeroed bytes. Small slabs live on the heap. Large ones spill: they map a deleted file in the folder
- * that the property {@value #SPILL_FOLDER} names, so no number of keys can fill the heap with one table, and the
+ * A fixed run of zeroed bytes. Small slabs live on the heap. Large ones spill, and so do middling ones once the heap is half
+ * full: they map a deleted file in the folder
+ * that the property {@value #SPILL_FOLDER} names, so no number of keys can fill the heap, and the
  * operating system keeps in memory only what it has room for.
  */
 public final class Slab {
     public static final String SPILL_FOLDER = "skycube.spill";
 
     private static final long MAX_HEAP_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 1 << 28);
+    /** Below this, a mapping would cost more than it saves. */
+    private static final long SMALL_BYTES = 1 << 18;
+
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final byte @Nullable [] heap;
     private final MemorySegment segment;
 
     Slab(long bytes) {
-        heap = bytes <= MAX_HEAP_BYTES ? new byte[(int) bytes] : null;
+        heap = bytes <= SMALL_BYTES || (bytes <= MAX_HEAP_BYTES && !isHeapTight()) ? new byte[(int) bytes] : null;
         segment = heap != null ? MemorySegment.ofArray(heap) : spill(bytes);
     }
 
@@ -96,6 +105,17 @@ public final class Slab {
         var larger = new Slab(Math.max(bytes, 2 * size()));
         MemorySegment.copy(segment, 0, larger.segment, 0, size());
         return larger;
+    }
+
+    /** Whether more than half of the heap was still in use after the latest collection. */
+    private static boolean isHeapTight() {
+        long live = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP)
+                .map(MemoryPoolMXBean::getCollectionUsage)
+                .filter(Objects::nonNull)
+                .mapToLong(MemoryUsage::getUsed)
+                .sum();
+        return live > Runtime.getRuntime().maxMemory() / 2;
     }
 
     private static MemorySegment spill(long bytes) {

@@ -1,33 +1,42 @@
 package skycube.hub;
 
 import java.util.Collection;
+import java.util.List;
 import skycube.cube.Now;
 import skycube.hub.links.SiteLine;
 
 /**
- * What time it is, for telling which windows have begun. Sites seal by the median of three clocks, and their seals come
- * with every frame, so a hub whose own clock disagrees with them goes by theirs.
+ * What time it is, for telling which windows have begun. A hub trusts its own clock if some site bears it out, by its
+ * leader's clock or by its seal, and otherwise goes by the sites.
  */
 final class ClusterTime {
-    /** A seal trails the time by the lateness allowed and up to a slice, or for a while longer after a fault. */
-    private static final long USUAL_LAG_MILLIS = 2_600;
+    private static final long TOLERANCE_MILLIS = 5_000;
+    /** A seal usually trails the time by the lateness allowed and up to a slice. */
+    private static final long SEAL_LAG_MILLIS = 10_000;
 
-    private static final long LONGEST_LAG_MILLIS = 60_000;
+    /** What one site holds to be true now. Its seal rests on three clocks, and so is the surer, but it may be held. */
+    private record Opinion(long sealed, long clock) {
+        boolean bearsOut(long time) {
+            return Math.abs(time - clock) <= TOLERANCE_MILLIS || (time >= sealed && time <= sealed + SEAL_LAG_MILLIS);
+        }
+    }
 
     private ClusterTime() {}
 
     static long of(Collection<SiteLine> lines, Now now) {
-        long[] seals = lines.stream()
-                .filter(line -> line.isSpeaking(now) && line.progress().sealedBefore() > 0)
-                .mapToLong(line -> line.progress().sealedBefore() + line.silentMillis(now))
-                .sorted()
-                .toArray();
-        if (seals.length == 0) {
+        List<Opinion> opinions = lines.stream()
+                .filter(line -> line.isSpeaking(now))
+                .map(line -> new Opinion(
+                        line.progress().sealedBefore() + line.progressAge(now),
+                        line.progress().clock() + line.progressAge(now)))
+                .toList();
+        if (opinions.isEmpty() || opinions.stream().anyMatch(opinion -> opinion.bearsOut(now.wall()))) {
             return now.wall();
         }
-        long sealed = seals[seals.length / 2];
-        return now.wall() >= sealed && now.wall() <= sealed + LONGEST_LAG_MILLIS
-                ? now.wall()
-                : sealed + USUAL_LAG_MILLIS;
+        long[] times = opinions.stream()
+                .mapToLong(opinion -> Math.max(opinion.sealed, opinion.clock))
+                .sorted()
+                .toArray();
+        return times[(times.length - 1) / 2];
     }
 }

@@ -105,6 +105,7 @@ public final class Messages {
                 .varint(facts.role().ordinal())
                 .varint(progress.position())
                 .signed(progress.sealedBefore() / Span.SLICE_MILLIS)
+                .signed(Math.floorDiv(progress.clock() - progress.sealedBefore() + 500, 1_000))
                 .varint(progress.kilobytesPerSecond())
                 .varint(progress.backlogKilobytes())
                 .raw(facts.frame(), 0, facts.frame().length);
@@ -115,8 +116,14 @@ public final class Messages {
                 Chain.read(in),
                 in.varint(),
                 Role.values()[in.below(Role.values().length)],
-                new Progress(in.varint(), in.signed() * Span.SLICE_MILLIS, in.varint(), in.varint()),
+                readProgress(in),
                 in.raw(in.remaining()));
+    }
+
+    private static Progress readProgress(ByteReader in) {
+        long position = in.varint();
+        long sealedBefore = in.signed() * Span.SLICE_MILLIS;
+        return new Progress(position, sealedBefore, sealedBefore + 1_000 * in.signed(), in.varint(), in.varint());
     }
 
     private static ByteWriter begin(int tag, Chain chain, ByteWriter out) {

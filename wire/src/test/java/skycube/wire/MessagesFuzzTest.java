@@ -37,8 +37,11 @@ final class MessagesFuzzTest {
                     false))),
             new Message.Stored(2),
             new Message.Facts(
-                    CHAIN, 12, Message.Role.FOLLOW, new Message.Progress(1042, WINDOW.end(), 250, 0), new byte[] {1, 2
-                    }),
+                    CHAIN,
+                    12,
+                    Message.Role.FOLLOW,
+                    new Message.Progress(1042, WINDOW.end(), WINDOW.end() + 3_000, 250, 0),
+                    new byte[] {1, 2}),
             new Message.Gone(5, WINDOW),
             new Message.Relayed("fra", new Ack(CHAIN, 13, true)),
             new Message.Lost(CHAIN),

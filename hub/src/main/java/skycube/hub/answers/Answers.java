@@ -118,7 +118,9 @@ public final class Answers implements Links.Listener {
                     topics::neededFrom,
                     parts.memoryBytes(),
                     now);
-            finals.expire(time - parts.finalsMillis());
+            if (isTimeVouchedFor(now)) {
+                finals.expire(time - parts.finalsMillis());
+            }
         }
     }
 
@@ -207,6 +209,11 @@ public final class Answers implements Links.Listener {
                 });
     }
 
+    /** Nothing is given up for its age on the word of this machine's clock alone. */
+    private boolean isTimeVouchedFor(Now now) {
+        return links.lines().stream().anyMatch(line -> line.isSpeaking(now));
+    }
+
     private void sweep(Now now) {
         for (SiteLine line : links.lines()) {
             List<Object> state = List.of(line.chain(), line.isReachable(now));
@@ -214,8 +221,9 @@ public final class Answers implements Links.Listener {
                 topics.all().forEach(topic -> topic.onChangeOf(line.site().name()));
             }
         }
+        long keptFrom = isTimeVouchedFor(now) ? time - parts.finalsMillis() : 0;
         for (Query query : topics.queries()) {
-            query.openWindows(time, time - parts.finalsMillis());
+            query.openWindows(time, keptFrom);
             query.serveFollowers(now);
         }
         var due = new ArrayList<Question>();

@@ -17,11 +17,16 @@ import skycube.wire.Report.Status;
  * so this, and not a sheet, is an open window's coverage. A series that a site no longer reports keeps its last position.
  */
 final class Bookmarks {
+    private static final long ABANDONED_MILLIS = 600_000;
     /** @param open the rest of {@code series}, after the windows that were reported as sealed */
     private record Mark(Chain chain, Series series, Series open, long position) {}
 
     private final List<Mark> marks = new ArrayList<>();
     private List<Series> reported = List.of();
+    private Chain reporter = Chain.NONE;
+    /** The site's seal at about the time of its last report, or the least long if that is not known yet. */
+    private long reportedBy = Long.MIN_VALUE;
+
     private boolean slowed;
 
     boolean isSlowed() {
@@ -37,8 +42,7 @@ final class Bookmarks {
     }
 
     boolean isFollowed(Chain chain, Span window) {
-        return marks.stream()
-                .anyMatch(mark -> mark.chain.equals(chain) && mark.open.has(window) && reported.contains(mark.series));
+        return marks.stream().anyMatch(mark -> mark.chain.equals(chain) && mark.open.has(window) && isReported(mark));
     }
 
     /** Returns the earliest start of a window whose coverage has grown, or the greatest long if there is none. */
@@ -62,6 +66,8 @@ final class Bookmarks {
             marks.add(new Mark(chain, series, open, report.position()));
         }
         reported = report.series();
+        reporter = chain;
+        reportedBy = Long.MIN_VALUE;
         slowed = report.slowed();
         return grownFrom;
     }
@@ -69,13 +75,23 @@ final class Bookmarks {
     /** Drops the marks that say nothing, of windows from that start on, that a later mark does not outdo. */
     boolean prune(long neededFrom) {
         List<Mark> all = List.copyOf(marks);
-        return marks.removeIf(mark -> all.subList(all.indexOf(mark) + 1, all.size()).stream()
-                .anyMatch(later -> {
+        return marks.removeIf(mark -> !isReported(mark)
+                && all.subList(all.indexOf(mark) + 1, all.size()).stream().anyMatch(later -> {
                     Series needed = mark.open.endingAfter(neededFrom + mark.open.length() - 1);
                     return later.position >= mark.position
                             && later.series.slide() == needed.slide()
                             && later.series.has(needed.window(needed.first()));
                 }));
+    }
+
+    /** Whether the site has gone on for a long while, by its own seals, without reporting this view. */
+    boolean isAbandoned(long sealedBefore) {
+        reportedBy = reportedBy == Long.MIN_VALUE ? sealedBefore : reportedBy;
+        return sealedBefore - reportedBy > ABANDONED_MILLIS;
+    }
+
+    private boolean isReported(Mark mark) {
+        return reported.contains(mark.series) && mark.chain.equals(reporter);
     }
 
     byte[] toBytes() {

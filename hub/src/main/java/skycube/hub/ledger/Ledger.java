@@ -1,5 +1,7 @@
 package skycube.hub.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -24,6 +26,7 @@ import skycube.hub.Crew;
 import skycube.hub.Store;
 import skycube.wire.Chain;
 import skycube.wire.Frame;
+import skycube.wire.Message;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
@@ -35,7 +38,7 @@ public final class Ledger {
     /** The other hub may still be asking about a window that is final here. */
     public static final long LINGER_MILLIS = 20_000;
 
-    public record Arrival(String site, Chain chain, long number, long position, Frame frame) {}
+    public record Arrival(String site, Chain chain, long number, Message.Progress progress, Frame frame) {}
 
     /**
      * Which of a view's windows have changed for a site: those named, and all that start at {@code grownFrom} or later.
@@ -49,6 +52,7 @@ public final class Ledger {
     private final Shelf shelf;
     private final SortedMap<Long, SortedMap<String, Bookmarks>> bookmarks = new TreeMap<>();
     private final Map<String, Long> positions = new TreeMap<>();
+    private final Map<String, Long> seals = new TreeMap<>();
 
     public Ledger(Store store, Crew crew, Now now) {
         this.store = store;
@@ -108,7 +112,8 @@ public final class Ledger {
         var news = new ArrayList<News>();
         for (Arrival arrival : arrivals) {
             arrival.frame().reports().forEach(report -> news.add(sort(arrival, report, updates, changes)));
-            long position = positions.merge(arrival.site(), arrival.position(), Math::max);
+            seals.put(arrival.site(), arrival.progress().sealedBefore());
+            long position = positions.merge(arrival.site(), arrival.progress().position(), Math::max);
             changes.add(new Store.Put(
                     new ByteWriter().oneByte(POSITIONS).text(arrival.site()).toArray(),
                     new ByteWriter().text(arrival.site()).varint(position).toArray()));
@@ -130,11 +135,8 @@ public final class Ledger {
         var changes = new ArrayList<Store.Change>();
         bookmarks.forEach((view, bySite) -> neededFrom
                 .apply(view)
-                .ifPresent(start -> bySite.forEach((site, marks) -> {
-                    if (marks.prune(start)) {
-                        changes.add(save(view, site, marks));
-                    }
-                })));
+                .ifPresentOrElse(start -> prune(view, start, changes), () -> dropAbandoned(view, changes)));
+        bookmarks.values().removeIf(Map::isEmpty);
         for (BoardId id : shelf.unusedFor(LINGER_MILLIS)) {
             if (!isNeeded.test(id)) {
                 shelf.discard(
@@ -146,6 +148,24 @@ public final class Ledger {
         }
         if (!changes.isEmpty()) {
             store.write(changes);
+        }
+    }
+
+    private void prune(long view, long neededFrom, List<Store.Change> changes) {
+        marksOf(view).forEach((site, marks) -> {
+            if (marks.prune(neededFrom)) {
+                changes.add(save(view, site, marks));
+            }
+        });
+    }
+
+    private void dropAbandoned(long view, List<Store.Change> changes) {
+        for (String site : List.copyOf(marksOf(view).keySet())) {
+            Long sealedBefore = seals.get(site);
+            if (sealedBefore != null && requireNonNull(marksOf(view).get(site)).isAbandoned(sealedBefore)) {
+                marksOf(view).remove(site);
+                changes.add(new Store.Delete(keyOf(view, site)));
+            }
         }
     }
 
@@ -197,7 +217,10 @@ public final class Ledger {
     }
 
     private static Store.Put save(long view, String site, Bookmarks marks) {
-        return new Store.Put(
-                new ByteWriter().oneByte(BOOKMARKS).fixed(view).text(site).toArray(), marks.toBytes());
+        return new Store.Put(keyOf(view, site), marks.toBytes());
+    }
+
+    private static byte[] keyOf(long view, String site) {
+        return new ByteWriter().oneByte(BOOKMARKS).fixed(view).text(site).toArray();
     }
 }

@@ -55,7 +55,7 @@ public final class SiteLine {
 
     private long applied;
     private OrderBook orders = new OrderBook();
-    private Progress progress = new Progress(0, Long.MIN_VALUE, 0, 0);
+    private Progress progress = new Progress(0, Long.MIN_VALUE, 0, 0, 0);
     private boolean relayed;
     private boolean leads;
     private long heardAt;
@@ -90,6 +90,11 @@ public final class SiteLine {
     /** Whether frames are coming, so that orders can be expected to arrive. */
     public boolean isSpeaking(Now now) {
         return decoder != null && now.since(appliedAt) < UNREACHABLE_MILLIS;
+    }
+
+    /** How long ago {@link #progress} came. */
+    public long progressAge(Now now) {
+        return now.since(appliedAt);
     }
 
     public long silentMillis(Now now) {
@@ -180,7 +185,7 @@ public final class SiteLine {
             progress = facts.progress();
             appliedAt = now.elapsed();
             replies.add(new Ack(chain, ++applied, false));
-            return Optional.of(new Ledger.Arrival(site.name(), chain, facts.number(), progress.position(), frame));
+            return Optional.of(new Ledger.Arrival(site.name(), chain, facts.number(), progress, frame));
         } catch (CorruptException e) {
             LOG.warn(
                     "Frame {} of {} from {} is damaged, so the site must start over: {}",

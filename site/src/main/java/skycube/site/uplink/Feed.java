@@ -126,7 +126,8 @@ final class Feed {
         builtAt = now.elapsed();
         return Optional.of(new Built(
                 encoder.finish(),
-                new Progress(cut.position(), cut.sealedBefore(), bytesPerSecond / 1_000, backlogBytes / 1_000)));
+                new Progress(
+                        cut.position(), cut.sealedBefore(), now.wall(), bytesPerSecond / 1_000, backlogBytes / 1_000)));
     }
 
     void close() {
