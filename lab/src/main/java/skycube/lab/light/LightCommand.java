@@ -133,15 +133,19 @@ public final class LightCommand implements Subcommand, Callable<Integer> {
     private void readPages(Api hub, List<Standing> queries, Span span) throws InterruptedException {
         Wait.until(span.start());
         for (int turn = 0; System.currentTimeMillis() < span.end(); turn++) {
+            Thread.sleep(PAGE_PAUSE_MILLIS);
             Standing query = queries.get(turn % queries.size());
             long millis = System.currentTimeMillis();
-            try (InputStream page = hub.open(query.path(millis - millis % query.slideMillis(), PAGE_ROWS))) {
+            if (millis < query.fromMillis() + 1_000) {
+                continue;
+            }
+            try (InputStream page = hub.open(
+                    query.path(Math.floorDiv(millis - 1_000, query.slideMillis()) * query.slideMillis(), PAGE_ROWS))) {
                 page.readAllBytes();
                 pageMillis.recordValue(System.currentTimeMillis() - millis);
-            } catch (IOException downOrNotBegun) {
+            } catch (IOException hubIsDown) {
                 findings.count("first pages refused", 1);
             }
-            Thread.sleep(PAGE_PAUSE_MILLIS);
         }
     }
 }
