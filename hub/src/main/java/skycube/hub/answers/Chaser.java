@@ -1,6 +1,7 @@
 package skycube.hub.answers;
 
 import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.asks.OrderBook;
 import skycube.hub.ledger.Board;
@@ -57,11 +58,25 @@ final class Chaser {
         }
     }
 
-    /** To open a window, the site must have sealed it and must not be about to report it anyway. */
+    /**
+     * To open a window, the site must have sealed it and must not be about to report it anyway. Nor may it have just done
+     * so: the wish dates from the last evaluation, and would make the site send the whole window again.
+     */
     private boolean isWorthAsking(SiteLine line, Question question, Ask ask) {
         return !ask.restart()
                 || (line.progress().sealedBefore() >= question.window().end()
-                        && !ledger.isFollowed(line.site().name(), line.chain(), question.board()));
+                        && !ledger.isFollowed(line.site().name(), line.chain(), question.board())
+                        && !hasSeal(line, question));
+    }
+
+    private boolean hasSeal(SiteLine line, Question question) {
+        Sheet sheet = sheetOf(line, question);
+        return sheet != null && sheet.isComplete() && sheet.follows(line.chain());
+    }
+
+    private @Nullable Sheet sheetOf(SiteLine line, Question question) {
+        Board board = ledger.board(question.board());
+        return board == null ? null : board.sheet(line.site().name());
     }
 
     private void send(SiteLine line, Question question, Question.Want want, boolean mayBeCopied, Now now) {
@@ -72,8 +87,7 @@ final class Chaser {
         if (waits || now.since(want.sentAt) < REPEAT_MILLIS) {
             return;
         }
-        Board board = ledger.board(question.board());
-        Sheet sheet = board == null ? null : board.sheet(line.site().name());
+        Sheet sheet = sheetOf(line, question);
         Ask ask = want.ask;
         line.orders()
                 .ask(
