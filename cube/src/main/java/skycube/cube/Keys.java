@@ -31,6 +31,11 @@ public final class Keys {
         return size;
     }
 
+    /** The lengths of all keys together. */
+    public long keyBytes() {
+        return offsets.word(size);
+    }
+
     public long memoryBytes() {
         return bytes.size() + offsets.size() + slots.size();
     }

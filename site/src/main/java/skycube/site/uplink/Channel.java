@@ -146,7 +146,7 @@ final class Channel {
     /** Increments that several windows want whole cross once, in shared blocks. The rest go into outboxes. */
     private List<Block> handOutIncrements(int maxCells) {
         List<Partial> all = pending.values().stream().flatMap(List::stream).toList();
-        boolean fits = all.stream().mapToLong(Partial::size).sum() <= maxCells;
+        boolean fits = all.stream().mapToLong(Price::cellsOf).sum() <= maxCells;
         int groups = all.stream()
                 .mapToInt(increment -> increment.groups().size())
                 .max()
@@ -182,6 +182,6 @@ final class Channel {
     }
 
     private static long cellsIn(List<Block> blocks) {
-        return blocks.stream().mapToLong(block -> block.totals().size()).sum();
+        return blocks.stream().mapToLong(block -> Price.cellsOf(block.totals())).sum();
     }
 }

@@ -1,12 +1,27 @@
 package skycube.site.uplink;
 
+import skycube.cube.Keys;
+import skycube.cube.Partial;
+
 /** Learns what cells cost on the link, so that a report can be sized before it is coded. */
 final class Price {
     /** A cell under a name that the codec has never seen. */
     private static final double NEW_CELL_BYTES = 9;
 
+    /** That price is for a name of up to this length. A longer one may be random, and then costs this much again. */
+    private static final int USUAL_NAME_BYTES = 32;
+
+    private static final int NAME_BYTES_PER_CELL = 12;
+
     private double bytesPerCell = NEW_CELL_BYTES;
     private long usualCells;
+
+    /** How many cells it counts as. */
+    static long cellsOf(Partial partial) {
+        Keys names = partial.groups().keys();
+        return partial.size()
+                + Math.max(0, names.keyBytes() - (long) USUAL_NAME_BYTES * names.size()) / NAME_BYTES_PER_CELL;
+    }
 
     void learn(long cells, long bytes) {
         if (cells >= Outbox.FEW_GROUPS) {

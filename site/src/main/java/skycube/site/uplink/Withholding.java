@@ -45,9 +45,9 @@ final class Withholding {
         return groups;
     }
 
-    /** How many cells a group brings along, with its histograms. */
+    /** How many cells a group brings along, with its histograms and a long name. */
     double cellsPerGroup() {
-        return Math.max(1, (double) unsent.size() / Math.max(1, cells().size()));
+        return Math.max(1, (double) Price.cellsOf(unsent) / Math.max(1, cells().size()));
     }
 
     long memoryBytes() {
