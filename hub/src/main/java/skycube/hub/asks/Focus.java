@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import skycube.cube.Fold;
+import skycube.cube.View;
 import skycube.hub.evidence.Evidence;
 import skycube.sql.Groups;
 import skycube.sql.Plan;
@@ -26,6 +27,7 @@ public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Lim
     private static final double WATCHED_SHARE = LISTED_SHARE / 2;
 
     static final float WITHHELD_SHARE = (float) (0.9 * WATCHED_SHARE);
+    private static final double PROMISED_WIDTH = 0.02;
     private static final int MOST_WATCHED = 4_000;
 
     public static final Focus NONE = new Focus(new int[0], new int[0], false, Optional.empty());
@@ -57,8 +59,17 @@ public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Lim
                 .limit(MOST_WATCHED)
                 .toArray();
         boolean blurred = plan.limit().isPresent()
-                && Arrays.stream(leaders).limit(shown).anyMatch(row -> counts[row] < mostCounts[row]);
+                && (Arrays.stream(leaders).limit(shown).anyMatch(row -> counts[row] < mostCounts[row])
+                        || Arrays.stream(candidates).anyMatch(row -> isWide(plan, groups, row)));
         return new Focus(candidates, watch, blurred, limitOf(plan, groups, result, leaders));
+    }
+
+    /** A row that is not among the leaders by its estimate may still truly be, and is then owed narrow bounds. */
+    private static boolean isWide(Plan plan, Groups groups, int row) {
+        List<View.Measure> measures = plan.view().measures();
+        return IntStream.range(0, measures.size())
+                .filter(slot -> measures.get(slot).fold().isAdditive())
+                .anyMatch(slot -> groups.high()[slot][row] > (1 + PROMISED_WIDTH) * groups.low()[slot][row]);
     }
 
     /**
