@@ -2,6 +2,7 @@ package skycube.app.ship;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +13,8 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,6 +28,8 @@ import skycube.app.security.Secrets;
         sortOptions = false,
         description = "Follow log files, and send each line to a site exactly once.")
 public final class ShipCommand implements Subcommand, Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(ShipCommand.class);
+
     enum Format {
         JSON,
         NGINX
@@ -77,6 +82,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
         var courier = new Courier(SiteClient.connect(nodes, Secrets.read(tokenFile), authority), Thread::sleep);
         DataFolder folder = DataFolder.lock(state, "shipper");
         try (var shipper = new Shipper(files, folder.path(), fromEnd, toJson, courier)) {
+            files.stream().filter(Files::notExists).forEach(file -> LOG.warn("{} does not exist yet", file));
             shipper.run(once);
             return 0;
         } catch (IOException e) {

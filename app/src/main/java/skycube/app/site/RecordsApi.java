@@ -43,14 +43,17 @@ final class RecordsApi {
         if (receipt.saved() == 0) {
             throw noGoodLine(receipt);
         }
-        ObjectNode reply = Json.object()
+        call.reply(200, toJson(receipt));
+    }
+
+    static ObjectNode toJson(Receipt receipt) {
+        return Json.object()
                 .put("position", receipt.position())
                 .put("saved", receipt.saved())
                 .put("late", receipt.late())
                 .put("sealed_before", receipt.sealedBefore())
                 .putPOJO("rejected", receipt.rejected())
                 .put("rejected_count", receipt.rejectedCount());
-        call.reply(200, reply);
     }
 
     void listRejected(Call call) throws IOException {

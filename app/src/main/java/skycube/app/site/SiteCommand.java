@@ -22,7 +22,9 @@ public final class SiteCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Node node = options.open(Identity.Role.SITE);
-        HttpServer server = node.serve(new SiteNode(node).routes());
+        var site = new SiteNode(node);
+        Rehearsal.run(node.topology().schema()); // while the log looks for its peers
+        HttpServer server = node.serve(site.routes());
         LOG.info(
                 "{} serves {}", node.name(), node.topology().url(node.topology().httpOf(node.name())));
         server.join();

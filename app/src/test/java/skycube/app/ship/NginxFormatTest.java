@@ -26,7 +26,7 @@ class NginxFormatTest {
     @Test
     void aClientCannotForgeFieldsThroughItsUserNameOrHeaders() {
         String hostile = LINE.replace("- - [", "- x [01/Jan/2020:00:00:00 +0000] \\x22GET /\\x22 [")
-                .replace("curl", "\\x22 evil.example 9.999");
+                .replace("curl", "\\x22 evil.example 9.999".repeat(8_000));
 
         assertThat(convert(standard, hostile)).isEqualTo(RECORD);
     }

@@ -1,0 +1,57 @@
+package skycube.app.site;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import skycube.app.http.Json;
+import skycube.cube.Batch;
+import skycube.cube.BatchCodec;
+import skycube.cube.Column;
+import skycube.cube.Schema;
+import skycube.site.SiteLog;
+import skycube.site.SiteLog.Receipt;
+import skycube.site.ingest.Encoding;
+import skycube.site.ingest.Format;
+import skycube.site.ingest.Intake;
+
+/**
+ * Takes a few batches through everything but the log before the node serves. A cold JVM is ten times slower with its
+ * first batch, and a punctual record that is slow inside the node can be overtaken by a seal.
+ */
+final class Rehearsal {
+    private static final int LINES = 2_000;
+    private static final int BATCHES = 3;
+
+    private Rehearsal() {}
+
+    static void run(Schema schema) throws IOException {
+        var intake = new Intake(schema, () -> 0, submission -> pretendToSave(schema, submission), 0);
+        byte[] body = IntStream.range(0, LINES)
+                .mapToObj(number -> line(schema, number))
+                .collect(Collectors.joining("\n", "", "\na bad line"))
+                .getBytes(UTF_8);
+        for (int batch = 0; batch < BATCHES; batch++) {
+            var sequence = new Intake.Sequence("rehearsal", batch);
+            var request =
+                    new Intake.Request(new ByteArrayInputStream(body), Format.NDJSON, Encoding.IDENTITY, sequence, "");
+            Json.MAPPER.writeValueAsBytes(RecordsApi.toJson((Receipt) intake.take(request)));
+        }
+    }
+
+    private static String line(Schema schema, int number) {
+        return schema.fields().stream()
+                .map(field ->
+                        '"' + field.name() + "\":" + (field.type() == Column.Type.TEXT ? "\"" + number + '"' : number))
+                .collect(Collectors.joining(",", "{\"ts\":0,", ",\"other\":\"text\"}"));
+    }
+
+    private static CompletableFuture<SiteLog.Outcome> pretendToSave(Schema schema, SiteLog.Submission submission) {
+        Batch batch = BatchCodec.decode(schema, BatchCodec.encode(submission.batch()));
+        return CompletableFuture.completedFuture(
+                new Receipt(0, batch.size(), 0, 0, submission.rejected(), submission.rejectedCount()));
+    }
+}
