@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
@@ -122,28 +123,40 @@ public final class Evidence {
                 panel.stream().map(Witness::sheet).filter(Objects::nonNull).toList();
         long[][] known =
                 Intervals.empty(shape, shape.width() + plan.percentiles().size(), boardKeys.size());
-        sheets.forEach(sheet -> add(sheet.groups(), shape, known));
-        long[][] furthest = sheets.stream().allMatch(sheet -> sheet.caps() == null) ? known : Intervals.copy(known);
-        for (Sheet sheet : sheets) {
-            long[] caps = sheet.caps();
-            if (caps != null) {
-                var current = new BitSet();
-                sheet.currentGroups().forEach(current::set);
-                Intervals.widen(furthest, shape, caps, current);
-            }
-        }
+        sheets.forEach(sheet -> add(sheet.groups(), sheet.groups()::known, shape, known));
+        long[][] furthest =
+                sheets.stream().allMatch(sheet -> sheet.caps() == null) ? known : furthest(sheets, shape, known.length);
         Intervals intervals = Intervals.between(place, shape, known, furthest);
         Percentiles.bound(plan, sheets, boardKeys, intervals);
         return intervals;
     }
 
-    private static void add(Tally tally, Shape shape, long[][] totals) {
+    private long[][] furthest(List<Sheet> sheets, Shape shape, int slots) {
+        long[][] furthest = Intervals.empty(shape, slots, boardKeys.size());
+        for (Sheet sheet : sheets) {
+            add(sheet.groups(), sheet::furthest, shape, furthest);
+            long[] caps = sheet.caps();
+            if (caps != null) {
+                var named = new BitSet();
+                IntStream.range(0, sheet.groups().size())
+                        .forEach(row -> named.set((int) sheet.groups().number(row)));
+                Intervals.widen(furthest, shape, caps, named);
+            }
+        }
+        return furthest;
+    }
+
+    private interface Cell {
+        long get(int row, int measure);
+    }
+
+    private static void add(Tally tally, Cell cell, Shape shape, long[][] totals) {
         for (int measure = 0; measure < shape.width(); measure++) {
             Fold fold = shape.folds().get(measure);
             long[] column = totals[measure];
             for (int row = 0; row < tally.size(); row++) {
                 int group = (int) tally.number(row);
-                column[group] = fold.merge(column[group], tally.known(row, measure));
+                column[group] = fold.merge(column[group], cell.get(row, measure));
             }
         }
     }

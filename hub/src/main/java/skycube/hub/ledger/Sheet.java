@@ -19,6 +19,7 @@ import skycube.cube.Range;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.Split;
+import skycube.cube.Totals;
 import skycube.wire.Chain;
 import skycube.wire.Plain;
 import skycube.wire.Report.Status;
@@ -26,8 +27,8 @@ import skycube.wire.Report.Withheld;
 
 /**
  * What is known of one site's records in one window of one view. A group's true totals lie between what is
- * {@linkplain Tally#known known} and that merged with the {@link #caps}; for a <em>current</em> group they are what is
- * known. Groups go by their row in the board's keys.
+ * {@linkplain Tally#known known} and {@link #furthest}, which are equal for a <em>current</em> group; those of a group
+ * that is not here lie within the {@link #caps}. Groups go by their row in the board's keys.
  */
 public final class Sheet {
     private static final int BUCKET_BITS = 32 - Integer.numberOfLeadingZeros(Buckets.COUNT);
@@ -42,6 +43,9 @@ public final class Sheet {
     private final List<Source> sources = new ArrayList<>();
     private long[] delivered;
     private long @Nullable [] caps;
+    /** By row, how far the totals could be when a chain started over at the present coverage. */
+    private @Nullable Totals ceilings;
+
     private Status status;
 
     Sheet(Shape shape, Span window) {
@@ -85,9 +89,17 @@ public final class Sheet {
         return caps == null || (row != Keys.ABSENT && current.get(row));
     }
 
-    /** The groups that are exact in spite of the caps. */
-    public IntStream currentGroups() {
-        return current.stream().map(row -> (int) groups.number(row));
+    /**
+     * How far the true total of a row of {@link #groups} can be. Caps are added to what their own chain delivered, not
+     * to what was inherited: a hub that remembers more must never show wider bounds than one that remembers less.
+     */
+    public long furthest(int row, int measure) {
+        Withheld withheld = withheld();
+        if (caps == null || withheld == null || current.get(row)) {
+            return groups.known(row, measure);
+        }
+        long bound = shape.folds().get(measure).merge(groups.own(row, measure), withheld.caps()[measure]);
+        return ceilings == null || row >= ceilings.size() ? bound : nearer(measure, bound, ceilings.get(row, measure));
     }
 
     /** What the present chain last said that it withholds. */
@@ -145,6 +157,7 @@ public final class Sheet {
         if (news == null) {
             return;
         }
+        ceilings = replacesCaps ? null : news.fresh() ? presentCeilings() : ceilings;
         if (news.fresh()) {
             groups.startOver();
             histograms.forEach(Tally::startOver);
@@ -182,6 +195,10 @@ public final class Sheet {
                 .flag(caps != null);
         LongStream.concat(Arrays.stream(delivered), caps == null ? LongStream.empty() : Arrays.stream(caps))
                 .forEach(out::varint);
+        out.varint(ceilings == null ? 0 : ceilings.size());
+        for (int cell = 0; ceilings != null && cell < ceilings.size() * shape.width(); cell++) {
+            out.varint(ceilings.get(cell / shape.width(), cell % shape.width()));
+        }
         groups.write(out);
         histograms.forEach(histogram -> histogram.write(out));
     }
@@ -194,6 +211,10 @@ public final class Sheet {
         boolean capped = in.flag();
         Arrays.setAll(delivered, _ -> in.varint());
         caps = capped ? LongStream.generate(in::varint).limit(shape.width()).toArray() : null;
+        ceilings = new Totals(shape.folds());
+        for (int cell = 0, cells = in.count() * shape.width(); cell < cells; cell++) {
+            ceilings.set(ceilings.ensure(cell / shape.width()), cell % shape.width(), in.varint());
+        }
         groups.read(in);
         histograms.forEach(histogram -> histogram.read(in));
     }
@@ -204,7 +225,22 @@ public final class Sheet {
             return null;
         }
         return IntStream.range(0, a.length)
-                .mapToLong(m -> shape.folds().get(m).furthest(a[m], b[m]) == a[m] ? b[m] : a[m])
+                .mapToLong(measure -> nearer(measure, a[measure], b[measure]))
                 .toArray();
+    }
+
+    private long nearer(int measure, long a, long b) {
+        return shape.folds().get(measure).furthest(a, b) == a ? b : a;
+    }
+
+    private Totals presentCeilings() {
+        var totals = new Totals(shape.folds());
+        for (int row = 0; row < groups.size(); row++) {
+            totals.ensure(row);
+            for (int measure = 0; measure < shape.width(); measure++) {
+                totals.set(row, measure, furthest(row, measure));
+            }
+        }
+        return totals;
     }
 }

@@ -48,6 +48,24 @@ final class BoardTest {
     }
 
     @Test
+    void anInheritedLowerBoundDoesNotRaiseTheUpperBound() {
+        report(OLD, true, true, 5, Map.of("a", 100L, "b", 40L));
+        report(NEW, true, true, 60, Map.of("a", 102L));
+
+        assertThat(known(board, "b")).isEqualTo(40);
+        assertThat(furthest("b")).isEqualTo(60);
+    }
+
+    @Test
+    void startingOverAtEqualCoverageKeepsTheTighterUpperBound() {
+        report(OLD, true, true, 5, Map.of("b", 40L));
+        report(OLD, false, true, 5, Map.of("a", 100L));
+        report(NEW, true, false, 60, Map.of("a", 100L));
+
+        assertThat(furthest("b")).isEqualTo(45);
+    }
+
+    @Test
     void incrementsOfAChainWhoseBeginningWasMissedAreIgnored() {
         report(OLD, true, true, 5, Map.of("a", 100L));
         report(NEW, false, true, 0, Map.of("a", 3L));
@@ -79,6 +97,11 @@ final class BoardTest {
         Withheld withheld = cap == 0 ? null : new Withheld(new long[] {cap}, new long[] {10 * cap}, false, null);
         var status = new Status(ID.window(), fresh, Status.OPEN, 0, withheld, List.of());
         store().write(board.apply(List.of(new Update("fra", chain, 0, advances, status, List.of(block)))));
+    }
+
+    private long furthest(String key) {
+        Sheet sheet = board.sheet("fra");
+        return sheet.furthest(sheet.groups().find(row(board, key)), 0);
     }
 
     private static int row(Board board, String key) {
