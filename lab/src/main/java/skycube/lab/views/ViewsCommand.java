@@ -15,14 +15,21 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skycube.app.Subcommand;
+import skycube.cube.Buckets;
+import skycube.cube.Name;
+import skycube.cube.Range;
+import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.Aggregator;
 import skycube.cube.aggregate.Binding;
 import skycube.lab.traffic.Profile;
+import skycube.lab.traffic.Queries;
 import skycube.lab.traffic.Traffic;
 import skycube.site.Cube;
 import skycube.site.views.CubeSettings;
+import skycube.site.views.Look;
+import skycube.sql.Plan;
 
 @Command(
         name = "views",
@@ -37,7 +44,8 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
         rollup,
         index,
         takeover,
-        outage
+        outage,
+        split
     }
 
     @Parameters(arity = "1..*", paramLabel = "TRIAL", description = "Any of: ${COMPLETION-CANDIDATES}.")
@@ -55,13 +63,16 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--flood", description = "The share of records with names never seen before in that minute.")
     private double flood;
 
+    @Option(names = "--also", paramLabel = "SQL", description = "One more query, by the minute.")
+    private List<String> extraSql = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         var traffic = new Traffic(Profile.DEFAULT, Workload.PLACE.site());
         traffic.flood(flood);
         var tape = new Tape(traffic, rate);
         for (int queries : queryCounts) {
-            Workload workload = Workload.of(queries, Profile.DEFAULT);
+            Workload workload = Workload.of(queries, extraSql);
             for (Trial trial : trials) {
                 System.out.printf(
                         "%s, %d queries, %d views:%n",
@@ -93,6 +104,10 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
             case takeover -> {
                 takeOver("a follower that aggregated", tape, workload, true);
                 takeOver("a follower that replays", tape, workload, false);
+            }
+            case split -> {
+                split("from panes", tape, true);
+                split("from the records", tape, false);
             }
             case outage -> returnFromOutage(tape, workload);
         }
@@ -163,6 +178,27 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
             Cube.Cut cut = rig.lead(workload);
             timeLoads("open", tape, rig, () -> rig.load(workload, cut, false));
             timeLoads("sealed", tape, rig, () -> rig.load(workload, cut, true));
+        }
+    }
+
+    /** One bucket of the site's latencies over a minute, for the best of five rounds. */
+    private static void split(String name, Tape tape, boolean isKept) throws IOException {
+        View view = Plan.compile(Schema.CDN, Queries.LATENCY.sql()).view();
+        int bucket = Buckets.of(9_000);
+        var ranges = List.of(new Range(0, new Name(new byte[0]), Buckets.low(bucket), Buckets.high(bucket)));
+        try (var rig = new Rig(tape, withoutRollUp(), true)) {
+            rig.cube().keep(isKept ? Set.of(view) : Set.of());
+            rig.play(SLICES_PER_MINUTE + 1, 0);
+            Look look = rig.cube().look(view, new Span(Tape.START, Tape.START + 60_000));
+            long best = Long.MAX_VALUE;
+            for (int round = 0; round < 5; round++) {
+                long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+                look.split(ranges).join();
+                best = Math.min(best, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - began);
+            }
+            System.out.printf(
+                    "  %s: %.1f CPU-ms a round, panes %d KB%n",
+                    name, best / 1e6, rig.cube().stats().paneBytes() >> 10);
         }
     }
 

@@ -20,11 +20,13 @@ record Workload(List<Standing> standing) {
 
     record Standing(View view, Series windows) {}
 
-    static Workload of(int queries, Profile profile) {
+    static Workload of(int queries, List<String> extraSql) {
         List<Place> places = IntStream.range(0, 60)
                 .mapToObj(site -> new Place("site-" + site, "region-" + site % 5))
                 .toList();
-        return new Workload(Queries.mix(queries, profile, places).stream()
+        return new Workload(Stream.concat(
+                        Queries.mix(queries, Profile.DEFAULT, places).stream(),
+                        extraSql.stream().map(sql -> new Query("extra", sql, 60)))
                 .flatMap(Workload::standing)
                 .distinct()
                 .toList());
