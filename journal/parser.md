@@ -26,6 +26,11 @@ CPU time by thread from `/proc`), the request threads took 1.15 s per million, o
 site 2.75 once warm. That generator pads with one long member, which is kinder than twelve short ones. The run also
 showed the builder's hash tables shrinking and growing again with every batch, since mended.
 
+The benchmark's figures are a floor. At 200,000 short lines a second, on a machine with a load of 80 on 32 cores, the
+request threads took 1.14 s per million, where parsing and encoding alone take 0.38 in the benchmark. Their samples lay
+in the same places: the parser, the dictionaries and zstd, hardly in HTTP. Cold caches and shared cores are the likely
+reason, but we have not shown it.
+
 ## Why it is built so
 
 - **A line feed is the only bound.** It fits no rule of JSON, so no loop checks an index, and nothing searches for the
@@ -67,4 +72,4 @@ Both would have turned a damaged body into a receipt for part of it, or worse.
 A check from outside found punctual records booked late just after a site's start, on a busy machine. The first batch of
 2,500 lines at a follower took 377 to 389 ms in three starts, and the next ones 30: classes and native code were being
 loaded. The seal allows 250 ms. A node now rehearses on made-up lines before it serves, and the first batch takes 55 to
-57 ms. That makes the race rare; only the sealing rules can rule it out.
+57 ms. That makes the race rare; the sealing rules close it, by waiting for the requests that nodes have in hand.
