@@ -42,7 +42,8 @@ public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Lim
             int[] large = groups.unseen() == null
                     ? new int[0]
                     : IntStream.range(0, counts.length)
-                            .filter(row -> counts[row] > WATCHED_SHARE * records)
+                            // Early in a window one record is share enough, and a flood's names would crowd the list.
+                            .filter(row -> counts[row] > Math.max(1, WATCHED_SHARE * records))
                             .toArray();
             boolean blurred = Arrays.stream(large)
                     .anyMatch(row -> counts[row] < mostCounts[row] && mostCounts[row] >= LISTED_SHARE * records);
