@@ -66,6 +66,18 @@ public final class LinkBudget {
     }
 
     /**
+     * The oldest message on a live connection is still not acknowledged. A hub that paused for this long would have been
+     * hung up on, so the link is slow, and waiting for the proof would queue a minute of frames behind it.
+     */
+    public void onWaiting(Flight flight, Now now) {
+        long millis = now.since(flight.sentAt());
+        long bytes = flight.bytes() + flight.bytesAhead();
+        if (millis > Dialing.HUB_SILENCE_MILLIS + 2 * QUEUE_MILLIS && bytes >= Math.min(TELLING_BYTES, rate / 2)) {
+            rate = Math.clamp(bytes * 1_000.0 / millis, LEAST_RATE, rate);
+        }
+    }
+
+    /**
      * One late acknowledgement may be a pause at either end, and would blur answers for nothing. So the rate falls only
      * to the best of the last few samples, and acknowledgements that come in one clump count as one.
      */

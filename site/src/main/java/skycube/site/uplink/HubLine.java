@@ -75,6 +75,9 @@ final class HubLine {
         if (session != null) {
             session.keepAlive(PULSE_MILLIS, now);
         }
+        if (!inFlight.isEmpty()) {
+            budget.onWaiting(inFlight.element().flight(), now);
+        }
     }
 
     void send(Message message, Now now) {
