@@ -41,6 +41,8 @@ public record Fault(Kind kind, int target, long from, long to, int amount) {
         FLOOD(Part.SITE_TRAFFIC, Weight.NONE),
         OUTAGE(Part.SITE_ROUTE, Weight.EXCUSED),
         CUT_FROM_HOME(Part.SITE_ROUTE, Weight.TOLERATED),
+        CUT_WAY_HOME(Part.SITE_ROUTE, Weight.TOLERATED),
+        CUT_WAY_BACK(Part.SITE_ROUTE, Weight.TOLERATED),
         RESET(Part.SITE_ROUTE, Weight.TOLERATED),
         KILL_LEADER(Part.SITE_NODES, Weight.TOLERATED),
         PAUSE_LEADER(Part.SITE_NODES, Weight.TOLERATED),
@@ -55,6 +57,7 @@ public record Fault(Kind kind, int target, long from, long to, int amount) {
         HUB_CLOCK(Part.HUB_CLOCK, Weight.EXCUSED),
         SQUEEZE_HUB_LINK(Part.HUB_LINK, Weight.NONE),
         STARVE_HUB_LINK(Part.HUB_LINK, Weight.TOLERATED),
+        CUT_HUB_LINK_ONE_WAY(Part.HUB_LINK, Weight.TOLERATED),
         CUT_HUB_LINK(Part.HUB_LINK, Weight.TOLERATED);
 
         private final Part part;

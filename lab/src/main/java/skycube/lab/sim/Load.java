@@ -10,8 +10,9 @@ import skycube.lab.sim.judge.Hit;
  *
  * @param skew 0 for flat data, about 1 for a CDN's
  * @param ties whether sizes and latencies take so few values that totals are often equal
+ * @param floodNameBytes random bytes in a flood's names; long ones fill a link with few records
  */
-public record Load(int recordsPerSecond, int domains, double skew, boolean ties) {
+public record Load(int recordsPerSecond, int domains, double skew, boolean ties, int floodNameBytes) {
     private static final String[] SECTIONS = {"/video", "/img", "/api"};
     private static final long[] STATUSES = {200, 200, 200, 200, 200, 200, 206, 304, 404, 500, 503};
 
@@ -25,7 +26,7 @@ public record Load(int recordsPerSecond, int domains, double skew, boolean ties)
 
     /** A request for a name that nobody will ask for again. */
     Hit floodHit(long time, Place place, RandomGenerator random) {
-        byte[] label = new byte[45];
+        byte[] label = new byte[floodNameBytes];
         random.nextBytes(label);
         return hit(
                 time,

@@ -46,7 +46,8 @@ final class Lottery {
                 longOutage ? 2 : one(1, 10, 20, 40),
                 one(3, 30, 300, 5_000),
                 one(0.0, 0.6, 1.1, 1.1),
-                random.nextInt(4) == 0);
+                random.nextInt(4) == 0,
+                45);
         var queries = new ArrayList<StandingQuery>();
         for (int left = random.nextInt(1, longOutage ? 4 : 6); left > 0; left--) {
             queries.add(standing(

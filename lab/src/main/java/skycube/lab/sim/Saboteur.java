@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.List;
+import java.util.stream.Stream;
 import skycube.lab.sim.world.Bottleneck;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Machine;
@@ -47,6 +48,8 @@ final class Saboteur {
             case FLOOD -> flood(producers.get(fault.target()), fault.amount());
             case OUTAGE -> cut(name(fault), hubs);
             case CUT_FROM_HOME -> cut(name(fault), List.of(site(fault).layout().home()));
+            case CUT_WAY_HOME -> cutOneWay(name(fault), site(fault).layout().home());
+            case CUT_WAY_BACK -> cutOneWay(site(fault).layout().home(), name(fault));
             case RESET -> reset(name(fault));
             case KILL_LEADER -> kill(List.of(leader(fault)));
             case PAUSE_LEADER -> pause(leader(fault).machine());
@@ -65,6 +68,7 @@ final class Saboteur {
             case HUB_CLOCK -> skew(hub(fault).machine(), fault.amount());
             case SQUEEZE_HUB_LINK -> slow(hubs.getFirst(), hubs.getLast(), tenth);
             case STARVE_HUB_LINK -> slow(hubs.getFirst(), hubs.getLast(), fault.amount());
+            case CUT_HUB_LINK_ONE_WAY -> cutOneWay(hubs.get(fault.target()), hubs.get(1 - fault.target()));
             case CUT_HUB_LINK -> cut(hubs.getFirst(), List.of(hubs.getLast()));
         };
     }
@@ -75,8 +79,15 @@ final class Saboteur {
     }
 
     private Runnable cut(String one, List<String> others) {
-        others.forEach(other -> network.cut(one, other));
-        return () -> others.forEach(other -> network.mend(one, other));
+        List<Runnable> mends = others.stream()
+                .flatMap(other -> Stream.of(cutOneWay(one, other), cutOneWay(other, one)))
+                .toList();
+        return () -> mends.forEach(Runnable::run);
+    }
+
+    private Runnable cutOneWay(String from, String to) {
+        network.cut(from, to);
+        return () -> network.mend(from, to);
     }
 
     private Runnable reset(String site) {

@@ -18,14 +18,14 @@ public final class Network {
 
     /** Hears of each message as it is sent. */
     public interface Tap {
-        void onSend(String from, String to, byte[] message);
+        void onSend(String from, String to, byte[] message, long now);
     }
 
     private final Timeline timeline;
     private final Map<String, Machine> hubs = new TreeMap<>();
     private final Map<String, Bottleneck> outward = new TreeMap<>();
     private final Map<String, Bottleneck> inward = new TreeMap<>();
-    /** A pair of names, both ways round, for each cut that is in force. */
+    /** From whom and to whom, for each cut that is in force. */
     private final List<List<String>> cuts = new ArrayList<>();
 
     private final List<Socket> sockets = new ArrayList<>();
@@ -52,15 +52,13 @@ public final class Network {
         way(other, one).setRate(bytesPerSecond);
     }
 
-    /** Drops every packet between the two, and tells neither. */
-    public void cut(String one, String other) {
-        cuts.add(List.of(one, other));
-        cuts.add(List.of(other, one));
+    /** Holds back all that goes one way, as a stuck proxy would, and tells neither end. */
+    public void cut(String from, String to) {
+        cuts.add(List.of(from, to));
     }
 
-    public void mend(String one, String other) {
-        cuts.remove(List.of(one, other));
-        cuts.remove(List.of(other, one));
+    public void mend(String from, String to) {
+        cuts.remove(List.of(from, to));
         wake();
     }
 
@@ -112,7 +110,7 @@ public final class Network {
 
     void onSend(String from, String to, byte[] message) {
         timeline.note(Arrays.hashCode(message));
-        tap.onSend(from, to, message);
+        tap.onSend(from, to, message, timeline.now());
     }
 
     private void shakeHands(Socket socket, Machine hub, long waitedMillis) {
@@ -120,7 +118,7 @@ public final class Network {
             return;
         }
         long roundTripMillis = 2 * way(socket.owner().name(), hub.name()).delayMillis();
-        boolean answers = hasPath(socket.owner(), hub);
+        boolean answers = hasPath(socket.owner(), hub) && hasPath(hub, socket.owner());
         if (answers && hub.isRunning()) {
             var accepted = new Socket(this, hub, socket.owner().name(), false);
             sockets.add(accepted);

@@ -1,8 +1,10 @@
 package skycube.lab.sim.world;
 
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
 import skycube.hub.Hub;
 import skycube.site.log.state.Command;
+import skycube.site.log.state.SealPolicy;
 import skycube.site.uplink.Uplink;
 
 /** The places at which a test can come between the product's parts, to plant a bug or to watch. Each does nothing. */
@@ -17,8 +19,13 @@ public interface Seams extends Network.Tap {
         return parts;
     }
 
-    /** What the site's leader writes to the log, given what it meant to and the true time. */
-    default Command command(Command command, long now) {
+    /** A new leader's policy. */
+    default SealPolicy sealing(SealPolicy policy, Now now) {
+        return policy;
+    }
+
+    /** What the site's leader writes to the log, given what it meant to. */
+    default Command command(Command command) {
         return command;
     }
 
@@ -28,5 +35,5 @@ public interface Seams extends Network.Tap {
     }
 
     @Override
-    default void onSend(String from, String to, byte[] message) {}
+    default void onSend(String from, String to, byte[] message, long now) {}
 }

@@ -102,7 +102,7 @@ public final class SimulatedSite {
     }
 
     private Optional<SiteLog.Outcome> commit(Command intended) {
-        Command command = world.seams().command(intended, world.timeline().now());
+        Command command = world.seams().command(intended);
         log.add(command);
         var outcome = committed.apply(command);
         sealPositions.putIfAbsent(committed.sealedBefore(), committed.position());
@@ -120,8 +120,8 @@ public final class SimulatedSite {
         if (reign == null && inTouch.size() > 1 && world.timeline().now() >= electionAt) {
             SimulatedNode winner = inTouch.get(random.nextInt(inTouch.size()));
             winner.lead(++term);
-            reign = new Reign(
-                    winner, new SealPolicy(LATENESS_MILLIS, committed.sealedBefore() == 0, winner.siteTime()));
+            var policy = new SealPolicy(LATENESS_MILLIS, committed.sealedBefore() == 0, winner.siteTime());
+            reign = new Reign(winner, world.seams().sealing(policy, winner.siteTime()));
         }
         if (reign != null) {
             seal(reign, inTouch);

@@ -117,7 +117,7 @@ final class Socket implements Connection {
         return () -> {
             if (receiver.isOpen()) {
                 receiver.receive(finished);
-            } else if (hasPath()) {
+            } else if (network.hasPath(receiver.owner, owner)) {
                 breakAfter(way.delayMillis());
             }
         };
