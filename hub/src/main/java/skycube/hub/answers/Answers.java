@@ -248,12 +248,13 @@ public final class Answers implements Links.Listener {
         evaluate(due.subList(0, Math.min(due.size(), EVALUATIONS_AT_ONCE - evaluating)), now);
     }
 
-    /** An open window that nobody reads is still evaluated if the sites withhold from it, in order to steer them. */
+    /** An open window that nobody reads is still evaluated if the sites withhold from it or could, to steer them. */
     private boolean isNeeded(Question question, Now now) {
         return question.window().end() <= time
                 || question.hasReaders()
                 || question.isSharpened(now)
                 || question.topic().isFollowed(question.window())
+                || !question.topic().plan().listsAll()
                 || ledger.withholds(question.board());
     }
 

@@ -37,8 +37,15 @@ final class StandingOrders {
     }
 
     void add(Steering.Wish wish, Now now) {
-        // The first moments of a window say little about the rest of it.
         Basis basis = byPlan.get(wish.plan());
+        // A site that withholds nothing needs no orders, unless that is only because this plan once wanted everything.
+        if (!wish.withholds()
+                && (basis == null
+                        || !basis.sieves.contains(Sieve.OPEN)
+                        || wish.sieves().contains(Sieve.OPEN))) {
+            return;
+        }
+        // The first moments of a window say little about the rest of it.
         if (basis == null || wish.records() >= basis.records / 3 || now.since(basis.at) > WATCH_MILLIS) {
             byPlan.put(wish.plan(), new Basis(wish.sieves(), wish.records(), now.elapsed()));
         }

@@ -19,12 +19,14 @@ public final class Steering {
     /**
      * @param sieves empty leaves it to the site
      * @param records how many the wish was drawn from, which says how far to trust its sieves
+     * @param withholds whether the site withholds anything now
      */
-    public record Wish(long plan, BoardId board, List<Sieve> sieves, long records, List<Name> watch) {}
+    public record Wish(
+            long plan, BoardId board, List<Sieve> sieves, long records, List<Name> watch, boolean withholds) {}
 
     private Steering() {}
 
-    /** By site, for those that withhold something. */
+    /** By site, for those that have an open window. */
     public static Map<String, Wish> of(BoardId id, Plan plan, Evidence evidence, Result result, Focus focus) {
         var wishes = new TreeMap<String, Wish>();
         var names = new HashMap<String, List<Name>>();
@@ -36,15 +38,12 @@ public final class Steering {
             List<Sieve> sieves = sievesFor(plan, panel, result, focus);
             long records =
                     panel.stream().mapToLong(witness -> totalOf(witness, 0)).sum();
-            var wish = new Wish(
-                    plan.fingerprint(),
-                    id,
-                    sieves,
-                    records,
-                    names.getOrDefault(panel.getFirst().site(), List.of()));
+            List<Name> watch = names.getOrDefault(panel.getFirst().site(), List.of());
             panel.stream()
-                    .filter(witness -> witness.caps() != null && !witness.isComplete())
-                    .forEach(witness -> wishes.put(witness.site(), wish));
+                    .filter(witness -> !witness.isComplete())
+                    .forEach(witness -> wishes.put(
+                            witness.site(),
+                            new Wish(plan.fingerprint(), id, sieves, records, watch, witness.caps() != null)));
         }
         return wishes;
     }
