@@ -6,8 +6,11 @@ import skycube.cube.Now;
 final class Cadence {
     /** Leaves half of the promised 15 s for a failover. */
     private static final long LONGEST_MILLIS = 7_500;
-    /** Just after a slice is sealed, so that the seal goes out at once, and all sites' reports arrive together. */
-    private static final long PHASE_MILLIS = 2_600;
+    /**
+     * Just before a slice ends, at all sites together. A report that spans a window's end needs a block for each side, and
+     * two halves cost far more than a whole and a sliver. The price is that a seal waits some seconds for its report.
+     */
+    private static final long PHASE_MILLIS = 4_850;
 
     private static final long JITTER_MILLIS = 100;
 

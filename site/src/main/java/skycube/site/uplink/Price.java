@@ -6,7 +6,7 @@ import skycube.cube.Partial;
 /** Learns what cells cost on the link, so that a report can be sized before it is coded. */
 final class Price {
     /** A cell under a name that the codec has never seen. */
-    private static final double NEW_CELL_BYTES = 9;
+    private static final double NEW_CELL_BYTES = 8;
 
     /** That price is for a name of up to this length. A longer one may be random, and then costs this much again. */
     private static final int USUAL_NAME_BYTES = 32;
@@ -26,7 +26,8 @@ final class Price {
     void learn(long cells, long bytes) {
         if (cells >= Outbox.FEW_GROUPS) {
             bytesPerCell = Math.max(0.25, (double) bytes / cells);
-            usualCells = cells + cells / 2;
+            // A window's remainder comes but once in many reports, and costs a tenth more if it is cut in two.
+            usualCells = Math.max(cells + cells / 2, usualCells - usualCells / 128);
         }
     }
 

@@ -10,9 +10,9 @@ enum Regime {
     WATCHED,
     /** A few more groups of a sealed window. */
     ASKED,
-    /** The rest of a sealed window, or a large part of it. */
+    /** All the rest of a sealed window. */
     REST,
-    /** A part of the rest, with more to come. */
+    /** One of several parts of the rest. */
     PART_OF_REST;
 
     Lane.Id lane(int view, Span window, int table) {

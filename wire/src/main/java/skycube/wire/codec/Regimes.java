@@ -2,6 +2,7 @@ package skycube.wire.codec;
 
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
@@ -18,6 +19,7 @@ final class Regimes {
 
     private long position = -1;
     private int watched;
+    private @Nullable Span lastCut;
 
     Regime of(Block block, Report report) {
         Status status = report.statuses().stream()
@@ -42,7 +44,12 @@ final class Regimes {
         if (isRefresh && before != null && groups < 4L * watched + MOST_ASKED) {
             return Regime.WATCHED;
         }
-        return groups <= MOST_ASKED ? Regime.ASKED : status.withheld() == null ? Regime.REST : Regime.PART_OF_REST;
+        if (groups <= MOST_ASKED) {
+            return Regime.ASKED;
+        }
+        boolean isAll = status.withheld() == null && !status.window().equals(lastCut);
+        lastCut = isAll ? lastCut : status.window();
+        return isAll ? Regime.REST : Regime.PART_OF_REST;
     }
 
     void onSent(Report report) {
