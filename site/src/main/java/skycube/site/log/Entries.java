@@ -67,6 +67,9 @@ final class Entries {
         if (number != pieces.size()) {
             return List.of();
         }
+        if (isLast && number == 0) {
+            return in.list(in::bytes); // The usual case, without two more copies.
+        }
         pieces.add(in.raw(in.remaining()));
         return isLast ? split(takeParcel()) : List.of();
     }

@@ -120,7 +120,7 @@ final class NodeMain implements SiteLog.Listener {
     }
 
     private String answer(String[] words) {
-        try {
+        try (var _ = words[0].equals("append") ? log.expect() : null) {
             return switch (words[0]) {
                 case "append" -> append(words);
                 case "health" -> log.health().role() + " " + log.health().detail();

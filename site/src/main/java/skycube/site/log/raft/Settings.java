@@ -58,6 +58,8 @@ final class Settings {
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY.getSize() + 8));
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
         Log.setSegmentCacheNumMax(properties, 1);
+        // With the default of 4 MB, twelve times as many bytes reached the disk: see journal/site-log.md.
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf("4KB"));
         Log.setQueueByteLimit(properties, SizeInBytes.valueOf("16MB"));
         Log.setPurgeGap(properties, 1);
         // An entry for each advance of the commit index would double their number, and the gate does its job.
