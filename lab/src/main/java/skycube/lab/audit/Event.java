@@ -18,6 +18,7 @@ import skycube.lab.client.Standing;
     @Type(Event.Begun.class),
     @Type(Event.Seen.class),
     @Type(Event.Sample.class),
+    @Type(Event.Paged.class),
     @Type(Event.Broken.class),
     @Type(Event.Ended.class)
 })
@@ -46,6 +47,9 @@ public sealed interface Event {
 
     /** An open answer, kept to be compared with the truth. */
     record Sample(int query, JsonNode answer) implements Event {}
+
+    /** The first page of an open answer took that long to fetch. */
+    record Paged(long millis) implements Event {}
 
     /** A violation that the recorder found by itself. */
     record Broken(String kind, String evidence) implements Event {}

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +32,8 @@ import skycube.lab.client.Tasks;
 public final class Recorder implements AutoCloseable {
     private static final int PAGE_ROWS = 100;
     private static final int SAMPLE_ROWS = 2_000;
+    private static final int TIMED_PAGE_ROWS = 1_000;
+    private static final long TIMED_PAGE_PAUSE_MILLIS = 200;
     private static final long RECONNECT_MILLIS = 250;
 
     private final List<Api> hubs;
@@ -54,6 +57,7 @@ public final class Recorder implements AutoCloseable {
             }
         }
         tasks.start(() -> sample(sampleEvery));
+        hubs.forEach(hub -> tasks.start(() -> timePages(hub)));
     }
 
     @Override
@@ -83,6 +87,21 @@ public final class Recorder implements AutoCloseable {
                 }
                 add(new Event.Sample(seen.query(), answer));
             }
+        }
+    }
+
+    /** Asks for the newest window of each query in turn, as an operator who opens it would. */
+    private void timePages(Api hub) throws IOException, InterruptedException {
+        for (int turn = 0; !queries.isEmpty(); turn++) {
+            Thread.sleep(TIMED_PAGE_PAUSE_MILLIS);
+            Standing query = queries.get(turn % queries.size());
+            long millis = System.currentTimeMillis();
+            try (InputStream page = hub.open(query.path(millis - millis % query.slideMillis(), TIMED_PAGE_ROWS))) {
+                page.readAllBytes();
+            } catch (IOException downOrBeforeItsFirstWindow) {
+                continue;
+            }
+            add(new Event.Paged(System.currentTimeMillis() - millis));
         }
     }
 

@@ -30,6 +30,7 @@ public final class Timing {
     private final Findings findings;
     private final Histogram freshness = new Histogram(3);
     private final Histogram finalLag = new Histogram(3);
+    private final Histogram firstPages = new Histogram(3);
     private final Map<Track, Progress> tracks = new HashMap<>();
     private final Map<Span, List<List<Receipt>>> receiptsByWindow = new HashMap<>();
     private final SortedMap<Long, Second> seconds = new TreeMap<>();
@@ -80,6 +81,7 @@ public final class Timing {
                 case Event.Seen seen -> onSeen(seen);
                 case Event.Broken(String kind, String evidence) -> findings.violation(kind, evidence);
                 case Event.Ended(long millis) -> lastMillis = millis;
+                case Event.Paged(long millis) -> firstPages.recordValue(millis);
                 case Event.Sample _ -> {}
             }
         });
@@ -93,6 +95,7 @@ public final class Timing {
     public void print(PrintStream out) {
         print(out, "freshness", freshness);
         print(out, "window's end to final", finalLag);
+        print(out, "first page", firstPages);
         if (!faults.isEmpty()) {
             out.printf(
                     "%-44s %,14d%n",

@@ -53,35 +53,22 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private Workload workload = new Workload();
 
+    private final Findings findings = new Findings();
+
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         Path out = Folders.fresh(named, "skycube-bench");
         Topology topology = Blueprint.local(sites).write(out.resolve(Cluster.TOPOLOGY));
         workload.faults(topology);
         Launcher launcher = workload.sized(project == null ? Launcher.ofThisBuild() : Launcher.of(project));
-        var findings = new Findings();
         try (var cluster =
                 new Cluster(out.resolve(Cluster.TOPOLOGY), launcher, out.resolve("data"), out.resolve("logs"))) {
-            Clients clients = cluster.clients();
-            cluster.startOn(_ -> true, workload.links(clients));
-            cluster.awaitHealthy();
-            long startMillis = run(cluster, out, findings);
-            System.err.println("Auditing ...");
-            List<Standing> queries = Standing.list(clients.hubs().getFirst());
-            new Audit(
-                            clients,
-                            workload.followed(clients, queries),
-                            workload.auditedSpan(startMillis),
-                            Duration.ZERO,
-                            out,
-                            findings)
-                    .whole(out);
+            long startMillis = run(cluster, out);
             var figures = new Figures(topology, workload, startMillis, out, findings);
             figures.print(System.out);
-            printPlain(clients, queries, workload.steadySpan(startMillis), figures, out);
             figures.writeSeconds(out);
-            if (peer != null) {
-                runPeer(peer, clients, workload.span(startMillis), out.resolve("data/records.ndjson"));
+            if (!workload.isLight()) {
+                auditAndCompare(cluster.clients(), startMillis, figures, out);
             }
         } finally {
             Folders.delete(out.resolve("data"));
@@ -90,16 +77,34 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
     }
 
     /** Returns when the traffic started. */
-    private long run(Cluster cluster, Path out, Findings findings) throws IOException, InterruptedException {
-        try (var observer = new Observer(cluster.clients(), workload, out)) {
-            long startMillis = Workload.nextStartMillis();
-            System.err.printf("Traffic starts at %s. Files go to %s.%n", Instant.ofEpochMilli(startMillis), out);
-            try (var share = new Share(cluster, workload, startMillis, out)) {
-                share.run();
+    private long run(Cluster cluster, Path out) throws IOException, InterruptedException {
+        try (var share = new Share(cluster, workload, out)) {
+            share.start(_ -> true);
+            try (var observer = new Observer(cluster.clients(), workload, out)) {
+                long startMillis = Workload.nextStartMillis();
+                System.err.printf("Traffic starts at %s. Files go to %s.%n", Instant.ofEpochMilli(startMillis), out);
+                share.run(startMillis);
                 observer.awaitEnd(startMillis, findings);
+                cluster.crashes().forEach(crash -> findings.violation("crash", crash));
+                return startMillis;
             }
-            cluster.crashes().forEach(crash -> findings.violation("crash", crash));
-            return startMillis;
+        }
+    }
+
+    private void auditAndCompare(Clients clients, long startMillis, Figures figures, Path out)
+            throws IOException, SQLException, InterruptedException {
+        List<Standing> queries = Standing.list(clients.hubs().getFirst());
+        new Audit(
+                        clients,
+                        workload.followed(clients, queries),
+                        workload.auditedSpan(startMillis),
+                        Duration.ZERO,
+                        out,
+                        findings)
+                .whole(out);
+        printPlain(clients, queries, workload.steadySpan(startMillis), figures, out);
+        if (peer != null) {
+            runPeer(peer, clients, workload.span(startMillis), out.resolve("data/records.ndjson"));
         }
     }
 

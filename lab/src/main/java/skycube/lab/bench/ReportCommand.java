@@ -31,7 +31,9 @@ public final class ReportCommand implements Subcommand, Callable<Integer> {
         var figures = new Figures(topology, run.workload, run.startMillis, run.out, findings);
         figures.print(System.out);
         figures.writeSeconds(run.out);
-        Audit.merge(topology.schema(), run.out, run.scratch, findings);
+        if (!run.workload.isLight()) {
+            Audit.merge(topology.schema(), run.out, run.scratch, findings);
+        }
         return findings.print(System.out);
     }
 }

@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import skycube.app.topology.Topology;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Span;
 import skycube.lab.client.Api;
 import skycube.lab.client.Clients;
 import skycube.lab.client.LineFile;
@@ -14,8 +16,10 @@ import skycube.lab.client.Wait;
 import skycube.lab.cluster.Cluster;
 import skycube.lab.cluster.Member;
 import skycube.lab.cluster.NodeProcess;
+import skycube.lab.light.LightSites;
 import skycube.lab.load.Feed;
 import skycube.lab.load.Load;
+import skycube.lab.load.TrafficOptions;
 import skycube.lab.shaper.Link;
 
 /** One machine's part in a run: for each site or hub whose link is here, its traffic, its faults and its meter. */
@@ -24,53 +28,61 @@ public final class Share implements AutoCloseable {
     private final Tasks faults = new Tasks();
     private final List<Load> loads = new ArrayList<>();
     private final Cluster cluster;
+    private final Clients clients;
     private final Workload workload;
-    private final long startMillis;
     private final Path out;
+    private @Nullable LightSites lightSites;
 
-    public Share(Cluster cluster, Workload workload, long startMillis, Path out) {
+    public Share(Cluster cluster, Workload workload, Path out) {
         this.cluster = cluster;
         this.workload = workload;
-        this.startMillis = startMillis;
         this.out = out;
+        clients = cluster.clients();
     }
 
-    /** Sends the traffic of the sites here, and returns when it is all saved and every fault has ended. */
-    public void run() throws IOException, InterruptedException {
-        Clients clients = cluster.clients();
-        for (String member : cluster.links().keySet()) {
-            if (clients.hubNames().contains(member)) {
-                attend(member, Optional.empty());
-            } else {
-                loads.add(workload.traffic().load(clients, member, out));
-                attend(
-                        member,
-                        Optional.of(loads.getLast()
-                                .start(startMillis, workload.span(startMillis).end())));
-            }
+    /** Starts what the topology puts on those hosts, and returns when it can serve. */
+    public void start(Predicate<String> hosts) throws IOException, InterruptedException {
+        if (workload.isLight()) {
+            cluster.startLinksAndHubsOn(hosts, workload.links(clients));
+            startLightSites();
+        } else {
+            cluster.startOn(hosts, workload.links(clients));
         }
-        long deadlineMillis =
-                workload.span(startMillis).end() + workload.settling().toMillis();
+        cluster.awaitHealthy();
+    }
+
+    public List<String> sites() {
+        return clients.siteNames().stream().filter(cluster.links()::containsKey).toList();
+    }
+
+    /** Feeds the sites here from that time on, and returns when all is saved and every fault has ended. */
+    public void run(long startMillis) throws IOException, InterruptedException {
+        Span span = workload.span(startMillis);
+        for (String member : cluster.links().keySet()) {
+            Optional<Feed> feed =
+                    clients.hubNames().contains(member) ? Optional.empty() : Optional.of(feed(member, span));
+            var victim = new Member(cluster, member, feed);
+            workload.faults(clients.topology()).stream()
+                    .filter(fault -> fault.hits(member, feed.isEmpty()))
+                    .forEach(fault -> faults.start(() -> fault.inflict(victim, startMillis)));
+            meters.start(() -> meter(member, feed, startMillis));
+        }
         for (Load load : loads) {
-            load.join(deadlineMillis);
+            load.join(span.end() + workload.settling().toMillis());
             load.close();
         }
         faults.join();
     }
 
-    /** Begins to meter a member and to do its faults to it. */
-    public void attend(String member, Optional<? extends Feed> feed) {
-        var victim = new Member(cluster, member, feed);
-        Topology topology = cluster.clients().topology();
-        workload.faults(topology).stream()
-                .filter(fault -> fault.hits(member, topology.layout().hubs().contains(member)))
-                .forEach(fault -> faults.start(() -> fault.inflict(victim, startMillis)));
-        meters.start(() -> meter(member, feed));
+    /** Completes the meters' files. */
+    public void stopMeters() throws IOException {
+        meters.close();
     }
 
     @Override
     public void close() throws IOException {
-        try (meters;
+        try (var _ = lightSites;
+                meters;
                 faults) {
             for (Load load : loads) {
                 load.close();
@@ -78,7 +90,26 @@ public final class Share implements AutoCloseable {
         }
     }
 
-    private void meter(String member, Optional<? extends Feed> feed) throws IOException, InterruptedException {
+    private void startLightSites() {
+        if (!sites().isEmpty()) {
+            TrafficOptions traffic = workload.traffic();
+            lightSites = new LightSites(
+                    clients.topology(), traffic.profile(), (int) traffic.rate(), workload.queries(clients));
+            for (String site : sites()) {
+                lightSites.start(clients.topology().site(site), cluster.data());
+            }
+        }
+    }
+
+    private Feed feed(String site, Span span) throws IOException {
+        if (lightSites != null) {
+            return lightSites.play(site, span, out);
+        }
+        loads.add(workload.traffic().load(clients, site, out));
+        return loads.getLast().start(span.start(), span.end());
+    }
+
+    private void meter(String member, Optional<Feed> feed, long startMillis) throws IOException, InterruptedException {
         Link link = cluster.link(member);
         List<NodeProcess> nodes = cluster.nodesOf(member);
         try (var file = new LineFile(out.resolve(member + Reading.SUFFIX))) {

@@ -47,11 +47,11 @@ public final class ShareCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         var findings = new Findings();
-        try (var cluster =
-                new Cluster(run.topology, run.workload.sized(Launcher.ofThisBuild()), data, data.resolve("logs"))) {
-            cluster.startOn(host::equals, run.workload.links(cluster.clients()));
+        try (var cluster = new Cluster(
+                        run.topology, run.workload.sized(Launcher.ofThisBuild()), data, data.resolve("logs"));
+                var share = new Share(cluster, run.workload, run.out)) {
             try (var tasks = new Tasks()) {
-                tasks.start(() -> serve(cluster, findings));
+                tasks.start(() -> serve(share, cluster.clients(), findings));
                 if (observes) {
                     tasks.start(() -> observe(cluster.clients(), findings));
                 }
@@ -68,26 +68,26 @@ public final class ShareCommand implements Subcommand, Callable<Integer> {
         return 0;
     }
 
-    private void serve(Cluster cluster, Findings findings) throws IOException, SQLException, InterruptedException {
-        Clients clients = cluster.clients();
-        try (var share = new Share(cluster, run.workload, run.startMillis, run.out)) {
-            cluster.awaitHealthy();
-            System.out.println("The nodes here are healthy, " + (run.startMillis - System.currentTimeMillis()) / 1000
-                    + " s before the start.");
-            share.run();
-            Wait.until(run.workload.span(run.startMillis).end() + QUIET_MILLIS);
+    private void serve(Share share, Clients clients, Findings findings)
+            throws IOException, SQLException, InterruptedException {
+        share.start(host::equals);
+        announce("The nodes here are healthy");
+        share.run(run.startMillis);
+        Wait.until(run.workload.span(run.startMillis).end() + QUIET_MILLIS);
+        share.stopMeters();
+        for (String site : run.workload.isLight() ? List.<String>of() : share.sites()) {
+            audit(clients, findings).reduce(site, run.out);
         }
-        for (String site : cluster.links().keySet()) {
-            if (clients.siteNames().contains(site)) {
-                audit(clients, findings).reduce(site, run.out);
-            }
-        }
+    }
+
+    private void announce(String readiness) {
+        System.out.printf(
+                "%s, %d s before the start.%n", readiness, (run.startMillis - System.currentTimeMillis()) / 1000);
     }
 
     private void observe(Clients clients, Findings findings) throws IOException, SQLException, InterruptedException {
         try (var observer = new Observer(clients, run.workload, run.out)) {
-            System.out.println("The queries are registered, " + (run.startMillis - System.currentTimeMillis()) / 1000
-                    + " s before the start.");
+            announce("The queries are registered");
             observer.awaitEnd(run.startMillis, findings);
         }
         audit(clients, findings).claims(run.out);

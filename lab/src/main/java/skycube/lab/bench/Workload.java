@@ -84,6 +84,15 @@ public final class Workload {
     @Option(names = "--fault", paramLabel = "FAULT", description = Fault.HELP)
     private List<String> faults = new ArrayList<>();
 
+    @Option(
+            names = "--light",
+            description = "Load the hubs with light sites, which have no processes and no records to audit.")
+    private boolean isLight;
+
+    public boolean isLight() {
+        return isLight;
+    }
+
     public TrafficOptions traffic() {
         return traffic;
     }

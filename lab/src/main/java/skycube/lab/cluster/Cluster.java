@@ -73,17 +73,8 @@ public final class Cluster implements AutoCloseable {
      * @param newLink makes the link of a site or a hub, by its name
      */
     public void startOn(Predicate<String> hosts, Function<String, Link> newLink) throws IOException {
-        Topology topology = clients().topology();
-        for (Topology.Hub hub : topology.hubs()) {
-            if (hosts.test(hub.http().host())) {
-                shape(hub.name(), hub.via(), newLink);
-                node(hub.name()).start();
-            }
-        }
-        for (Topology.Site site : topology.sites()) {
-            if (hosts.test(site.nodes().getFirst().http().host())) {
-                shape(site.name(), site.via(), newLink);
-            }
+        startLinksAndHubsOn(hosts, newLink);
+        for (Topology.Site site : clients().topology().sites()) {
             for (Topology.SiteNode node : site.nodes()) {
                 if (hosts.test(node.http().host())) {
                     node(node.name()).start();
@@ -92,16 +83,24 @@ public final class Cluster implements AutoCloseable {
         }
     }
 
-    /** Gives a site or a hub its link, unless it has one. */
-    public void shape(String member, Map<String, Address> via, Function<String, Link> newLink) throws IOException {
-        if (!links.containsKey(member)) {
-            Link link = links.computeIfAbsent(member, newLink);
-            for (var route : via.entrySet()) {
-                link.route(
-                        route.getValue().resolve(),
-                        clients().topology().hub(route.getKey()).link().resolve());
+    /** The same, without the site nodes. A site's link is on the host of its first node. */
+    public void startLinksAndHubsOn(Predicate<String> hosts, Function<String, Link> newLink) throws IOException {
+        Topology topology = clients().topology();
+        for (Topology.Hub hub : topology.hubs()) {
+            if (hosts.test(hub.http().host())) {
+                shape(topology, hub.name(), hub.via(), newLink);
+                node(hub.name()).start();
             }
         }
+        for (Topology.Site site : topology.sites()) {
+            if (hosts.test(site.nodes().getFirst().http().host())) {
+                shape(topology, site.name(), site.via(), newLink);
+            }
+        }
+    }
+
+    public Path data() {
+        return data;
     }
 
     /** A hub or a site node, started or not. */
@@ -179,6 +178,18 @@ public final class Cluster implements AutoCloseable {
         nodes.values().forEach(NodeProcess::kill);
         for (Link link : links.values()) {
             link.close();
+        }
+    }
+
+    private void shape(Topology topology, String member, Map<String, Address> via, Function<String, Link> newLink)
+            throws IOException {
+        if (!links.containsKey(member)) {
+            Link link = links.computeIfAbsent(member, newLink);
+            for (var route : via.entrySet()) {
+                link.route(
+                        route.getValue().resolve(),
+                        topology.hub(route.getKey()).link().resolve());
+            }
         }
     }
 }

@@ -1,8 +1,12 @@
 package skycube.lab.light;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,8 +21,13 @@ import skycube.app.security.Identity;
 import skycube.app.topology.Topology;
 import skycube.cube.Demand;
 import skycube.cube.Place;
+import skycube.cube.Span;
 import skycube.cube.aggregate.Binding;
 import skycube.hub.Demands;
+import skycube.lab.load.Feed;
+import skycube.lab.load.Receipt;
+import skycube.lab.load.ReceiptFile;
+import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Query;
 import skycube.site.CatalogKeeper;
 import skycube.site.uplink.Uplink;
@@ -28,8 +37,8 @@ import skycube.wire.Definition;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 
-/** The uplinks of all a topology's sites, each on its own thread as in a real leader, with what they can share. */
-final class LightSites implements AutoCloseable {
+/** The uplinks of some of a topology's sites, each on its own thread as in a real leader, with what they can share. */
+public final class LightSites implements AutoCloseable {
     private static final long UPLINK_MEMORY_BYTES = 256 << 20;
 
     private final Topology topology;
@@ -39,13 +48,12 @@ final class LightSites implements AutoCloseable {
     private final Map<Definition, Optional<Demand>> demands = new ConcurrentHashMap<>();
     private final List<LinkLoop> loops = new ArrayList<>();
 
-    LightSites(Topology topology, Reel reel) {
-        this.topology = topology;
-        this.reel = reel;
-    }
+    private final Map<String, LightCube> cubes = new HashMap<>();
 
-    /** Totals the reel for these queries ahead of time, so that no uplink waits for it. */
-    void prepare(List<Query> queries) {
+    /** Totals the traffic for these queries ahead of time, which takes seconds, so that no uplink waits for it. */
+    public LightSites(Topology topology, Profile profile, int recordsPerSecond, List<Query> queries) {
+        this.topology = topology;
+        reel = new Reel(profile, recordsPerSecond);
         reel.prepare(queries.stream()
                 .map(query -> plan(query.sql()))
                 .distinct()
@@ -57,7 +65,7 @@ final class LightSites implements AutoCloseable {
     }
 
     /** Starts a site's uplink under the name of its first node. */
-    LightCube start(Topology.Site site, Path data) {
+    public void start(Topology.Site site, Path data) {
         String name = site.nodes().getFirst().name();
         Place place = site.layout().place();
         var cube = new LightCube(reel, place, loader);
@@ -75,6 +83,17 @@ final class LightSites implements AutoCloseable {
                 FrameCodec.STANDARD,
                 new SecureRandom(),
                 UPLINK_MEMORY_BYTES)));
+        cubes.put(site.name(), cube);
+    }
+
+    /** Gives a started site records in a span that lies ahead, and writes the receipts that they will earn. */
+    public Feed play(String site, Span span, Path folder) throws IOException {
+        LightCube cube = requireNonNull(cubes.get(site));
+        try (var file = new ReceiptFile(folder.resolve(site + ReceiptFile.SUFFIX))) {
+            for (Receipt receipt : cube.play(span)) {
+                file.add(receipt);
+            }
+        }
         return cube;
     }
 
