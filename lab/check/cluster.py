@@ -32,7 +32,7 @@ def reserve_ports():
 
 
 class Cluster:
-    def __init__(self, launcher, folder, amend_topology):
+    def __init__(self, launcher, folder):
         self.launcher = launcher
         self.folder = folder
         self.processes = {}
@@ -42,13 +42,15 @@ class Cluster:
         self.inner = {name: next(self.free_ports) for name in self.names}
         self.lines = {**{site: Line(DELAYS[site]) for site in REGIONS}, **{hub: Line(0.03) for hub in HUBS}}
         self.ways = {}
-        topology = self.topology()
-        amend_topology(topology)
-        (folder / "topology.json").write_text(json.dumps(topology, indent=1))
+        self.topology = self.draw_topology()
+        self.write_topology()
         subprocess.run([launcher, "init", "--topology", folder / "topology.json"], check=True, capture_output=True)
         self.web = Web(self.http, folder / "secrets")
 
-    def topology(self):
+    def write_topology(self):
+        (self.folder / "topology.json").write_text(json.dumps(self.topology, indent=1))
+
+    def draw_topology(self):
         def node(name, inner):
             return {"name": name, "http": f"127.0.0.1:{self.http[name]}", inner: f"127.0.0.1:{self.inner[name]}"}
 

@@ -44,7 +44,7 @@ def judge_deadlines(ledger, timeline, subject, reply, answer, check, note_worst)
     if reply.sent < subject.acknowledged + FRESH:
         return
     is_calm = timeline.free_since(reply) == timeline.record.began
-    for site in query.sites:
+    for site in timeline.record.sites_owing(query, answer):
         entry = answer["sites"].get(site, {"through": -1, "complete": False})
         owed_since = timeline.owed_since([site], reply)
         waits = [reply.sent - got for position, got, _ in ledger.batches_in(site, answer["window"]["start"], end)
@@ -59,7 +59,7 @@ def judge_deadlines(ledger, timeline, subject, reply, answer, check, note_worst)
                   lambda: f"{site} lacks a batch saved {wait} ms ago, with refresh {query.refresh} s")
         if timeline.is_cut_off(site, reply) and not entry["complete"]:
             check("missing", site in answer["missing"], lambda: f"{site} is cut off, but not missing")
-    if is_calm:
+    if is_calm and not timeline.record.retired:  # that run sets a lateness too, which delays finals
         wait = 0 if answer["final"] else reply.sent - max(end, subject.acknowledged)
         note_worst("wait for a final without faults", wait)
         check("final-soon", wait <= FINAL, lambda: f"not final after {wait} ms: {answer['sites']}")

@@ -31,7 +31,7 @@ def is_true_of(row, truth, names):
                else is_same(row[name], truth[name]) for name in names)
 
 
-def judge_coverage(ledger, query, answer, check):
+def judge_coverage(record, ledger, query, answer, check):
     sites, window = answer["sites"], answer["window"]
     for site, entry in sites.items():
         batches = ledger.batches_in(site, window["start"], window["end"])
@@ -42,9 +42,12 @@ def judge_coverage(ledger, query, answer, check):
         check("late-count", entry.get("late", 0) == late, lambda: f"{site} {entry}, but {late} were late")
     if answer["is_from_hub"]:
         complete = {site for site, entry in sites.items() if entry["complete"]}
-        check("every-site-named", {*sites, *answer["missing"]} == set(query.sites) and not complete & {*answer["missing"]},
+        owing, written_off = record.sites_owing(query, answer), set(answer.get("written_off", ()))
+        check("every-site-named", {*sites, *answer["missing"]} - written_off == owing and not complete & {*answer["missing"]},
               lambda: f"sites {sites}, missing {answer['missing']}")
-        check("final-means", answer["final"] == (answer["exact"] and complete >= set(query.sites)),
+        for site in written_off:
+            check("written-off", window["end"] > record.written_off.get(site, math.inf), lambda: f"{site} is written off")
+        check("final-means", answer["final"] == (answer["exact"] and complete >= owing),
               lambda: f"final {answer['final']}, exact {answer['exact']}, sites {sites}")
 
 

@@ -4,6 +4,7 @@ import gzip
 import queue
 import random
 import time
+from dataclasses import dataclass
 
 import traffic
 from cluster import nodes_of
@@ -13,15 +14,25 @@ from record import Batch, now
 BATCH_MILLIS = 400
 
 
+@dataclass(frozen=True)
+class Habits:
+    is_unruly: bool = False  # also sends bad lines, and records from the past and the future
+    first_node: str = None
+    patience_seconds: int = 4
+    pause_millis: int = BATCH_MILLIS
+    lag_millis: int = 0
+
+
 class Producer:
-    def __init__(self, web, record, site, name, shape, rate, is_unruly=False):
-        """An unruly producer also sends bad lines, and records from the past and the future."""
+    def __init__(self, web, record, site, name, shape, rate, habits):
         self.web, self.record, self.site, self.name = web, record, site, name
-        self.shape, self.rate, self.is_unruly = shape, rate, is_unruly
+        self.shape, self.rate, self.habits = shape, rate, habits
         self.chance = random.Random(f"{record.seed} {site} {name}")
         self.whims = random.Random(self.chance.random())
         self.backlog = queue.Queue()
         self.turn = self.chance.randrange(3)
+        if habits.first_node:
+            self.turn = nodes_of(site).index(habits.first_node)
         self.serial = self.sequence = 0
         self.is_running = True
         spawn(self.produce)
@@ -29,8 +40,8 @@ class Producer:
 
     def produce(self):
         while self.is_running:
-            due = now() + BATCH_MILLIS
-            self.backlog.put(self.next_batch(now()))
+            due = now() + self.habits.pause_millis
+            self.backlog.put(self.next_batch(now() - self.habits.lag_millis))
             time.sleep(max(0, due - now()) / 1000)
         self.backlog.put(None)
 
@@ -41,7 +52,7 @@ class Producer:
         for _ in range(self.rate * BATCH_MILLIS // 1000):
             self.serial += 1
             ts = made - self.chance.randrange(BATCH_MILLIS)
-            if self.is_unruly and self.chance.random() < 0.15:
+            if self.habits.is_unruly and self.chance.random() < 0.15:
                 ts = traffic.stray_time(self.chance, ts)
             batch.records.append(traffic.record_of(self.shape, self.chance, self.site, ts, self.serial))
             lines.append(traffic.line_of(batch.records[-1], self.chance))
@@ -51,7 +62,7 @@ class Producer:
         return batch, ("\n".join(lines) + self.chance.choice(("", "\n"))).encode()
 
     def bad_lines_due(self):
-        return self.chance.choices((0, 1, 120), (950, 49, 1))[0] if self.is_unruly else 0
+        return self.chance.choices((0, 1, 120), (950, 49, 1))[0] if self.habits.is_unruly else 0
 
     def send_backlog(self):
         while item := self.backlog.get():
@@ -80,6 +91,7 @@ class Producer:
     def post(self, sequence, body):
         headers = {"Content-Type": "application/x-ndjson", "Skycube-Producer": self.name,
                    "Skycube-Sequence": str(sequence)}
-        if self.is_unruly:
+        if self.habits.is_unruly:
             body, headers["Content-Encoding"] = gzip.compress(body, 1, mtime=0), "gzip"
-        return self.web.call(nodes_of(self.site)[self.turn % 3], "POST", "/v1/records", body, headers, "ingest", 4)
+        node = nodes_of(self.site)[self.turn % 3]
+        return self.web.call(node, "POST", "/v1/records", body, headers, "ingest", self.habits.patience_seconds)

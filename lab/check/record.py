@@ -103,12 +103,18 @@ class Record:
     exports: list = field(default_factory=list)  # (site, from, to, reply)
     spells: list = field(default_factory=list)
     disk_changes: list = field(default_factory=list)  # (node, time)
+    retired: dict = field(default_factory=dict)  # site -> its `until`
+    written_off: dict = field(default_factory=dict)  # site -> from when
     expectations: list = field(default_factory=list)  # (promise, held, evidence)
 
     def expect(self, promise, held, evidence):
         """For promises that one exchange settles on the spot."""
         self.expectations.append((promise, bool(held), f"{self.clock(now())} {evidence}"))
         return held
+
+    def sites_owing(self, query, answer):
+        return {site for site in query.sites if answer["window"]["start"] < self.retired.get(site, math.inf)
+                and site not in answer.get("written_off", ())}
 
     def clock(self, millis):
         return f"t={(millis - self.began) / 1000:.1f}s"

@@ -221,5 +221,64 @@ def storm(world):
     world.together(*map(at_nodes, REGIONS), *map(at_links, REGIONS), at_hubs, at_catalog)
 
 
-SCENARIOS = {each.__name__: each for each in
-             (storm, partitions, hubs, leaders, disks, amnesia, flooded, starved, calm)}
+def newcomers(world):
+    """Producers that the site has never heard of, or not for a while, begin at a node that has just stalled."""
+    world.begin(skewed(1.0), 6)
+    sleep(30)
+
+    def stall(site, place):
+        for number in range(2):
+            victim = world.cluster.ranked(site)[place]
+            with world.faults.paused(victim):
+                world.produce(site, f"new-{number}", flat, 20, first_node=victim, patience_seconds=9, pause_millis=17_000)
+                sleep(12)
+            sleep(6)
+
+    world.together(lambda: stall("ams", 1), lambda: stall("lis", 0), lambda: stall("osa", 2))
+
+
+def years(world):
+    """Records are kept for only 20 s through a longer cut. One site buffers, one retires, one is written off."""
+    record, faults = world.record, world.faults
+    record.retired["lis"] = now() // 5000 * 5000 + 65_000
+    ams, lis, _ = world.cluster.topology["sites"]
+    ams["lateness"], lis["until"] = "12s", record.retired["lis"]
+    world.cluster.topology["retention"] = {"records": "20s"}
+    world.begin(skewed(1.2), 12)
+    world.produce("ams", "buffering", flat, 50, lag_millis=11_000)
+    sleep(5)
+    with faults.cut("ams"), faults.killed("west"):
+        sleep(max(0, record.retired["lis"] - now()) / 1000 - 3)
+        for producer in world.producers:
+            producer.is_running &= producer.site != "lis"
+        sleep(20)
+    with faults.cut("osa"):
+        sleep(10)
+        record.written_off["osa"] = now() // 5000 * 5000 - 20_000
+        reply = world.web.insist("west", "POST", "/v1/sites/osa/write-off", {"from": record.written_off["osa"]})
+        record.expect("written-off", reply.status < 300, reply.text)
+        sleep(10)
+    sleep(10)
+
+
+def outage(world):
+    """A site is cut off for the full 30 minutes, loses nodes and a disk meanwhile, and returns on a tenth of its link."""
+    world.begin(skewed(1.0), [], rate=100)
+    faults = world.faults
+    for name in ("top-bytes", "domains-bounded", "percentiles", "bottom"):
+        world.register(name, replace(QUERIES[name], window=60, slide=None), "east")
+    sleep(10)
+    with faults.squeezed("osa"):
+        with faults.cut("osa"):
+            back = now() + 1_800_000
+            for disk in (None, faults.flip_bits, faults.wipe):
+                sleep(480)
+                with faults.killed(world.cluster.ranked("osa")[0], disk=disk), faults.killed("east", disk=disk):
+                    sleep(5)
+            world.register("during", replace(QUERIES["top-by-site"], window=120, slide=60), "west", since=world.record.began)
+            sleep((back - now()) / 1000)
+        sleep(45)
+
+
+USUAL = (storm, partitions, flooded, years, hubs, leaders, disks, amnesia, starved, newcomers, calm)
+SCENARIOS = {each.__name__: each for each in (*USUAL, outage)}

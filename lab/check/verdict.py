@@ -79,7 +79,7 @@ class Court:
     def hear_answer(self, subject, reading, check, findings):
         reply, answer = reading.pages[0], joined(reading, check)
         answer["read_as"] = f"{self.record.clock(reply.got)} at {reply.node}"
-        judge_coverage(self.ledger, subject.query, answer, check)
+        judge_coverage(self.record, self.ledger, subject.query, answer, check)
         truth = judge_rows(self.oracle, subject.query, answer, check)
         if reading.client.startswith("poll"):
             judge_deadlines(self.ledger, self.timeline, subject, reply, answer, check, findings.note_worst)

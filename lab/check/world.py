@@ -7,7 +7,7 @@ from urllib.parse import quote
 from cluster import nodes_of
 from faults import Faults
 from links import spawn
-from producer import Producer
+from producer import Habits, Producer
 from queries import QUERIES
 from readers import Readers
 from record import HUBS, REGIONS, Subject, now
@@ -26,6 +26,7 @@ class World:
 
     def begin(self, shape, queries=14, rate=300):
         """`queries` is a list of names, or how many to draw."""
+        self.cluster.write_topology()
         for name in self.chance.sample(self.cluster.names, len(self.cluster.names)):
             self.cluster.start(name)
         if not self.cluster.await_healthy(self.cluster.names, 120):
@@ -40,8 +41,8 @@ class World:
             self.register(name, QUERIES[name], self.chance.choice(HUBS))
         spawn(self.readers.look_back)
 
-    def produce(self, site, name, shape, rate, is_unruly=False):
-        self.producers.append(Producer(self.web, self.record, site, name, shape, rate, is_unruly))
+    def produce(self, site, name, shape, rate, **habits):
+        self.producers.append(Producer(self.web, self.record, site, name, shape, rate, Habits(**habits)))
         return self.producers[-1]
 
     def supervise(self):
@@ -115,6 +116,9 @@ class World:
         began = self.record.began // 5000 * 5000
         for site in REGIONS:
             spans = [(node, began - 300_000, began + 3_600_000) for node in nodes_of(site)]
-            for node, start, end in [*spans, (f"{site}-1", began + 15_000, began + 25_000)]:
+            spans.append((f"{site}-1", began + 15_000, began + 25_000))
+            if "retention" in self.cluster.topology:
+                spans = [(node, now() // 5000 * 5000 - 10_000, end) for node, _, end in spans[:3]]
+            for node, start, end in spans:
                 reply = self.web.insist(node, "GET", f"/v1/records?from={start}&to={end}", seconds=10)
                 self.record.exports.append((site, start, end, reply))
