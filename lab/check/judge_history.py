@@ -2,7 +2,8 @@
 
 import re
 
-from judge_truth import bounds_of, is_same, is_within, key_of
+from judge_truth import bounds_of, is_same, is_within
+from oracle import key_of
 
 ONLY_GROWS = re.compile(r"(count|sum)\([^)]*\)( FILTER \([^)]*\))?")
 
@@ -48,6 +49,8 @@ def coverage_of(answer):
 
 
 def judge_step(promise, query, earlier, later, check):
+    if set(later.get("written_off", ())) > set(earlier.get("written_off", ())) and not earlier["final"]:
+        return  # A write-off takes the site out of windows that were waiting for it.
     fault = regress_in_coverage(earlier, later) or regress_in_rows(query, earlier, later)
     check(promise, not fault, lambda: f"{fault}; {earlier['read_as']} {earlier['sites']}, then {later['sites']}")
 

@@ -2,11 +2,8 @@
 
 import functools
 import math
-from fractions import Fraction
 
-
-def key_of(row, keys):
-    return tuple(row[key] for key in keys)
+from oracle import key_of
 
 
 def is_same(one, other):
@@ -53,12 +50,11 @@ def judge_coverage(record, ledger, query, answer, check):
 
 def judge_rows(oracle, query, answer, check):
     """Returns the truth."""
-    groups = oracle.groups(query, answer)
-    truth = [group for group in groups if group["_passes"]][:query.limit]
+    truth = oracle.truth(query, answer)
     if answer["exact"]:
-        judge_exact(query, answer, truth, check)
+        judge_exact(query, answer, truth.belonging.values(), check)
     else:
-        judge_degraded(query, answer, groups, truth, oracle.empty_group(query), check)
+        judge_degraded(query, answer, truth, oracle.empty_group(query), check)
     judge_rollups(oracle, query, answer, check)
     return truth
 
@@ -71,10 +67,8 @@ def judge_exact(query, answer, truth, check):
           lambda: f"{answer['row_count']} rows for {len(truth)}; (row, truth) = {wrong}; {answer['sites']}")
 
 
-def judge_degraded(query, answer, groups, truth, empty, check):
-    rows = answer["rows"]
-    by_key = {key_of(group, query.keys): group for group in groups}
-    belonging = {key_of(group, query.keys) for group in truth}
+def judge_degraded(query, answer, truth, empty, check):
+    rows, by_key, belonging = answer["rows"], truth.groups, truth.belonging
     listed = {key_of(row, query.keys) for row in rows}
     wrong = next((row for row in rows if not is_true_of(row, by_key.get(key_of(row, query.keys), empty), query.values)), None)
     check("bounds", not wrong, lambda: f"{wrong}, truth {by_key.get(key_of(wrong, query.keys))}; {answer['sites']}")
@@ -86,7 +80,7 @@ def judge_degraded(query, answer, groups, truth, empty, check):
           lambda: f"(found, expected) = {next(((a, b) for a, b in zip(rows, ordered) if a != b), 'a key twice')}")
     if answer["is_whole"]:
         unlisted = answer.get("unlisted")
-        wrong = next((group for group in truth if key_of(group, query.keys) not in listed and not (
+        wrong = next((group for key, group in belonging.items() if key not in listed and not (
             unlisted and all(is_within(group[name], unlisted[name]) for name in query.values))), None)
         check("unlisted", not wrong, lambda: f"{wrong} is not within {unlisted}; {answer['sites']}")
 
@@ -102,33 +96,34 @@ def compare(query, one, other):
 
 
 def judge_rollups(oracle, query, answer, check):
-    by_level = {}
+    levels = functools.cache(lambda keys: oracle.rolled_up(query, answer, keys).groups)
     for row in answer.get("rollups") or ():
         keys = tuple(name for name in row if name not in query.values and not name.startswith("_"))
-        if keys not in by_level:
-            by_level[keys] = {key_of(group, keys): group for group in oracle.groups(query, answer, keys)}
-        true = by_level[keys].get(key_of(row, keys)) or oracle.empty_group(query)
+        true = levels(keys).get(key_of(row, keys)) or oracle.empty_group(query)
         check("rollups", is_true_of(row, true, query.values), lambda: f"{row}, truth {true}")
 
 
 def judge_usefulness(query, answer, truth, check):
     """For skewed traffic, 15 s or more into a window, on links at a tenth or more."""
     rows = {key_of(row, query.keys): row for row in answer["rows"]}
-    pairs = [(rows.get(key_of(true, query.keys)), true) for true in truth]
+
+    def paired(groups):
+        return [(rows.get(key), true) for key, true in groups.items()]
+
     if query.limit == 100:
+        pairs = paired(truth.belonging)
         rank = query.order[0].split()[0]
         absent = sum(row is None for row, _ in pairs)
         wide = [row for row, true in pairs if row and width(row, rank) > 0.02 * true[rank]]
         check("useful-top", absent <= 1 and not wide, lambda: f"{absent} absent, {len(wide)} wide: {wide[:1]}")
     if query.lists_every_group and "n" in query.values:
-        least = max(1, Fraction(sum(true["n"] for true in truth), 5000))
-        poor = [(row, true) for row, true in pairs if true["n"] >= least and (
-            not row or width(row, "n") > 0.02 * true["n"] or "errors" in row and width(row, "errors") > 0.01)]
+        poor = [(row, true) for row, true in paired(truth.heavy)
+                if not row or width(row, "n") > 0.02 * true["n"] or "errors" in row and width(row, "errors") > 0.01]
         endless = [name for name in ("n", "b") if None in (answer.get("unlisted") or {}).get(name, ())]
         check("useful-groups", not poor and not endless,
-              lambda: f"{len(poor)} groups of {float(least):.1f} or more: (row, truth) = {poor[-1:]}; endless {endless}")
+              lambda: f"{len(poor)} of {len(truth.heavy)} groups: (row, truth) = {poor[-1:]}; endless {endless}")
     if query.has_percentile and set(query.keys) <= {"site", "region"}:
-        wide = [row for row, true in pairs for name in query.values
+        wide = [row for row, true in paired(truth.belonging) for name in query.values
                 if name.startswith("p") and true[name] and (not row or width(row, name) > 0.03 * true[name])]
         check("useful-percentiles", not wide, lambda: f"{wide[0]}")
 

@@ -71,6 +71,24 @@ class Ledger:
                 if bisect.bisect_left(booked, start) < bisect.bisect_left(booked, end)]
 
 
+def key_of(row, keys):
+    return tuple(map(row.__getitem__, keys))
+
+
+class Truth:
+    """`groups` holds every group by its key, and `belonging` those that HAVING and LIMIT leave, in order."""
+
+    def __init__(self, groups, keys, limit):
+        self.groups = {key_of(group, keys): group for group in groups}
+        self.belonging = dict([each for each in self.groups.items() if each[1].get("_passes", True)][:limit])
+
+    @functools.cached_property
+    def heavy(self):
+        """The groups with 0.02% of the records or more, going by the count `n`."""
+        total = sum(group["n"] for group in self.belonging.values())
+        return {key: group for key, group in self.belonging.items() if group["n"] * 5000 >= max(1, total)}
+
+
 class Oracle:
     def __init__(self, ledger):
         self.ledger = ledger
@@ -83,22 +101,25 @@ class Oracle:
              size, latency) for site, region in REGIONS.items()
             for booked, position, _, domain, path, status, size, latency in ledger.records(site)))
         self.database.execute("CREATE INDEX by_time ON requests (booked)")
-        self.fetch = functools.lru_cache(256)(self.fetch)
+        self.truth_of = functools.lru_cache(40)(self.truth_of)
 
     def fetch(self, sql):
         cursor = self.database.execute(sql)
         names = [column[0] for column in cursor.description]
         return [dict(zip(names, row)) for row in cursor]
 
-    def groups(self, query, answer, keys=None):
-        """Every group of the records that the answer says it covers, in the query's order, before HAVING and LIMIT."""
-        is_own = keys is None
-        keys = query.keys if is_own else keys
-        grouped = self.select(query, keys, self.covered(answer)) + (f" GROUP BY {', '.join(keys)}" if keys else "")
-        if not is_own:
-            return self.fetch(grouped)
-        order = ", ".join([*(f"{term} NULLS LAST" for term in query.order), *keys]) or "1"
-        return self.fetch(f"SELECT *, {query.having or 1} AS _passes FROM ({grouped}) ORDER BY {order}")
+    def truth(self, query, answer):
+        """Over the records that the answer says it covers."""
+        order = ", ".join([*(f"{term} NULLS LAST" for term in query.order), *query.keys]) or "1"
+        grouped = self.select(query, query.keys, self.covered(answer))
+        return self.truth_of(f"SELECT *, {query.having or 1} AS _passes FROM ({grouped}) ORDER BY {order}",
+                             query.keys, query.limit)
+
+    def rolled_up(self, query, answer, keys):
+        return self.truth_of(self.select(query, keys, self.covered(answer)), keys, None)
+
+    def truth_of(self, sql, keys, limit):
+        return Truth(self.fetch(sql), keys, limit)
 
     def empty_group(self, query):
         return self.fetch(self.select(query, (), "0"))[0]
@@ -106,7 +127,8 @@ class Oracle:
     @staticmethod
     def select(query, keys, condition):
         columns = [*keys, *(f"{in_sqlite(value)} AS {alias}" for alias, value in query.values.items())]
-        return f"SELECT {', '.join(columns)} FROM requests WHERE {condition} AND ({query.where or 1})"
+        grouping = f" GROUP BY {', '.join(keys)}" if keys else ""
+        return f"SELECT {', '.join(columns)} FROM requests WHERE {condition} AND ({query.where or 1}){grouping}"
 
     def covered(self, answer):
         """Each `through` is lowered to a batch that matters, so that equal coverage gives equal text."""

@@ -2,6 +2,10 @@
 
 import gzip
 import json
+import socket
+import ssl
+import time
+from urllib.parse import quote
 
 from queries import QUERIES
 from record import now
@@ -24,7 +28,7 @@ def run_all(world):
                             f"{str(request)[:200]}: wanted {status}, got {reply.status} {reply.text[:300]}")
         return reply
 
-    for probe in (tokens, refused_records, refused_queries, windows):
+    for probe in (tokens, strangers, refused_records, refused_queries, windows):
         probe(world, expect)
 
 
@@ -44,6 +48,35 @@ def tokens(world, expect):
         is_private = (folder / "secrets" / f"{name}.token").stat().st_mode & 0o077 == 0
         is_logged = any(token in log.read_text() for log in folder.glob("*.log"))
         world.record.expect("tokens", is_private and not is_logged, f"{name}.token is exposed")
+
+
+def strangers(world, expect):
+    """A client without a certificate hears nothing from a `link` or `log` port, and garbage harms nobody."""
+    context = ssl.create_default_context()
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.set_alpn_protocols(["h2"])
+    for node in ("east", "west", "ams-1"):
+        address = "127.0.0.1", world.cluster.inner[node]
+        with socket.create_connection(address, 5) as plain:
+            plain.sendall(world.chance.randbytes(1000))
+        try:
+            with context.wrap_socket(socket.create_connection(address, 5)) as secure:
+                is_refused = not secure.recv(1)
+        except OSError as error:
+            is_refused = not isinstance(error, TimeoutError)
+        world.record.expect("mutual-tls", is_refused, f"{node} kept a client without a certificate")
+
+
+def old_cursor(world):
+    """Takes 29 s, in which the open window that it pages through is revised many times."""
+    path = f"/v1/queries/paths-bounded/windows/{now() // 15_000 * 15_000}?limit=2"
+    for _ in range(10):
+        if (first := world.web.call("west", "GET", path)).json.get("cursor"):
+            break
+        time.sleep(1)
+    time.sleep(29)
+    second = world.web.call("west", "GET", f"{path}&cursor={quote(first.json['cursor'])}")
+    world.record.expect("pages", second.json.get("revision") == first.json["revision"], f"after 29 s: {second.text}")
 
 
 def refused_records(world, expect):

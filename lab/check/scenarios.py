@@ -20,7 +20,7 @@ def calm(world):
     probes.run_all(world)
     for name in ("top-paths", "percentiles", "places"):
         world.register(f"{name}-since", replace(QUERIES[name], window=20, slide=10), "west", since=world.record.began)
-    sleep(30)
+    probes.old_cursor(world)
 
 
 def leaders(world):
@@ -245,6 +245,7 @@ def years(world):
     ams["lateness"], lis["until"] = "12s", record.retired["lis"]
     world.cluster.topology["retention"] = {"records": "20s"}
     world.begin(skewed(1.2), 12)
+    world.register("asia", replace(QUERIES["total"], where="region = 'asia'", sites=("osa",)), "east")
     world.produce("ams", "buffering", flat, 50, lag_millis=11_000)
     sleep(5)
     with faults.cut("ams"), faults.killed("west"):

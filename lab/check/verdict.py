@@ -71,7 +71,7 @@ class Court:
                 refused_since.pop(reading.client, None)
                 seen.append((reading, self.hear_answer(subject, reading, check, findings)))
             elif reading.client == "sql":
-                check("looking-back", reply.status in (0, 429, 503), lambda: f"{reply.status} {reply.text}")
+                check("looking-back", reply.status in (0, 422, 429, 503), lambda: f"{reply.status} {reply.text}")
             else:
                 judge_refusal(self.timeline, subject, reading, refused_since.setdefault(reading.client, reply.sent), check)
         return seen
