@@ -221,6 +221,29 @@ def storm(world):
     world.together(*map(at_nodes, REGIONS), *map(at_links, REGIONS), at_hubs, at_catalog)
 
 
+def blackout(world):
+    """Whole sites die and return with one bad disk. Hubs that showed degraded answers restart with nobody to ask."""
+    world.begin(skewed(0.9), 14, rate=400)
+    faults = world.faults
+
+    def lose_site(site, disk):
+        leader = world.cluster.ranked(site)[0]
+        faults.back_up(leader)
+        sleep(10)
+        with faults.killed(*nodes_of(site)):
+            disk(leader)
+
+    with faults.squeezed("ams", "lis", share=0.003):
+        sleep(22)
+        with faults.cut("ams"), faults.cut("lis"), faults.cut("osa"), faults.cut_between_hubs():
+            with faults.killed(*HUBS):
+                pass
+            sleep(6)
+        world.together(lambda: lose_site("ams", faults.roll_back), lambda: lose_site("lis", faults.flip_bits),
+                       lambda: lose_site("osa", faults.wipe))
+        sleep(10)
+
+
 def newcomers(world):
     """Producers that the site has never heard of, or not for a while, begin at a node that has just stalled."""
     world.begin(skewed(1.0), 6)
@@ -281,5 +304,5 @@ def outage(world):
         sleep(45)
 
 
-USUAL = (storm, partitions, flooded, years, hubs, leaders, disks, amnesia, starved, newcomers, calm)
+USUAL = (storm, partitions, flooded, years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm)
 SCENARIOS = {each.__name__: each for each in (*USUAL, outage)}
