@@ -21,7 +21,9 @@ export function drawChart({windows, shown, series, keyOf, column, slide, onWindo
   const scale = scaleOf(points.flatMap(point => [point.value, point.low, point.high]).filter(Number.isFinite));
   const labelEvery = Math.ceil(LABEL_WIDTH / slotWidth);
   const labelled = Array.from({length: Math.floor(slots / labelEvery) + 1}, (_, i) => first + i * labelEvery * slide);
-  show('gaps', windows.some(answer => answer.rows.length < answer.row_count)
+  const mayHideRows = answer =>
+    answer.rows.length < answer.row_count && points.filter(point => point.answer === answer).length < series.length;
+  show('gaps', windows.some(mayHideRows)
     && 'A gap is not a zero: the row may lie beyond the first page of that window. ORDER BY keeps the largest on it.');
   show('chart', svg('svg', {width, height: HEIGHT, role: 'img', 'aria-label': `${column} by window`},
     scale.ticks.map(tick => gridLine(tick, scale.y(tick), width)),

@@ -34,7 +34,7 @@ function facts(site) {
   const capacity = site.link_bytes_per_second > 0 ? ` of ${bytes(site.link_bytes_per_second)}` : '';
   return [
     html('div', {title: `${site.site} in ${site.region}: ${word}`}, html('b', {}, site.site), ' ', html('span', {class: 'word'}, word)),
-    html('div', {class: 'quiet', title: `When it was last heard, and what it sends of what its link can carry. By way of hub ${site.route ?? '(none)'}.`},
+    html('div', {class: 'quiet', title: `When it was last heard, and what it sends of what it believes its link can carry. By way of hub ${site.route ?? '(none)'}.`},
       `${heard} · ${bytes(Math.round(site.bytes_per_minute / 60))}${capacity}/s`),
     html('div', {class: 'quiet', title: `${counted(site.windows_owed, 'ended window')} waiting for it`}, backlog(site)),
   ];
