@@ -40,6 +40,13 @@ import skycube.wire.Session;
 public final class Links {
     private static final Logger LOG = LoggerFactory.getLogger(Links.class);
     private static final long SITE_SILENCE_MILLIS = 15_000;
+
+    /**
+     * A site that still hears this hub cannot tell a dead way up from a slow one. The hub can, and hangs up soon after a
+     * pulse is overdue, so that the site turns to the other hub within the promised 15 s.
+     */
+    private static final long SENDER_SILENCE_MILLIS = 7_500;
+
     /** So that a burst of frames does not keep the hub from its readers. */
     private static final int FRAMES_AT_ONCE = 16;
 
@@ -57,8 +64,15 @@ public final class Links {
         @Nullable
         Outlook told;
 
+        long sentFactsAt = Now.LONG_AGO;
+
         Caller(Session session) {
             this.session = session;
+        }
+
+        boolean isLost(Now now) {
+            boolean isSender = now.since(sentFactsAt) < SITE_SILENCE_MILLIS;
+            return session.silentMillis(now) > (isSender ? SENDER_SILENCE_MILLIS : SITE_SILENCE_MILLIS);
         }
     }
 
@@ -124,6 +138,7 @@ public final class Links {
             } else if (isPeer) {
                 onPeerMessage(message, listener, now);
             } else if (message instanceof Facts facts) {
+                requireNonNull(callers.get(from)).sentFactsAt = now.elapsed();
                 onFacts(line(from.peer()), facts, false, now);
             } else if (message instanceof Message.Gone(long view, Span window)) {
                 listener.onGone(new BoardId(view, window));
@@ -178,7 +193,7 @@ public final class Links {
         peer.poll(catalog, now);
         var outlook = new Outlook(peer.relays(now), neededFrom);
         for (Caller caller : List.copyOf(callers.values())) {
-            if (caller.session.silentMillis(now) > SITE_SILENCE_MILLIS) {
+            if (caller.isLost(now)) {
                 caller.session.connection().close();
                 callers.remove(caller.session.connection());
             } else if (!outlook.equals(caller.told)) {
