@@ -152,6 +152,8 @@ final class Evaluation {
         var asks = new TreeMap<String, Ask>();
         if (roll.isSettled() && !conclusion.result.exact()) {
             asks.putAll(Refinement.of(question.board(), plan, evidence, conclusion.result, conclusion.focus));
+        } else if (conclusion.focus.blurred() && !plan.listsAll()) {
+            asks.putAll(Refinement.namesOnly(question.board(), plan, evidence, conclusion.focus));
         }
         var opening = new Ask(
                 question.topic().view(),

@@ -27,6 +27,9 @@ final class Question {
     /** How long a blurred answer is kept back for the sites' replies, which usually sharpen it. */
     private static final long HOLD_MILLIS = 900;
 
+    /** Each site's frame may blur it anew, and starts that time over, but only up to this. */
+    private static final long LONGEST_HOLD_MILLIS = 2_000;
+
     private static final long SHARPEN_MILLIS = 20_000;
     private static final long FORGET_MILLIS = 30_000;
 
@@ -51,6 +54,7 @@ final class Question {
     private @Nullable Shown shown;
     private @Nullable Shown held;
     private long heldSince;
+    private long advancedAt;
     private long shownAt;
     private boolean stale = true;
     private boolean trickled;
@@ -134,6 +138,9 @@ final class Question {
         restsUntil = now.elapsed() + Math.clamp(REST_FACTOR * workMillis, LEAST_GAP_MILLIS, LONGEST_GAP_MILLIS);
         tricklesUntil = now.elapsed() + Math.clamp(TRICKLE_FACTOR * workMillis, LEAST_GAP_MILLIS, FORGET_MILLIS / 2);
         heldSince = held == null ? now.elapsed() : heldSince;
+        if (held == null || !held.revision().covers(result.revision())) {
+            advancedAt = now.elapsed();
+        }
         held = result;
         if (!blurred) {
             release(now);
@@ -141,7 +148,7 @@ final class Question {
     }
 
     void poll(Now now) {
-        if (held != null && now.since(heldSince) >= HOLD_MILLIS) {
+        if (held != null && (now.since(advancedAt) >= HOLD_MILLIS || now.since(heldSince) >= LONGEST_HOLD_MILLIS)) {
             release(now);
         }
         // In a long outage there are thousands of these, and each answer pins its board's keys.

@@ -59,8 +59,21 @@ public final class Refinement {
             refinement.name();
         }
         refinement.split();
+        return refinement.asks(id);
+    }
+
+    /** While some sites have yet to seal. Steering no longer reaches those that have, so their candidates are asked for. */
+    public static Map<String, Ask> namesOnly(BoardId id, Plan plan, Evidence evidence, Focus focus) {
+        var refinement = new Refinement(plan, evidence, focus);
+        if (focus.candidates().length <= focus.watch().length) {
+            refinement.name();
+        }
+        return refinement.asks(id);
+    }
+
+    private Map<String, Ask> asks(BoardId id) {
         var asks = new TreeMap<String, Ask>();
-        refinement.drafts.forEach((site, draft) -> asks.put(
+        drafts.forEach((site, draft) -> asks.put(
                 site,
                 new Ask(
                         id.view(),
