@@ -24,7 +24,9 @@ final class CellModel {
     /** For each measure, whether its latest echoes were right. */
     private final int[] echoed;
 
+    /** For each measure, about how many more echoes were wrong in this table than right. */
     private final int[] misses;
+
     private float usualRecords;
 
     CellModel(Memory memory, Roster roster, Rates rates, List<Fold> folds, int kind, int own) {
@@ -65,7 +67,7 @@ final class CellModel {
             int cue = cue(slot);
             long wanted = listing.value(cell, 0);
             long records = isEcho(coder, cue, 0, wanted) ? echoes.get(cue) : rates.count(coder, slot, wanted);
-            rates.learn(slot, Math.max(0, records));
+            rates.learn(slot, Math.max(Forecast.NEXT_TO_NOTHING, records));
             usualRecords += Math.clamp(records, 0, 2_000) / 4f;
             keep(coder, listing, cell, 0, cue, records);
             for (int measure = 1; measure < folds.length; measure++) {
@@ -92,7 +94,7 @@ final class CellModel {
             value = isEcho(coder, cue, measure, wanted)
                     ? echoes.get(cue)
                     : measures[measure].code(coder, floats, at, records, wanted);
-            measures[measure].learn(floats, at, records, Math.max(0, value));
+            measures[measure].learn(floats, at, records, Math.max(Forecast.NEXT_TO_NOTHING, value));
         }
         keep(coder, listing, cell, measure, cue, value);
     }

@@ -5,6 +5,9 @@ package skycube.wire.codec;
  * the contexts and the steps, and how the values really fall is learned.
  */
 final class Forecast {
+    /** Stands for zero in what is learned: floats that decay towards zero itself get very slow. */
+    static final float NEXT_TO_NOTHING = 1e-12f;
+
     private static final int STEPS = 10;
     private static final float MAX_MEAN = 0x1p60f;
     /** From this grade of deviation on, steps are so wide that rounding no longer shapes the odds. */

@@ -25,7 +25,7 @@ import skycube.cube.Keys;
 final class Lane {
     /**
      * @param view the view's number in the chain
-     * @param regime chosen by the encoder, to keep unlike blocks apart
+     * @param regime see {@link Regime#lane}
      * @param table {@link #GROUPS}, {@link #COARSE}, or the number of a histogram
      */
     record Id(int view, int regime, int table) {}
@@ -34,8 +34,8 @@ final class Lane {
     static final int COARSE = -2;
 
     private static final int NEW_KEYS = Odds.of(0, 401);
-    private static final int IS_SPARSE = Odds.of(0, 403);
-    private static final int SLOT_GAP = Odds.of(0, 404);
+    private static final int IS_SPARSE = Odds.of(0, 402);
+    private static final int SLOT_GAP = Odds.of(0, 403);
 
     /** With this many known keys for each cell, a pass over them takes too long. */
     private static final int SPARSE_RATIO = 128;
@@ -83,10 +83,7 @@ final class Lane {
         return lastFrame;
     }
 
-    /**
-     * @param cells to a decoder, an empty table, which it fills
-     *
-     */
+    /** @param cells to a decoder, an empty table, which it fills */
     Cells code(Coder coder, Cells cells, Occasion occasion) {
         long before = keyBytes();
         boolean isEncoding = coder instanceof RangeEncoder;

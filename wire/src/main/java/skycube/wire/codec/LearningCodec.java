@@ -21,7 +21,7 @@ import skycube.wire.Report;
  * version all show before anything is decoded. The digest then guards against the two ends having learned differently.
  */
 public final class LearningCodec implements FrameCodec {
-    /** Keys and names, as {@link Memory} counts them: about 320,000 domains of a view with two measures. */
+    /** Keys and names, as {@link Memory} counts them: about 300,000 domains of a view with two measures. */
     public static final long DEFAULT_MEMORY_BYTES = 26 << 20;
 
     /** "SKY" and the version, which must change with anything that the models do. */
@@ -41,7 +41,7 @@ public final class LearningCodec implements FrameCodec {
     @Override
     public Encoder encoder() {
         return new Encoder() {
-            private final Chain chain = new Chain(memoryBytes);
+            private final ChainEnd chain = new ChainEnd(memoryBytes);
             private RangeEncoder coder = new RangeEncoder();
             private int checksum = MAGIC;
 
@@ -70,7 +70,7 @@ public final class LearningCodec implements FrameCodec {
     @Override
     public Decoder decoder() {
         return new Decoder() {
-            private final Chain chain = new Chain(memoryBytes);
+            private final ChainEnd chain = new ChainEnd(memoryBytes);
             private int checksum = MAGIC;
 
             @Override

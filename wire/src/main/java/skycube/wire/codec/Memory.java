@@ -22,6 +22,9 @@ final class Memory {
     private final long budgetBytes;
     private final Map<Lane.Id, Lane> lanes = new LinkedHashMap<>();
     private long laneBytes;
+    /** When it was last counted. Lanes drop keys by themselves too, and leave their names behind. */
+    private long usedNameBytes;
+
     private long frames;
 
     Memory(long budgetBytes) {
@@ -55,6 +58,8 @@ final class Memory {
         if (bytes() > budgetBytes) {
             forgetKeys(budgetBytes * 2 / 3);
             forgetNames();
+        } else if (names.memoryBytes() > 2 * usedNameBytes + budgetBytes / 8) {
+            forgetNames();
         }
     }
 
@@ -78,7 +83,7 @@ final class Memory {
         lanes.values().removeIf(lane -> lane.roster.size() == 0);
         lanes.values().forEach(lane -> laneBytes += overhead(lane) + lane.keyBytes());
         if (laneBytes > keptBytes) {
-            // Lanes of a few keys each, kept for a fraction of their overhead. Only a hostile stream has so many.
+            // A lane that keeps only some of its keys still has all its overhead, and thousands such can add up.
             lanes.clear();
             laneBytes = 0;
         }
@@ -88,6 +93,7 @@ final class Memory {
         var used = new BitSet(names.size());
         lanes.values().forEach(lane -> lane.roster.markNames(used));
         int[] numbers = names.retain(used);
+        usedNameBytes = names.memoryBytes();
         lanes.values().forEach(lane -> lane.roster.renumber(numbers));
     }
 

@@ -62,6 +62,7 @@ final class Odds {
         long result = Math.min(length, 1);
         int left = Math.max(0, length - 1);
         for (; left > 0 && result < 1 << LEARNED_BITS; left--) {
+            // Nodes 0 to 6 and 29 to 91 are those of the length.
             int node = (length < UNARY_LENGTHS ? 0 : 64) + (length << LEARNED_BITS) + (int) result;
             result = result << 1 | (bit(coder, kind + node, own + node, (value >>> left - 1 & 1) != 0) ? 1 : 0);
         }
@@ -73,8 +74,8 @@ final class Odds {
         return folded >>> 1 ^ -(folded & 1);
     }
 
-    /** Makes room. It moves every context, so it must not be called while a bit is coded. */
-    void maybeGrow() {
+    /** Moves every context, so no slot may be in use. */
+    private void maybeGrow() {
         if (used > slots.length / 4 && slots.length < MAX_SLOTS) {
             long[] old = slots;
             slots = new long[Math.min(MAX_SLOTS, 4 * old.length)];

@@ -70,7 +70,7 @@ final class Rates {
         int context = grade << 8 | (roster.history(slot) & 1) << 4 | doubt(slot, floats, at);
         boolean listed = odds.bit(coder, Odds.of(LISTED + kind, grade), Odds.of(LISTED + own, context), value);
         if (!listed) {
-            update(floats, at, worn(floats, at), 0);
+            update(floats, at, worn(floats, at), Forecast.NEXT_TO_NOTHING);
         }
         return listed;
     }

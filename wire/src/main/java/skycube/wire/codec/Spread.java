@@ -18,7 +18,10 @@ final class Spread {
     /** @param miss how far a value was from its mean, in Poisson deviations */
     void learn(float mean, float miss) {
         Average factor = averageFor(mean);
-        factor.add(Math.clamp(STANDARD * Math.abs(miss), 0.01f, 6 * factor.get()));
+        float size = STANDARD * Math.abs(miss);
+        float most = 6 * factor.get();
+        // Written so that a miss that has overflowed to NaN counts as the most.
+        factor.add(size < most ? Math.max(0.01f, size) : most);
         latest = mean < 4 ? latest : factor.get();
     }
 

@@ -54,14 +54,14 @@ final class DamageTest {
     @Test
     void aTinyFrameCannotAskForMuchWork() {
         var padded = new RangeEncoder();
-        var chain = new Chain(LearningCodec.DEFAULT_MEMORY_BYTES);
+        var chain = new ChainEnd(LearningCodec.DEFAULT_MEMORY_BYTES);
         chain.continues(padded, true);
         chain.code(Tables.report(Tables.COUNTS, cells -> cells.row(new Key().text("a".repeat(2_000_000)))));
         chain.continues(padded, false);
         byte[] body = Arrays.copyOf(padded.finish(), padded.size());
 
         var unpadded = new RangeDecoder(body);
-        var decoder = new Chain(LearningCodec.DEFAULT_MEMORY_BYTES);
+        var decoder = new ChainEnd(LearningCodec.DEFAULT_MEMORY_BYTES);
         decoder.continues(unpadded, false);
         assertThatThrownBy(decoder::read).isInstanceOf(CorruptException.class).hasMessageContaining("its size allows");
     }

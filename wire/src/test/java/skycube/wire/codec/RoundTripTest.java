@@ -1,9 +1,18 @@
 package skycube.wire.codec;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Shape;
 import skycube.wire.FrameCodec;
 
 final class RoundTripTest {
@@ -23,11 +32,35 @@ final class RoundTripTest {
         sendRandomFrames(new LearningCodec(1L << 8 + seed % 12), seed);
     }
 
-    private static void sendRandomFrames(FrameCodec codec, int seed) {
+    @Test
+    void valuesThatOverflowTheModelsStillArrive() {
+        var link = new Link(new LearningCodec());
+        var random = new SplittableRandom(1);
+        var shape = new Shape(List.of(), List.of(Fold.COUNT, Fold.COUNT, Fold.SUM, Fold.MIN, Fold.MAX), 0);
+        for (int frame = 0; frame < 2_000; frame++) {
+            link.send(List.of(Tables.report(
+                    shape,
+                    cells -> IntStream.range(0, shape.width())
+                            .forEach(measure -> cells.set(
+                                    cells.row(new Key()), measure, random.nextInt(3) == 0 ? 1 : Long.MAX_VALUE)))));
+        }
+    }
+
+    /** The last checksum stands for every byte of its chain. If this fails, the version in the magic must change. */
+    @ParameterizedTest(name = "{0} bytes of memory")
+    @CsvSource({"20000, 44b7d283", "27262976, 562dce29"})
+    void version1WritesTheSameBytesOnEveryMachine(long memoryBytes, String checksum) {
+        byte[] last = sendRandomFrames(new LearningCodec(memoryBytes), 1);
+        assertThat(HexFormat.of().formatHex(last, last.length - 4, last.length)).isEqualTo(checksum);
+    }
+
+    /** Returns the last one. */
+    private static byte[] sendRandomFrames(FrameCodec codec, int seed) {
         var link = new Link(codec);
         var reports = new RandomReports(new SplittableRandom(seed));
         for (int frame = 0; frame < 150; frame++) {
             link.send(reports.frame());
         }
+        return link.send(reports.frame());
     }
 }

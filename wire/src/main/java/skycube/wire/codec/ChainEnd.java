@@ -12,7 +12,7 @@ import skycube.wire.Report.Block;
 import skycube.wire.codec.Fields.Field;
 
 /** One end of a chain: it codes report after report, and learns from each. */
-final class Chain {
+final class ChainEnd {
     private static final Report NO_REPORT =
             new Report(0, new Shape(List.of(), List.of(), 0), 0, List.of(), false, List.of(), List.of());
     private static final List<Fold> COUNT = List.of(Fold.COUNT);
@@ -25,7 +25,7 @@ final class Chain {
     private int lastView;
     private boolean isFrameBegun;
 
-    Chain(long memoryBytes) {
+    ChainEnd(long memoryBytes) {
         memory = new Memory(memoryBytes);
         statuses = new Statuses(fields, memory);
     }
