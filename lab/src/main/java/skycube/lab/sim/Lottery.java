@@ -30,6 +30,21 @@ final class Lottery {
             Where.places("region = 'r0'", place -> place.region().equals("r0")),
             Where.places("site <> 's0'", place -> !place.site().equals("s0")));
 
+    private static final int STORM_FAULTS = 25;
+    private static final List<Kind> STORM = List.of(
+            Kind.KILL_LEADER,
+            Kind.KILL_LEADER,
+            Kind.ISOLATE_LEADER,
+            Kind.STARVE,
+            Kind.RESET,
+            Kind.CUT_FROM_HOME,
+            Kind.OUTAGE,
+            Kind.CUT_HUB_LINK,
+            Kind.STARVE_HUB_LINK,
+            Kind.KILL_HUB,
+            Kind.WIPE_HUB,
+            Kind.ROLL_BACK_HUB);
+
     private final long seed;
     private final SplittableRandom random;
     private final int sites;
@@ -56,7 +71,35 @@ final class Lottery {
                             : sibling(queries.getLast().question()),
                     queries.isEmpty()));
         }
-        return new Scenario(seed, sites, load, one(1 << 14, 1 << 18, 64 << 20), queries, faults(longOutage));
+        long memoryBytes = one(1 << 14, 1 << 18, 64 << 20);
+        List<Fault> faults = faults(longOutage);
+        List<Question> lookBacks = longOutage || random.nextBoolean()
+                ? List.of()
+                : List.of(question(plain()), queries.getFirst().question());
+        return new Scenario(seed, sites, load, memoryBytes, queries, lookBacks, faults);
+    }
+
+    /**
+     * Sites that always withhold, while chains break and the hubs come to know different things: where bounds are most
+     * likely to go wrong, and where ordinary seeds spend little of their time.
+     */
+    Scenario storm() {
+        var load = new Load(one(20, 40), one(300, 5_000), one(0.6, 1.1), random.nextInt(4) == 0, 45);
+        var queries = new ArrayList<StandingQuery>();
+        for (int left = random.nextInt(1, 3); left > 0; left--) {
+            Value first = one(Value.HITS, Value.TOTAL_BYTES, Value.ERRORS, Value.SLOWEST, Value.P99);
+            Question plain = Question.by(
+                    one("domain", "domain", "region domain"), first, one(Value.ERROR_RATE, Value.FASTEST, Value.P50));
+            Question question =
+                    random.nextInt(3) == 0 ? question(plain) : plain.first(one(1, 3, 10), Question.Order.DESC);
+            queries.add(standing(question, true).asBounded());
+        }
+        var faults = new ArrayList<Fault>();
+        for (int left = 0; left < STORM_FAULTS; left++) {
+            Kind kind = one(STORM);
+            add(fault(kind, target(kind), start(), 200 + random.nextInt(one(3_000, 15_000))), faults);
+        }
+        return new Scenario(seed, sites, load, one(1 << 18, 64 << 20), queries, List.of(), faults);
     }
 
     private Question plain() {
@@ -143,16 +186,25 @@ final class Lottery {
             long from = start() + (longOutage && random.nextBoolean() ? LONG_OUTAGE_MILLIS : 0);
             Fault fault = fault(
                     kind,
-                    random.nextInt(kind.part().isOfSite() ? sites : 2),
+                    target(kind),
                     from,
                     kind == Kind.RESET ? 1 : 200 + random.nextInt(one(3_000, 20_000, 45_000)));
-            Stream.concat(Stream.of(fault), companion(fault).stream()).forEach(next -> {
-                if (faults.stream().noneMatch(next::clashesWith)) {
-                    faults.add(next);
-                }
-            });
+            add(fault, faults);
         }
         return faults;
+    }
+
+    private void add(Fault fault, List<Fault> faults) {
+        for (Fault next :
+                Stream.concat(Stream.of(fault), companion(fault).stream()).toList()) {
+            if (faults.stream().noneMatch(next::clashesWith)) {
+                faults.add(next);
+            }
+        }
+    }
+
+    private int target(Kind kind) {
+        return random.nextInt(kind.part().isOfSite() ? sites : 2);
     }
 
     /** Pairs that are worse together, and that chance alone would seldom bring about. */

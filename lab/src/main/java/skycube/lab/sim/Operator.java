@@ -15,6 +15,7 @@ import skycube.lab.sim.judge.Oracle;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
 import skycube.wire.Definition;
 
@@ -28,7 +29,7 @@ final class Operator {
         STANDING,
         DELETING,
         DELETED,
-        /** Both machines that had its last change lost their disks, or one put it twice unawares: nothing is promised. */
+        /** Two disks were lost before any site had its last change, so nothing is promised of it. */
         FORFEIT
     }
 
@@ -126,6 +127,7 @@ final class Operator {
         if (reply instanceof Hub.Registered registered) {
             enter(Stage.STANDING);
             definition = registered.query().definition();
+            requirePrompt(definition);
             var watched = new Watched(
                     simulation,
                     query,
@@ -141,6 +143,17 @@ final class Operator {
             // An earlier try took effect, though it was never confirmed.
             enter(Stage.DELETED);
         }
+    }
+
+    /** At the latest, the first window is the next to begin. A wrong clock may cost time. */
+    private void requirePrompt(Definition registered) {
+        long now = world.timeline().now();
+        boolean prompt = registered.windows().first() <= now + query.slideMillis();
+        Promise.QUERIES_ARE_KEPT.require(
+                prompt || !simulation.excuses().isCalm(Timeline.EPOCH, now),
+                "%s begins only at %s",
+                name,
+                Timeline.format(registered.windows().first()));
     }
 
     private void enter(Stage next) {

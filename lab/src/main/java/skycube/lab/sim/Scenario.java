@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.world.Timeline;
 import skycube.wire.Layout;
 
@@ -17,15 +18,21 @@ import skycube.wire.Layout;
  * @param memoryBytes for each cube, uplink and hub
  */
 public record Scenario(
-        long seed, int sites, Load load, long memoryBytes, List<StandingQuery> queries, List<Fault> faults) {
+        long seed,
+        int sites,
+        Load load,
+        long memoryBytes,
+        List<StandingQuery> queries,
+        List<Question> lookBacks,
+        List<Fault> faults) {
     /** The scenario that a seed stands for. */
     public static Scenario of(long seed) {
-        return new Lottery(seed).scenario();
+        return seed % 4 == 0 ? new Lottery(seed).storm() : new Lottery(seed).scenario();
     }
 
     /** Three sites to which nothing happens. */
     public static Scenario calm(Load load, StandingQuery... queries) {
-        return new Scenario(0, 3, load, 64 << 20, List.of(queries), List.of());
+        return new Scenario(0, 3, load, 64 << 20, List.of(queries), List.of(), List.of());
     }
 
     public Scenario with(Fault.Kind kind, int target, int fromSecond, int seconds, int amount) {
@@ -37,6 +44,7 @@ public record Scenario(
                 load,
                 memoryBytes,
                 queries,
+                lookBacks,
                 Stream.concat(faults.stream(), Stream.of(fault)).toList());
     }
 

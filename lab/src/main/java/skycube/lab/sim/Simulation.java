@@ -54,6 +54,9 @@ public final class Simulation {
         this.operators = IntStream.range(0, scenario.queries().size())
                 .mapToObj(i -> new Operator(this, "q" + i, scenario.queries().get(i)))
                 .toList();
+        if (!scenario.lookBacks().isEmpty()) {
+            new Historian(this, scenario.lookBacks()).start();
+        }
         var saboteur = new Saboteur(world, producers, () -> operators.forEach(Operator::onDiskLost));
         scenario.faults().forEach(saboteur::schedule);
     }

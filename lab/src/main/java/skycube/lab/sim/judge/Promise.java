@@ -30,6 +30,8 @@ public enum Promise {
     BACKFILL_ENDS,
     /** 5: the floors on what a degraded answer shows. */
     BOUNDS_ARE_OF_USE,
+    /** 6: while nothing has failed, a hub has the final answer about a sealed span before its timeout. */
+    LOOKING_BACK_IS_ANSWERED,
     /** From the design: no connection queues more than a few seconds of its usual capacity. */
     NO_QUEUE_GROWS,
     /** From the design: no fault makes a node's logic throw. */
