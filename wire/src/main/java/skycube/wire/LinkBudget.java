@@ -17,6 +17,9 @@ public final class LinkBudget {
     /** The thinnest usual link, 20 Mbit/s, less a margin. */
     private static final double FIRST_RATE = 2_000_000;
 
+    /** Coding and applying a frame take time too, so a sample may fall this far short without the link being at fault. */
+    private static final double SLACK = 0.75;
+
     private static final double LEAST_RATE = 4_000;
     /** The delay of less than this says more about the far end's disk than about the link. */
     private static final long TELLING_BYTES = 8_000;
@@ -55,12 +58,12 @@ public final class LinkBudget {
         // A small message on an idle link measures the round trip. Drifting up lets a longer path be learned.
         roundTripMillis = Math.min(millis, roundTripMillis + (bytes < TELLING_BYTES ? 10 : 0));
         long queued = millis - roundTripMillis;
-        if (queued <= QUEUE_MILLIS) {
-            double sending = flight.bytesAhead() == 0 ? queued + QUEUE_MILLIS / 4.0 : millis;
-            rate = Math.clamp(bytes * 1_000 / sending, rate, 2 * rate);
+        // A lone message shows the rate once the round trip is taken out. Behind others, it shows the whole pipe's.
+        double sample = bytes * 1_000.0 / (flight.bytesAhead() == 0 ? Math.max(queued, QUEUE_MILLIS / 4) : millis);
+        if (queued <= QUEUE_MILLIS || sample >= SLACK * rate) {
+            rate = Math.clamp(sample, rate, 2 * rate);
             slowSamples = bytes >= TELLING_BYTES ? 0 : slowSamples;
         } else if (bytes >= Math.min(TELLING_BYTES, rate / 2)) {
-            double sample = bytes * 1_000.0 / (flight.bytesAhead() == 0 ? queued : millis);
             onSlow(sample, flight, now);
         }
     }

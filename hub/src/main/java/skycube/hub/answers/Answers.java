@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +49,7 @@ public final class Answers implements Links.Listener {
     private final Copier copier;
     private final Chaser chaser;
     private final Map<String, List<Object>> siteStates = new HashMap<>();
-    private final Set<BoardId> gone = new HashSet<>();
+
     private Map<String, Long> writeOffs = Map.of();
     private int evaluating;
     private long time;
@@ -85,10 +83,8 @@ public final class Answers implements Links.Listener {
 
     /** A site has let a window's records go, so it can never be final unless the other hub has it. */
     @Override
-    public void onGone(BoardId board) {
-        if (topics.needs(board)) {
-            gone.add(board);
-        }
+    public void onGone(String site, BoardId board) {
+        topics.ofView(board.view()).forEach(topic -> topic.onGone(site, board.window()));
     }
 
     @Override
@@ -203,7 +199,7 @@ public final class Answers implements Links.Listener {
                                         ? new Hub.NotFound("that window has not begun")
                                         : new Hub.NotYet("that window has not begun here"));
                     }
-                    return gone.contains(new BoardId(query.topic().view(), window))
+                    return query.topic().isGone(window)
                             ? Optional.of(new Hub.Expired("the sites no longer keep that window's records"))
                             : Optional.empty();
                 });
@@ -230,11 +226,10 @@ public final class Answers implements Links.Listener {
         for (Topic topic : topics.all()) {
             for (Question question : List.copyOf(topic.questions().values())) {
                 question.poll(now);
-                if (!gone.isEmpty()
-                        && gone.contains(question.board())
-                        && question.wasCopyTried()
+                if (topic.isGone(question.window())
+                        && (question.wasCopyTried() || parts.layout().hubs().size() == 1)
                         && !copier.isCopying(question)) {
-                    topic.questions().remove(question.window());
+                    topic.giveUp(question.window());
                     question.close(new Hub.Expired("the sites no longer keep that window's records"));
                 } else if (question.isDue(now) && isNeeded(question, now)) {
                     due.add(question);

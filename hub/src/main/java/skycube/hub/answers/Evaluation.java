@@ -27,7 +27,6 @@ import skycube.sql.Plan;
 import skycube.sql.Result;
 import skycube.sql.Row;
 import skycube.wire.Message.Ask;
-import skycube.wire.Report.Withheld;
 import skycube.wire.Sieve;
 
 /**
@@ -89,7 +88,7 @@ final class Evaluation {
                 .toList();
         cells = keys.size() * (rollups.isPresent() ? 4L : 2L)
                 + sheets.stream().mapToLong(Sheet::cells).sum() / 4;
-        pressed = sheets.stream().map(Sheet::withheld).filter(Objects::nonNull).anyMatch(Withheld::pressed);
+        pressed = roll.witnesses.stream().anyMatch(Witness::isPressed);
     }
 
     static Evaluation gather(Question question, Schema schema, @Nullable Board board, Roll roll) {

@@ -61,6 +61,8 @@ final class Query {
 
     private @Nullable Series coming;
     private long recentFrom = Long.MAX_VALUE;
+    /** Where {@link #recentFrom} was at first: it falls as old windows are opened, newest first. */
+    private long oldBefore;
 
     /** @param finalBefore all windows that start before this are final */
     Query(Definition definition, Topic topic, Finals finals, long finalBefore) {
@@ -105,15 +107,20 @@ final class Query {
         if (coming == null) {
             coming = old.endingAfter(time - RECENT_MILLIS);
             recentFrom = coming.first();
+            oldBefore = recentFrom;
         }
         for (; coming.first() <= time; coming = next(coming)) {
             open(coming.window(coming.first()));
         }
         old = old.endingAfter(keptFrom);
         for (int tried = 0; old.first() < recentFrom && tried < OLD_AT_ONCE && oldQuestions() < OLD_AT_ONCE; tried++) {
-            open(old.window(old.first()));
-            old = next(old);
+            recentFrom -= old.slide();
+            open(old.window(recentFrom));
         }
+    }
+
+    void skipThrough(long start) {
+        old = from(old, start + 1);
     }
 
     /** Null if the window is final. */
@@ -187,7 +194,9 @@ final class Query {
     }
 
     private int oldQuestions() {
-        return topic.questions().headMap(windows().window(recentFrom)).size();
+        return topic.questions()
+                .subMap(windows().window(recentFrom), windows().window(oldBefore))
+                .size();
     }
 
     private static Series from(Series series, long start) {

@@ -31,6 +31,8 @@ final class Topic {
     /** Readers come for the newest, and share the pages that were rendered from one object. */
     private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
 
+    private long goneUpTo = Long.MIN_VALUE;
+
     Topic(Plan plan, Layout layout) {
         this.plan = plan;
         rolledUp = plan.rolledUp(layout.schema(), ROLLUP_ROWS);
@@ -93,6 +95,23 @@ final class Topic {
                 question.touch();
             }
         }
+    }
+
+    /** Records expire oldest first, so the windows before that one have lost theirs too. */
+    void onGone(String site, Span window) {
+        if (siteNames.contains(site) && questions.containsKey(window)) {
+            goneUpTo = Math.max(goneUpTo, window.start());
+        }
+    }
+
+    boolean isGone(Span window) {
+        return window.start() <= goneUpTo;
+    }
+
+    /** Neither the sites nor the other hub can supply that window, so older ones are not tried. */
+    void giveUp(Span window) {
+        questions.remove(window);
+        queries.forEach(query -> query.skipThrough(window.start()));
     }
 
     void onChangeOf(String site) {

@@ -56,7 +56,10 @@ public final class Refinement {
             evidence.panels().forEach(panel -> refinement.lowerCaps(panel, result.count(), !few));
         }
         if (few && !plan.listsAll() && (unseen == null || result.excludes(unseen))) {
-            refinement.name();
+            refinement.name(focus.candidates(), false);
+        }
+        if (plan.listsAll()) {
+            refinement.name(focus.watch(), true);
         }
         refinement.split();
         return refinement.asks(id);
@@ -125,10 +128,13 @@ public final class Refinement {
                 .allMatch(caps -> caps == null || caps[limit.measure()] <= 0);
     }
 
-    private void name() {
-        for (int row : focus.candidates()) {
+    /** @param ifPressed only of sites that will be long in sending all, so that the large groups need not wait for that */
+    private void name(int[] rows, boolean ifPressed) {
+        for (int row : rows) {
             for (Witness witness : evidence.witnesses(row)) {
-                if (witness.isComplete() && !requireNonNull(witness.sheet()).isExact(evidence.boardRow(row))) {
+                if (witness.isComplete()
+                        && (!ifPressed || witness.isPressed())
+                        && !requireNonNull(witness.sheet()).isExact(evidence.boardRow(row))) {
                     draft(witness).groups.add(evidence.name(row));
                 }
             }

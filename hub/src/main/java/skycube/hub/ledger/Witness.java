@@ -2,6 +2,7 @@ package skycube.hub.ledger;
 
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Place;
+import skycube.wire.Report.Withheld;
 
 /**
  * One site's part in one window's answer.
@@ -16,6 +17,12 @@ public record Witness(
 
     public boolean isComplete() {
         return sheet != null && sheet.isComplete();
+    }
+
+    /** Whether the link, rather than the hub's wish, is why it withholds. */
+    public boolean isPressed() {
+        Withheld withheld = sheet == null ? null : sheet.withheld();
+        return withheld != null && withheld.pressed();
     }
 
     public long @Nullable [] caps() {

@@ -52,7 +52,7 @@ public final class Links {
 
     /** What the rest of the hub hears from the links. */
     public interface Listener {
-        void onGone(BoardId board);
+        void onGone(String site, BoardId board);
 
         /** A message about final answers, from the other hub. */
         void onPeerMessage(Message message, Now now);
@@ -141,7 +141,7 @@ public final class Links {
                 requireNonNull(callers.get(from)).sentFactsAt = now.elapsed();
                 onFacts(line(from.peer()), facts, false, now);
             } else if (message instanceof Message.Gone(long view, Span window)) {
-                listener.onGone(new BoardId(view, window));
+                listener.onGone(from.peer(), new BoardId(view, window));
             } else {
                 throw new CorruptException(
                         "a site does not send " + message.getClass().getSimpleName());

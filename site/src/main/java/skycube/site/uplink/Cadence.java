@@ -12,6 +12,9 @@ final class Cadence {
      */
     private static final long PHASE_MILLIS = 4_850;
 
+    /** A pressed link has a queue as well, and the two together should stay under 10 s. */
+    private static final long PRESSED_MILLIS = 6_250;
+
     private static final long JITTER_MILLIS = 100;
 
     private long refreshMillis = LONGEST_MILLIS;
@@ -36,7 +39,9 @@ final class Cadence {
 
     /** @param pressed whether the link has not even carried what the report before this one left over */
     void onReport(boolean pressed, Now now) {
-        intervalMillis = pressed ? Math.clamp(2 * intervalMillis, refreshMillis, LONGEST_MILLIS) : refreshMillis;
+        intervalMillis = pressed
+                ? Math.clamp(2 * intervalMillis, refreshMillis, Math.max(refreshMillis, PRESSED_MILLIS))
+                : refreshMillis;
         long sincePhase = Math.floorMod(now.wall() - PHASE_MILLIS + JITTER_MILLIS, intervalMillis) - JITTER_MILLIS;
         dueAt = now.elapsed() + intervalMillis - sincePhase;
     }

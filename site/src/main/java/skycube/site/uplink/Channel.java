@@ -95,6 +95,10 @@ final class Channel {
         return hasNewSeries;
     }
 
+    long urgentBytes(Outbox outbox) {
+        return outbox.urgentBacklog() > 0 ? 1 + topUpPrice.bytesOf(outbox.urgentBacklog()) : 0;
+    }
+
     long backlogBytes(Outbox outbox) {
         return windows.isReportable(outbox) && outbox.backlog() > 0 ? 1 + topUpPrice.bytesOf(outbox.backlog()) : 0;
     }

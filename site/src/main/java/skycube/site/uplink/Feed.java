@@ -15,6 +15,7 @@ import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.site.Cube;
 import skycube.wire.FrameCodec;
+import skycube.wire.Message.Ask;
 import skycube.wire.Message.Gone;
 import skycube.wire.Message.Orders;
 import skycube.wire.Message.Progress;
@@ -35,12 +36,23 @@ final class Feed {
 
     private static final long SMALL_BYTES = 1 << 20;
 
+    private static final int MOST_EARLY_ORDERS = 64;
+    private static final long EARLY_MILLIS = 5_000;
+
+    /** Asks that came before their query had been committed here, as the first of a look back do. */
+    private record Early(Orders orders, long at) {}
+
     record Built(byte[] frame, Progress progress) {}
 
-    private record Errand(Channel channel, Outbox outbox, long bytes) {
+    /** @param urgentBytes the part of {@code bytes} that makes the window's answers useful, if not yet exact */
+    private record Errand(Channel channel, Outbox outbox, long bytes, long urgentBytes) {
+        /** What to send in one go: an urgent part does not take a long tail along. */
+        long portion(long room) {
+            return urgentBytes > 0 && bytes > room ? Math.min(room, 2 * urgentBytes) : bytes;
+        }
         /** An open window will need the link again anyway, so finishing a sealed one is worth more. */
         long rank() {
-            return outbox.isSealed() ? bytes : 4 * bytes;
+            return urgentBytes > 0 ? urgentBytes : outbox.isSealed() ? bytes : 4 * bytes;
         }
     }
 
@@ -48,6 +60,7 @@ final class Feed {
     private final FrameCodec.Encoder encoder;
     private final SortedMap<Long, Channel> channels = new TreeMap<>();
     private final Deque<Channel> due = new ArrayDeque<>();
+    private final List<Early> earlyOrders = new ArrayList<>();
     private Cube.Cut cut;
     private long cutAt = Now.LONG_AGO;
     private long builtAt = Now.LONG_AGO;
@@ -64,7 +77,7 @@ final class Feed {
         return backlogBytes;
     }
 
-    void demand(SortedMap<Long, List<Demand>> byView) {
+    void demand(SortedMap<Long, List<Demand>> byView, Now now) {
         for (long view : List.copyOf(channels.keySet())) {
             if (!byView.containsKey(view)) {
                 Channel channel = requireNonNull(channels.remove(view));
@@ -79,9 +92,20 @@ final class Feed {
                                 demands.getFirst().view(),
                                 parts.layout().schema()))
                 .demand(demands, cut.sealedBefore()));
+        List<Early> waiting = earlyOrders.stream()
+                .filter(early -> now.since(early.at) < EARLY_MILLIS)
+                .toList();
+        earlyOrders.clear();
+        waiting.forEach(early -> onOrders(early.orders, new Now(early.at, now.wall())));
     }
 
     void onOrders(Orders orders, Now now) {
+        List<Ask> early = orders.asks().stream()
+                .filter(ask -> !channels.containsKey(ask.view()))
+                .toList();
+        if (!early.isEmpty() && earlyOrders.size() < MOST_EARLY_ORDERS) {
+            earlyOrders.add(new Early(new Orders(orders.chain(), orders.seen(), List.of(), early), now.elapsed()));
+        }
         orders.steers().forEach(steer -> withView(steer.view(), windows -> windows.onSteer(steer)));
         orders.asks()
                 .forEach(ask ->
@@ -118,7 +142,7 @@ final class Feed {
             due.remove().refresh(cut, Math.min(fairBytes, maxBytes), draft, now);
         }
         if (due.isEmpty()) {
-            topUp(draft, now);
+            topUp(draft, maxBytes, now);
         }
         if (draft.isEmpty() && now.since(builtAt) < LONGEST_SILENCE_MILLIS) {
             return Optional.empty();
@@ -163,7 +187,7 @@ final class Feed {
         return left / Math.max(1, wanted.length - served);
     }
 
-    private void topUp(Draft draft, Now now) {
+    private void topUp(Draft draft, long maxBytes, Now now) {
         for (Channel channel : channels.values()) {
             if (channel.hasNewSeries() && draft.room() > 0) {
                 channel.topUp(List.of(), draft.room(), draft, now);
@@ -172,11 +196,13 @@ final class Feed {
         List<Errand> errands = errands();
         backlogBytes = errands.stream().mapToLong(Errand::bytes).sum();
         for (Errand errand : errands) {
-            if (draft.room() == 0 || (!draft.isEmpty() && errand.bytes() > draft.room())) {
+            long portion = errand.portion(maxBytes);
+            if (draft.room() == 0 || (!draft.isEmpty() && portion > draft.room())) {
                 return;
             }
             if (errand.outbox().backlog() > 0) {
-                errand.channel().topUp(List.of(errand.outbox()), draft.room(), draft, now);
+                errand.channel()
+                        .topUp(List.of(errand.outbox()), portion < errand.bytes() ? portion : draft.room(), draft, now);
             }
             backlogBytes -= errand.bytes() - errand.channel().backlogBytes(errand.outbox());
         }
@@ -188,7 +214,7 @@ final class Feed {
             for (Outbox outbox : channel.windows().all()) {
                 long bytes = channel.backlogBytes(outbox);
                 if (bytes > 0) {
-                    errands.add(new Errand(channel, outbox, bytes));
+                    errands.add(new Errand(channel, outbox, bytes, channel.urgentBytes(outbox)));
                 }
             }
         }
@@ -196,9 +222,9 @@ final class Feed {
         return errands;
     }
 
-    /** A fifth of a second on a good link, which a tenfold drop makes two; up to half a second on one that has dropped. */
+    /** A sixth of a second on a good link, for a tenfold drop may come; up to half a second on one that has dropped. */
     private static long reportBytes(long bytesPerSecond) {
-        return Math.clamp(bytesPerSecond / 5, Math.min(100_000, bytesPerSecond / 2), 500_000);
+        return Math.clamp(bytesPerSecond / 6, Math.min(100_000, bytesPerSecond / 2), 500_000);
     }
 
     private static long sealedBytes(Channel channel) {

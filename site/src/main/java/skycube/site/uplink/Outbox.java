@@ -2,12 +2,14 @@ package skycube.site.uplink;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
 import skycube.cube.Coarsener;
 import skycube.cube.Fold;
@@ -26,6 +28,8 @@ import skycube.wire.Sieve;
 final class Outbox {
     /** So few groups cost less to send than to withhold. */
     static final int FEW_GROUPS = 32;
+    /** Groups with this share of a window's records or of a sum decide whether its answers are of use. */
+    private static final double HEAVY_SHARE = 0.00005;
 
     private final Span window;
     private final Shape shape;
@@ -46,8 +50,8 @@ final class Outbox {
     private boolean changed = true;
 
     private boolean asked;
-    /** Wanted groups that the link had no room for. */
-    private int leftOver;
+    /** Wanted groups that the link had no room for; null if there are none. */
+    private @Nullable Ranking leftOver;
 
     private long usedAt;
 
@@ -72,7 +76,7 @@ final class Outbox {
     }
 
     boolean isPressed() {
-        return leftOver > 0;
+        return leftOver != null;
     }
 
     boolean beganBefore(long frame) {
@@ -93,8 +97,12 @@ final class Outbox {
 
     /** About how many cells are wanted and not yet sent; 0 if there is nothing to say. */
     long backlog() {
-        long cells = (long) ((leftOver + askedGroups.size()) * withholding.cellsPerGroup()) + splits.size();
-        return Math.max(cells, changed || asked ? 1 : 0);
+        return cellsWith(leftOver == null ? 0 : leftOver.size());
+    }
+
+    /** The part of the backlog that goes before any window's tail: heavy groups, and what was asked for by name. */
+    long urgentBacklog() {
+        return cellsWith(leftOver == null ? 0 : leftOver.heavierThan(HEAVY_SHARE));
     }
 
     /** Whether an increment with that many groups would go out whole, so that it need not wait here first. */
@@ -132,9 +140,15 @@ final class Outbox {
     }
 
     void onAsk(Ask ask, Now now) {
-        ask.sieves().stream().filter(sieve -> !askedSieves.contains(sieve)).forEach(askedSieves::add);
+        List<Sieve> known = sieves();
+        List<Sieve> news = ask.sieves().stream()
+                .filter(sieve -> !known.contains(sieve) && !known.contains(Sieve.OPEN))
+                .toList();
+        askedSieves.addAll(ask.sieves().stream()
+                .filter(sieve -> !askedSieves.contains(sieve))
+                .toList());
         askedGroups.addAll(ask.groups());
-        asked |= ask.ranges().isEmpty() || !ask.sieves().isEmpty();
+        asked |= !news.isEmpty() || (leftOver == null && ask.ranges().isEmpty());
         usedAt = now.elapsed();
     }
 
@@ -153,21 +167,26 @@ final class Outbox {
     /** Takes what is wanted, the largest groups first, up to about that many cells. */
     Status drain(int maxCells, long frame, List<Block> blocks, Now now) {
         int maxGroups = (int) Math.max(1, maxCells / withholding.cellsPerGroup());
-        BitSet wanted = wantedRows();
-        BitSet rows = Largest.of(wanted, maxGroups, this::weight);
-        leftOver = wanted.cardinality() - rows.cardinality();
-        Partial taken = withholding.take(rows, takeNames(maxGroups));
+        boolean isLongBacklog = !changed && !asked && leftOver != null && leftOver.heavierThan(HEAVY_SHARE) == 0;
+        List<Name> names = takeNames(maxGroups);
+        Partial taken = withholding.take(takeRows(Math.max(1, maxGroups - names.size() / 2)), names);
         if (taken.size() > 0) {
             blocks.add(new Block(List.of(window), taken));
         }
         if (withholding.groups() == 0) {
             askedGroups.clear();
-            leftOver = 0;
+            leftOver = null;
         }
         List<Split> someSplits = Stream.generate(splits::poll)
                 .limit(Math.min(splits.size(), 1 + maxCells / Split.WAYS))
                 .toList();
-        var status = new Status(window, firstFrame < 0, sealedAt, late, withholding.bounds(isPressed()), someSplits);
+        var status = new Status(
+                window,
+                firstFrame < 0,
+                sealedAt,
+                late,
+                withholding.bounds(isPressed(), isLongBacklog && isPressed()),
+                someSplits);
         firstFrame = firstFrame < 0 ? frame : firstFrame;
         changed = false;
         asked = false;
@@ -184,6 +203,24 @@ final class Outbox {
             }
         }
         return totals;
+    }
+
+    private long cellsWith(int rows) {
+        long cells = (long) ((rows + askedGroups.size()) * withholding.cellsPerGroup()) + splits.size();
+        return Math.max(cells, changed || asked ? 1 : 0);
+    }
+
+    private int[] takeRows(int most) {
+        if (changed || asked) {
+            BitSet wanted = wantedRows();
+            leftOver = wanted.cardinality() > most ? new Ranking(wanted, this::weight) : null;
+            if (leftOver == null) {
+                return wanted.stream().toArray();
+            }
+        }
+        int[] rows = leftOver == null ? new int[0] : leftOver.take(most);
+        leftOver = leftOver == null || leftOver.size() == 0 ? null : leftOver;
+        return rows;
     }
 
     private List<Name> takeNames(int most) {
@@ -205,7 +242,7 @@ final class Outbox {
     private BitSet wantedRows() {
         List<Sieve> sieves = sieves();
         if (sieves.isEmpty()) {
-            return changed ? guess() : new BitSet();
+            return changed || isPressed() ? guess() : new BitSet();
         }
         var rows = new BitSet();
         sieves.stream().filter(sieve -> sieve.measure() < shape.width()).forEach(sieve -> sift(sieve, rows));
@@ -218,10 +255,10 @@ final class Outbox {
         for (int measure = 0; measure < shape.width(); measure++) {
             if (shape.folds().get(measure) != Fold.MIN) {
                 int by = measure;
-                rows.or(Largest.of(
-                        sift(new Sieve(by, 0, 0), new BitSet()),
-                        wish.guess(),
-                        row -> withholding.cells().get(row, by)));
+                BitSet held = sift(new Sieve(by, 0, 0), new BitSet());
+                Arrays.stream(Ranking.largest(
+                                held, wish.guess(), row -> withholding.cells().get(row, by)))
+                        .forEach(rows::set);
             }
         }
         return rows;

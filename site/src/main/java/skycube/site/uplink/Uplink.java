@@ -192,7 +192,7 @@ public final class Uplink implements Endpoint {
         if (demands.update(catalog)) {
             catalogChangedAt = now.elapsed();
             if (broadcast != null) {
-                broadcast.feed().demand(demands.byView());
+                broadcast.feed().demand(demands.byView(), now);
             }
         }
         var unstored = new ArrayList<Definition>();
@@ -226,7 +226,7 @@ public final class Uplink implements Endpoint {
             var chain = new Chain(leadingTerm, chainsBegun++);
             LOG.info("Beginning {}", chain);
             broadcast = new Broadcast(new Feed(parts), new Delivery(chain, lines, budget, now), now.elapsed());
-            broadcast.feed().demand(demands.byView());
+            broadcast.feed().demand(demands.byView(), now);
         }
     }
 

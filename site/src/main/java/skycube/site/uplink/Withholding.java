@@ -1,31 +1,25 @@
 package skycube.site.uplink;
 
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
 import skycube.cube.Coarsener;
-import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Name;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
-import skycube.wire.Report.Coarse;
 import skycube.wire.Report.Withheld;
 
 /** The totals of one window that the hub has not been sent. Taking a group out leaves it with none. */
 final class Withholding {
-    /** Enough to name a flood's victims. */
-    private static final int COARSE_GROUPS = 16;
-
     private final Shape shape;
     private final Coarsener coarsener;
     private Partial unsent;
-    /** The same by coarser keys, kept only once the link has pressed. Its minima and maxima include sent records. */
-    private @Nullable Cells coarse;
+    /** Null once something has been added since. */
+    private @Nullable Survey survey;
 
     private int groups;
 
@@ -55,14 +49,12 @@ final class Withholding {
     }
 
     void add(Partial more) {
+        survey = null;
         Cells added = more.groups();
         for (int from = 0; from < added.size(); from++) {
             int row = cells().row(added.keys(), from);
             groups += cells().get(row, 0) == 0 && added.get(from, 0) > 0 ? 1 : 0;
             cells().merge(row, added, from);
-            if (coarse != null) {
-                coarse.merge(coarse.row(coarsener.of(added.keys(), from)), added, from);
-            }
         }
         for (int i = 0; i < shape.distributions(); i++) {
             unsent.histograms().get(i).addAll(more.histograms().get(i));
@@ -74,14 +66,13 @@ final class Withholding {
         Partial earlier = unsent;
         unsent = loaded;
         groups = loaded.groups().size();
-        coarse = null;
         add(earlier);
     }
 
     /** Takes out those rows, and names the other groups too, with whatever they withhold. */
-    Partial take(BitSet rows, Collection<Name> named) {
+    Partial take(int[] rows, Collection<Name> named) {
         Partial taken = Partial.empty(shape);
-        rows.stream().forEach(row -> move(row, taken.groups()));
+        Arrays.stream(rows).filter(row -> cells().get(row, 0) > 0).forEach(row -> move(row, taken.groups()));
         for (Name name : groups == 0 ? List.<Name>of() : named) {
             int row = cells().keys().find(name.bytes());
             if (row == Keys.ABSENT) {
@@ -98,49 +89,33 @@ final class Withholding {
         }
         if (groups == 0) {
             unsent = Partial.empty(shape);
-            coarse = null;
+            survey = null;
         }
         return taken;
     }
 
     /** Null if nothing is withheld. */
     @Nullable
-    Withheld bounds(boolean pressed) {
+    Withheld bounds(boolean pressed, boolean isLongBacklog) {
         if (groups == 0) {
             return null;
         }
-        long[] caps = shape.identities();
-        long[] totals = shape.identities();
-        for (int measure = 0; measure < shape.width(); measure++) {
-            Fold fold = shape.folds().get(measure);
-            for (int row = 0; row < cells().size(); row++) {
-                caps[measure] = fold.furthest(caps[measure], cells().get(row, measure));
-                totals[measure] = fold.merge(totals[measure], cells().get(row, measure));
-            }
+        // Caps that a hub's sieve waits for must be tight; those of a long backlog need only be true.
+        if (survey == null || !isLongBacklog || !survey.serves(groups)) {
+            survey = new Survey(shape, cells(), groups, coarsener);
         }
-        // A saturated sum cannot be subtracted from, so it has no coarse totals.
-        boolean saturated = IntStream.range(0, totals.length)
-                .anyMatch(m -> shape.folds().get(m) == Fold.SUM && totals[m] == Fold.UNBOUNDED);
-        coarse = saturated ? null : coarse;
-        return new Withheld(
-                caps, totals, pressed, pressed && !saturated && coarsener.coarsens() ? largestCoarse() : null);
+        return survey.bounds(pressed);
     }
 
     private void move(int row, Cells target) {
         target.add(cells(), row);
-        if (cells().get(row, 0) == 0) {
-            return;
-        }
-        if (coarse != null) {
-            int parent = coarse.row(coarsener.of(cells().keys(), row));
-            for (int measure = 0; measure < shape.width(); measure++) {
-                if (shape.folds().get(measure).isAdditive()) {
-                    coarse.set(parent, measure, coarse.get(parent, measure) - cells().get(row, measure));
-                }
+        if (cells().get(row, 0) > 0) {
+            if (survey != null) {
+                survey.subtract(row);
             }
+            cells().clear(row);
+            groups--;
         }
-        cells().clear(row);
-        groups--;
     }
 
     /** A histogram goes whole with its group: a cap on each of its buckets would ruin a p99. */
@@ -155,35 +130,5 @@ final class Withholding {
                 }
             }
         }
-    }
-
-    private Coarse largestCoarse() {
-        Cells all = coarse != null ? coarse : coarsen();
-        coarse = all;
-        var everyRow = new BitSet();
-        everyRow.set(0, all.size());
-        BitSet listed = Largest.of(everyRow, COARSE_GROUPS, row -> all.get(row, 0));
-        var largest = new Cells(shape.folds());
-        long[] caps = shape.identities();
-        for (int row = 0; row < all.size(); row++) {
-            if (listed.get(row) && all.get(row, 0) > 0) {
-                largest.add(all, row);
-                continue;
-            }
-            for (int measure = 0; measure < caps.length; measure++) {
-                caps[measure] = shape.folds().get(measure).furthest(caps[measure], all.get(row, measure));
-            }
-        }
-        return new Coarse(largest, caps);
-    }
-
-    private Cells coarsen() {
-        var all = new Cells(shape.folds());
-        for (int row = 0; row < cells().size(); row++) {
-            if (cells().get(row, 0) > 0) {
-                all.merge(all.row(coarsener.of(cells().keys(), row)), cells(), row);
-            }
-        }
-        return all;
     }
 }
