@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.hub.answers.WriteOff;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
 
@@ -56,14 +57,14 @@ final class Registry {
                 .filter(definition -> definition.name().equals(LOOK_BACK) && definition.createdAt() < millis);
     }
 
-    /** By site, the earliest time from which it was written off. */
-    Map<String, Long> writeOffs() {
+    /** By site. */
+    Map<String, WriteOff> writeOffs() {
         return catalog.live().stream()
                 .filter(definition -> definition.name().startsWith(WRITE_OFF))
                 .collect(Collectors.toMap(
                         one -> one.name().substring(WRITE_OFF.length()),
-                        one -> one.windows().first(),
-                        Math::min,
+                        one -> new WriteOff(one.windows().first(), one.createdAt()),
+                        WriteOff::and,
                         TreeMap::new));
     }
 

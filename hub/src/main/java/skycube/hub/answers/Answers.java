@@ -50,7 +50,7 @@ public final class Answers implements Links.Listener {
     private final Chaser chaser;
     private final Map<String, List<Object>> siteStates = new HashMap<>();
 
-    private Map<String, Long> writeOffs = Map.of();
+    private Map<String, WriteOff> writeOffs = Map.of();
     private int evaluating;
     private long time;
     private long sweptAt = Now.LONG_AGO;
@@ -68,12 +68,11 @@ public final class Answers implements Links.Listener {
         chaser = new Chaser(links, ledger, copier);
     }
 
-    /** @param lostSites by site, the time from which it is written off */
-    public void onCatalog(List<Definition> queries, Map<String, Long> lostSites) {
+    public void onCatalog(List<Definition> queries, Map<String, WriteOff> lostSites) {
         topics.update(queries);
         if (!lostSites.equals(writeOffs)) {
             writeOffs = lostSites;
-            lostSites.keySet().forEach(site -> topics.all().forEach(topic -> topic.onChangeOf(site)));
+            topics.all().forEach(topic -> topic.questions().values().forEach(Question::onWriteOff));
         }
     }
 
@@ -259,13 +258,23 @@ public final class Answers implements Links.Listener {
             Board found = ledger.board(question.board());
             Board board = found != null && found.shape().equals(question.topic().shape()) ? found : null;
             Evaluation.Roll roll = callRoll(question, board, now);
+            boolean mayBeFinal = mayBeFinal(question, roll);
             question.onEvaluating();
-            gatherings.add(() -> Evaluation.gather(question, parts.layout().schema(), board, roll));
+            gatherings.add(() -> Evaluation.gather(question, parts.layout().schema(), board, roll, mayBeFinal));
         }
         for (Evaluation evaluation : crew.map(gatherings, Supplier::get)) {
             evaluating++;
             crew.later(() -> evaluation.conclude(finals), (conclusion, later) -> act(evaluation, conclusion, later));
         }
+    }
+
+    /** A window that ended before a write-off may be final at the other hub already, with the site in it. */
+    private boolean mayBeFinal(Question question, Evaluation.Roll roll) {
+        return parts.layout().hubs().size() == 1
+                || question.isOpenAtPeer()
+                || roll.writtenOff().stream()
+                        .allMatch(site -> question.window().end()
+                                > requireNonNull(writeOffs.get(site)).madeAt());
     }
 
     private Evaluation.Roll callRoll(Question question, @Nullable Board board, Now now) {
@@ -274,7 +283,8 @@ public final class Answers implements Links.Listener {
             if (!site.existsIn(question.window())) {
                 continue;
             }
-            if (question.window().end() > writeOffs.getOrDefault(site.name(), Long.MAX_VALUE)) {
+            WriteOff writeOff = writeOffs.get(site.name());
+            if (writeOff != null && question.window().end() > writeOff.from()) {
                 roll.writtenOff().add(site.name());
                 continue;
             }

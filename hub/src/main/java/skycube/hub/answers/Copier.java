@@ -76,6 +76,7 @@ final class Copier {
             return Optional.empty();
         }
         if (part.bytes().length == 0) {
+            copy.question.onPeerLacksFinal();
             copies.remove(key);
             return Optional.empty();
         }

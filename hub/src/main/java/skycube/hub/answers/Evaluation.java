@@ -70,8 +70,10 @@ final class Evaluation {
     private final long records;
     private final long cells;
     private final boolean pressed;
+    private final boolean mayBeFinal;
 
-    private Evaluation(Question question, Schema schema, Keys keys, Roll roll) {
+    private Evaluation(Question question, Schema schema, Keys keys, Roll roll, boolean mayBeFinal) {
+        this.mayBeFinal = mayBeFinal;
         this.question = question;
         this.roll = roll;
         plan = question.topic().plan();
@@ -91,8 +93,8 @@ final class Evaluation {
         pressed = roll.witnesses.stream().anyMatch(Witness::isPressed);
     }
 
-    static Evaluation gather(Question question, Schema schema, @Nullable Board board, Roll roll) {
-        return new Evaluation(question, schema, board == null ? new Keys() : board.keys(), roll);
+    static Evaluation gather(Question question, Schema schema, @Nullable Board board, Roll roll, boolean mayBeFinal) {
+        return new Evaluation(question, schema, board == null ? new Keys() : board.keys(), roll, mayBeFinal);
     }
 
     Question question() {
@@ -111,7 +113,10 @@ final class Evaluation {
     Conclusion conclude(Finals finals) {
         Result result = plan.evaluate(evidence.groups());
         boolean exact = result.exact();
-        boolean isFinal = exact && roll.unheard.isEmpty() && coverage.stream().allMatch(Coverage::complete);
+        boolean isFinal = mayBeFinal
+                && exact
+                && roll.unheard.isEmpty()
+                && coverage.stream().allMatch(Coverage::complete);
         Plan rolledUp = question.topic().rolledUp();
         List<Row> rollupRows = exact
                 ? List.of()

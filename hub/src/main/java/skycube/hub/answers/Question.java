@@ -31,6 +31,9 @@ final class Question {
     private static final long LONGEST_HOLD_MILLIS = 2_000;
 
     private static final long SHARPEN_MILLIS = 20_000;
+    /** The first may have crossed the write-off on its way. */
+    private static final int DENIALS = 2;
+
     private static final long FORGET_MILLIS = 30_000;
 
     /** An ask, and when it was first wanted and last sent. */
@@ -64,6 +67,7 @@ final class Question {
     private long sharpensUntil = Now.LONG_AGO;
     private long copyAt = Now.LONG_AGO;
     private int copies;
+    private int denials;
 
     Question(Topic topic, Span window) {
         this.topic = topic;
@@ -172,7 +176,10 @@ final class Question {
 
     /** Where this hub has the coverage but not the frames behind a revision, only exact totals are sure not to regress. */
     void sharpenFor(Revision after, Now now) {
-        if (shown != null && shown.revision().covers(after) && !shown.follows(after) && !isSharpened(now)) {
+        if (shown != null
+                && shown.revision().covers(after.without(shown.answer().writtenOff()))
+                && !shown.follows(after)
+                && !isSharpened(now)) {
             sharpensUntil = now.elapsed() + SHARPEN_MILLIS;
             stale = true;
         }
@@ -189,6 +196,22 @@ final class Question {
 
     void onCopyTried(Now now) {
         copyAt = now.elapsed() + (10_000L << Math.min(copies++, 5));
+    }
+
+    void onPeerLacksFinal() {
+        stale |= ++denials == DENIALS;
+    }
+
+    /** Whether the other hub, knowing of the latest write-off, has surely not made this window final without it. */
+    boolean isOpenAtPeer() {
+        return denials >= DENIALS;
+    }
+
+    void onWriteOff() {
+        denials = 0;
+        copies = 0;
+        copyAt = Now.LONG_AGO;
+        stale = true;
     }
 
     void close(Hub.Lookup outcome) {

@@ -66,6 +66,13 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
     }
 
+    /** A site that was written off leaves the answers, and no hub will catch up with it. */
+    Revision without(List<String> lostSites) {
+        var rest = new TreeMap<>(sites);
+        lostSites.forEach(rest::remove);
+        return new Revision(start, isFinal, rest);
+    }
+
     boolean covers(Revision other) {
         return !other.isFinal
                 && other.sites.entrySet().stream().allMatch(site -> through(site.getKey()) >= site.getValue().through);

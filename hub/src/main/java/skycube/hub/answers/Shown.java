@@ -14,6 +14,6 @@ record Shown(Answer answer, Revision revision, boolean rowsExact) {
     }
 
     boolean follows(@Nullable Revision after) {
-        return after == null || revision.follows(after, answer.exact(), rowsExact);
+        return after == null || revision.follows(after.without(answer.writtenOff()), answer.exact(), rowsExact);
     }
 }

@@ -69,7 +69,7 @@ public final class Refinement {
     public static Map<String, Ask> namesOnly(BoardId id, Plan plan, Evidence evidence, Focus focus) {
         var refinement = new Refinement(plan, evidence, focus);
         if (focus.candidates().length <= focus.watch().length) {
-            refinement.name();
+            refinement.name(focus.candidates(), false);
         }
         return refinement.asks(id);
     }
