@@ -12,7 +12,7 @@ import skycube.cube.Now;
  * and the sample is its rate. If it was shorter, the link is at least that fast. A full window therefore grows while
  * the link has room and shrinks when it has not, with no separate probing: backfill is the probe.
  */
-public final class LinkBudget {
+public final class LinkBudget implements LinkControl {
     private static final long QUEUE_MILLIS = 200;
     /** The thinnest usual link, 20 Mbit/s, less a margin. */
     private static final double FIRST_RATE = 2_000_000;
@@ -24,9 +24,6 @@ public final class LinkBudget {
     /** The delay of less than this says more about the far end's disk than about the link. */
     private static final long TELLING_BYTES = 8_000;
 
-    /** One message on its way. */
-    public record Flight(long bytes, long bytesAhead, long sentAt) {}
-
     private double rate = FIRST_RATE;
     private long roundTripMillis = 400;
     private long inFlight;
@@ -36,21 +33,25 @@ public final class LinkBudget {
     private int slowSamples;
     private long slowAt;
 
+    @Override
     public long bytesPerSecond() {
         return (long) rate;
     }
 
+    @Override
     public boolean hasRoom() {
         // While in doubt, what is on the link stays small, though the estimate has not yet fallen.
         double trusted = slowSamples == 0 ? rate : Math.min(rate, lateRates[(slowSamples - 1) % lateRates.length]);
         return inFlight < trusted * (roundTripMillis + QUEUE_MILLIS) / 1_000;
     }
 
+    @Override
     public Flight onSent(long bytes, Now now) {
         inFlight += bytes;
         return new Flight(bytes, inFlight - bytes, now.elapsed());
     }
 
+    @Override
     public void onDelivered(Flight flight, Now now) {
         inFlight -= flight.bytes();
         long millis = Math.max(1, now.since(flight.sentAt()));
@@ -72,6 +73,7 @@ public final class LinkBudget {
      * The oldest message on a live connection is still not acknowledged. A hub that paused for this long would have been
      * hung up on, so the link is slow, and waiting for the proof would queue a minute of frames behind it.
      */
+    @Override
     public void onWaiting(Flight flight, Now now) {
         long millis = now.since(flight.sentAt());
         long bytes = flight.bytes() + flight.bytesAhead();
@@ -95,7 +97,7 @@ public final class LinkBudget {
         }
     }
 
-    /** The message went down with its connection, which says nothing of the link's rate. */
+    @Override
     public void onAbandoned(Flight flight) {
         inFlight -= flight.bytes();
     }

@@ -13,7 +13,7 @@ final class LinkBudgetTest {
 
     /** A sender with endless backlog on a link with an endless queue. */
     private static final class Link {
-        private record Packet(LinkBudget.Flight flight, long acknowledgedAt) {}
+        private record Packet(LinkControl.Flight flight, long acknowledgedAt) {}
 
         final LinkBudget budget = new LinkBudget();
         final Deque<Packet> packets = new ArrayDeque<>();

@@ -33,6 +33,7 @@ import skycube.site.views.CubeSettings;
 import skycube.site.views.FolderPaneStore;
 import skycube.site.views.SiteCube;
 import skycube.wire.FrameCodec;
+import skycube.wire.LinkBudget;
 
 /**
  * A running site node. Its data folder holds {@code log} (the only truth), {@code panes} (totals, which can be computed
@@ -159,6 +160,7 @@ final class SiteNode {
                 catalog::leadingTerm,
                 node.dialer(loop),
                 FrameCodec.STANDARD,
+                new LinkBudget(),
                 new SecureRandom(),
                 HEAP_BYTES / 8);
     }

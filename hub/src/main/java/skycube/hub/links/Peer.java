@@ -9,6 +9,7 @@ import skycube.wire.Connection;
 import skycube.wire.Dialing;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
+import skycube.wire.LinkControl;
 import skycube.wire.Message;
 import skycube.wire.Message.Taken;
 import skycube.wire.Session;
@@ -23,7 +24,7 @@ public final class Peer {
 
     private static final long REST_MILLIS = 5_000;
 
-    private record Sent(long upToBytes, LinkBudget.Flight flight) {}
+    private record Sent(long upToBytes, LinkControl.Flight flight) {}
 
     private final @Nullable Dialing dialing;
     private final LinkBudget budget = new LinkBudget();

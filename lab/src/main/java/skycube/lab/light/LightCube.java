@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import skycube.cube.Batch;
 import skycube.cube.Partial;
@@ -32,28 +33,31 @@ import skycube.site.Cube;
  * A cube that plays a {@link Reel}. Its imagined log has one batch a second: position {@code p} is saved at second
  * {@code p} since the epoch, and holds the second before. A flood comes on top of the usual traffic.
  */
-final class LightCube implements Cube, Feed {
+public final class LightCube implements Cube, Feed {
     private static final long LATENESS_MILLIS = 2_000;
 
     private final Reel reel;
     private final Place place;
     private final Executor loader;
+    private final LongSupplier clockMillis;
     private final NavigableMap<Long, Double> floodFromSecond = new ConcurrentSkipListMap<>(Map.of(0L, 0.0));
     private final Map<View, Kept> kept = new HashMap<>();
     private volatile Span traffic = new Span(0, 0);
-    private long position = currentPosition();
+    private long position;
     private boolean isCutting;
 
     private record Kept(long id, Reel.Track track) {}
 
-    LightCube(Reel reel, Place place, Executor loader) {
+    public LightCube(Reel reel, Place place, Executor loader, LongSupplier clockMillis) {
         this.reel = reel;
         this.place = place;
         this.loader = loader;
+        this.clockMillis = clockMillis;
+        position = currentPosition();
     }
 
     /** Gives the site records in that span, which must lie ahead, and returns the receipts that they will earn. */
-    List<Receipt> play(Span span) {
+    public List<Receipt> play(Span span) {
         traffic = span;
         return seconds(span, Long.MAX_VALUE)
                 .mapToObj(second -> {
@@ -65,7 +69,16 @@ final class LightCube implements Cube, Feed {
 
     @Override
     public void flood(double share) {
-        floodFromSecond.put(currentPosition() + 1, share);
+        floodFrom(currentPosition() + 1, share);
+    }
+
+    public void floodFrom(long second, double share) {
+        floodFromSecond.put(second, share);
+    }
+
+    /** What a span holds as of any position, to check an answer with. */
+    public Partial totals(View view, Span span, long through) {
+        return total(List.of(track(view)), seconds(span, through).toArray()).getFirst();
     }
 
     @Override
@@ -200,7 +213,7 @@ final class LightCube implements Cube, Feed {
         return Span.sliceOf(1000 * position - LATENESS_MILLIS);
     }
 
-    private static long currentPosition() {
-        return System.currentTimeMillis() / 1000;
+    private long currentPosition() {
+        return clockMillis.getAsLong() / 1000;
     }
 }

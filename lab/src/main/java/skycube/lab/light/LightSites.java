@@ -36,6 +36,7 @@ import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
+import skycube.wire.LinkBudget;
 
 /** The uplinks of some of a topology's sites, each on its own thread as in a real leader, with what they can share. */
 public final class LightSites implements AutoCloseable {
@@ -53,7 +54,7 @@ public final class LightSites implements AutoCloseable {
     /** Totals the traffic for these queries ahead of time, which takes seconds, so that no uplink waits for it. */
     public LightSites(Topology topology, Profile profile, int recordsPerSecond, List<Query> queries) {
         this.topology = topology;
-        reel = new Reel(profile, recordsPerSecond);
+        reel = new Reel(profile, "reel", recordsPerSecond);
         reel.prepare(queries.stream()
                 .map(query -> plan(query.sql()))
                 .distinct()
@@ -68,7 +69,7 @@ public final class LightSites implements AutoCloseable {
     public void start(Topology.Site site, Path data) {
         String name = site.nodes().getFirst().name();
         Place place = site.layout().place();
-        var cube = new LightCube(reel, place, loader);
+        var cube = new LightCube(reel, place, loader, System::currentTimeMillis);
         var loop = new LinkLoop();
         loops.add(loop);
         loop.start(new Uplink(new Uplink.Parts(
@@ -81,6 +82,7 @@ public final class LightSites implements AutoCloseable {
                 Node.open(topology, Identity.Role.SITE, name, data.resolve(name), null)
                         .dialer(loop),
                 FrameCodec.STANDARD,
+                new LinkBudget(),
                 new SecureRandom(),
                 UPLINK_MEMORY_BYTES)));
         cubes.put(site.name(), cube);

@@ -20,18 +20,21 @@ import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Traffic;
 
 /** Some seconds of full-rate traffic, totalled once for each view, for any number of sites and threads to read. */
-final class Reel {
+public final class Reel {
     /** Enough that a minute's draw holds nearly every domain, and that no codec can learn the seconds by heart. */
     private static final int SECONDS = 64;
 
     private final Profile profile;
+    private final String name;
     private final int recordsPerSecond;
     private final Map<View, Track> tracks = new ConcurrentHashMap<>();
 
     /** A view's totals for each second of the reel and, if it has percentiles, the values that they count. */
     record Track(View view, Partial[] partials, byte[][] values) {}
 
-    Reel(Profile profile, int recordsPerSecond) {
+    /** Reels of different names weigh the domains differently, as sites do. */
+    public Reel(Profile profile, String name, int recordsPerSecond) {
+        this.name = name;
         this.profile = profile;
         this.recordsPerSecond = recordsPerSecond;
     }
@@ -53,14 +56,14 @@ final class Reel {
         return requireNonNull(tracks.get(view));
     }
 
-    synchronized void prepare(List<View> views) {
+    public synchronized void prepare(List<View> views) {
         List<Track> fresh = views.stream()
                 .distinct()
                 .filter(view -> !tracks.containsKey(view))
                 .map(view -> new Track(view, new Partial[SECONDS], new byte[SECONDS][]))
                 .toList();
         IntStream.range(0, fresh.isEmpty() ? 0 : SECONDS).parallel().forEach(second -> {
-            Batch batch = new Traffic(profile, "reel", second).batch(recordsPerSecond, 0, 1_000);
+            Batch batch = new Traffic(profile, name, second).batch(recordsPerSecond, 0, 1_000);
             List<Optional<Tally>> tallies = tally(aggregator(fresh), batch);
             for (int index = 0; index < fresh.size(); index++) {
                 Track track = fresh.get(index);

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.wire.Chain;
-import skycube.wire.LinkBudget;
+import skycube.wire.LinkControl;
 import skycube.wire.Message.Ack;
 import skycube.wire.Message.Facts;
 import skycube.wire.Message.Role;
@@ -44,7 +44,7 @@ final class Delivery {
     }
 
     private final Chain chain;
-    private final LinkBudget budget;
+    private final LinkControl budget;
     /** The home hub first. */
     private final List<Reader> readers;
 
@@ -56,7 +56,7 @@ final class Delivery {
     private long heardAt;
     private boolean broken;
 
-    Delivery(Chain chain, List<HubLine> lines, LinkBudget budget, Now now) {
+    Delivery(Chain chain, List<HubLine> lines, LinkControl budget, Now now) {
         this.chain = chain;
         this.budget = budget;
         this.readers = lines.stream().map(Reader::new).toList();

@@ -8,7 +8,7 @@ import skycube.wire.Catalog;
 import skycube.wire.Chain;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
-import skycube.wire.LinkBudget;
+import skycube.wire.LinkControl;
 import skycube.wire.Message;
 import skycube.wire.Message.Facts;
 import skycube.wire.Message.Outlook;
@@ -18,17 +18,17 @@ import skycube.wire.Session;
 final class HubLine {
     private static final long PULSE_MILLIS = 5_500;
 
-    private record Sent(Chain chain, long number, LinkBudget.Flight flight) {}
+    private record Sent(Chain chain, long number, LinkControl.Flight flight) {}
 
     private final String hub;
     private final Dialing dialing;
-    private final LinkBudget budget;
+    private final LinkControl budget;
     private final Deque<Sent> inFlight = new ArrayDeque<>();
     private @Nullable Session session;
     private boolean relays;
     private long neededFrom = Long.MIN_VALUE;
 
-    HubLine(String hub, Connection.Dialer dialer, LinkBudget budget) {
+    HubLine(String hub, Connection.Dialer dialer, LinkControl budget) {
         this.hub = hub;
         this.dialing = new Dialing(dialer, hub);
         this.budget = budget;

@@ -23,7 +23,7 @@ import skycube.wire.Definition;
 import skycube.wire.Endpoint;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
-import skycube.wire.LinkBudget;
+import skycube.wire.LinkControl;
 import skycube.wire.Message;
 import skycube.wire.Message.Ack;
 import skycube.wire.Message.Lost;
@@ -61,6 +61,7 @@ public final class Uplink implements Endpoint {
             Supplier<OptionalLong> leadingTerm,
             Connection.Dialer dialer,
             FrameCodec codec,
+            LinkControl budget,
             RandomGenerator random,
             long memoryBytes) {}
 
@@ -70,7 +71,7 @@ public final class Uplink implements Endpoint {
     private record Broadcast(Feed feed, Delivery delivery, long beganAt) {}
 
     private final Parts parts;
-    private final LinkBudget budget = new LinkBudget();
+    private final LinkControl budget;
     private final List<HubLine> lines;
     private final DemandBook demands;
     private OptionalLong term = OptionalLong.empty();
@@ -86,6 +87,7 @@ public final class Uplink implements Endpoint {
 
     public Uplink(Parts parts) {
         this.parts = parts;
+        budget = parts.budget();
         demands = new DemandBook(parts.demands());
         lines = parts.layout().hubs().stream()
                 .sorted(Comparator.comparing(hub -> !hub.equals(parts.site().home())))

@@ -25,6 +25,7 @@ import skycube.site.views.SiteCube;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.FrameCodec;
+import skycube.wire.LinkBudget;
 
 /** One node of a site: the real replicated state, cube and uplink, wired as the site process wires them. */
 public final class SimulatedNode implements CatalogKeeper {
@@ -73,6 +74,7 @@ public final class SimulatedNode implements CatalogKeeper {
                 this::leadingTerm,
                 world.network().dialer(machine),
                 FrameCodec.STANDARD,
+                new LinkBudget(),
                 random.split(),
                 memoryBytes);
         machine.boot(() -> new Uplink(world.seams().uplink(parts)));

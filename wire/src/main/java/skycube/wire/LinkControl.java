@@ -1,0 +1,25 @@
+package skycube.wire;
+
+import skycube.cube.Now;
+
+/** Decides how much a sender may put on a link. {@link LinkBudget} is the one in use; the lab measures it against others. */
+public interface LinkControl {
+    /** One message on its way. */
+    record Flight(long bytes, long bytesAhead, long sentAt) {}
+
+    /** What messages should be sized to. */
+    long bytesPerSecond();
+
+    /** Whether another message may go now. */
+    boolean hasRoom();
+
+    Flight onSent(long bytes, Now now);
+
+    void onDelivered(Flight flight, Now now);
+
+    /** Is told again and again of the oldest message on each live connection. */
+    void onWaiting(Flight flight, Now now);
+
+    /** The message went down with its connection, which says nothing of the link's rate. */
+    void onAbandoned(Flight flight);
+}
