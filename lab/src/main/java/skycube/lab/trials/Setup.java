@@ -1,0 +1,107 @@
+package skycube.lab.trials;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.cube.aggregate.Binding;
+import skycube.lab.client.Fault;
+import skycube.lab.light.LightCube;
+import skycube.lab.light.Reel;
+import skycube.lab.sim.world.Timeline;
+import skycube.lab.traffic.Query;
+import skycube.sql.Plan;
+import skycube.wire.Layout;
+
+/**
+ * All that decides a trial's outcome.
+ *
+ * @param reels sites take them in turn
+ * @param seconds of traffic, a multiple of 60
+ */
+record Setup(
+        String name,
+        Design design,
+        Layout layout,
+        List<Reel> reels,
+        List<Query> queries,
+        List<Fault> faults,
+        int seconds,
+        long seed) {
+    /** When the traffic starts: where windows of five minutes do. */
+    static final long START = Timeline.EPOCH + 300_000;
+
+    static Layout layout(int sites) {
+        List<String> hubs = List.of("east", "west");
+        return new Layout(
+                Schema.CDN,
+                hubs,
+                IntStream.range(0, sites)
+                        .mapToObj(site -> new Layout.Site(new Place("s" + site, "r" + site % 6), hubs.get(site % 2)))
+                        .toList());
+    }
+
+    /** A link that has from a tenth to two fifths of its capacity, and another share every two to eight seconds. */
+    static List<Fault> wobble(Fault squeeze, long seed) {
+        var random = new SplittableRandom(seed);
+        var steps = new ArrayList<Fault>();
+        long end = squeeze.atMillis() + squeeze.forMillis();
+        for (long at = squeeze.atMillis(); at < end; at += steps.getLast().forMillis()) {
+            double share = squeeze.amount() * StrictMath.pow(4, random.nextDouble());
+            steps.add(new Fault(
+                    squeeze.targets(), squeeze.kind(), share, at, Math.min(end - at, 1_000L * random.nextInt(2, 9))));
+        }
+        return steps;
+    }
+
+    Span traffic() {
+        return new Span(START, START + 1_000L * seconds);
+    }
+
+    /** From the first fault's start to the last one's end. Without faults, all but the first minute. */
+    Span measured() {
+        return new Span(
+                START + faults.stream().mapToLong(Fault::atMillis).min().orElse(seconds > 60 ? 60_000 : 0),
+                START
+                        + faults.stream()
+                                .mapToLong(fault -> fault.atMillis() + fault.forMillis())
+                                .max()
+                                .orElse(1_000L * seconds));
+    }
+
+    Reel reel(Layout.Site site) {
+        return reels.get(layout.sites().indexOf(site) % reels.size());
+    }
+
+    /** A cube of that site, floods included. All that it makes hold the same records. */
+    LightCube cube(Layout.Site site, Executor loader, LongSupplier clockMillis) {
+        var cube = new LightCube(reel(site), site.place(), loader, clockMillis);
+        cube.play(traffic());
+        for (Fault fault : faults) {
+            if (fault.kind() == Fault.Kind.FLOOD && fault.hits(site.name(), false)) {
+                cube.floodFrom((START + fault.atMillis()) / 1_000, fault.amount());
+                cube.floodFrom((START + fault.atMillis() + fault.forMillis()) / 1_000, 0);
+            }
+        }
+        return cube;
+    }
+
+    /** Totals the reels for all views in one pass each. */
+    void prepare(Function<Query, Plan> plans) {
+        for (Reel reel : reels) {
+            reel.prepare(layout.sites().stream()
+                    .filter(site -> reel(site) == reel)
+                    .flatMap(site -> queries.stream()
+                            .map(plans)
+                            .filter(plan -> plan.covers(site.place()))
+                            .map(plan -> Binding.bind(plan.view(), site.place())))
+                    .toList());
+        }
+    }
+}

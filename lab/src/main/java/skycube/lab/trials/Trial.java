@@ -1,0 +1,151 @@
+package skycube.lab.trials;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import skycube.cube.Demand;
+import skycube.hub.Hub;
+import skycube.lab.audit.Findings;
+import skycube.lab.light.LightCube;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.World;
+import skycube.lab.traffic.Query;
+import skycube.site.CatalogKeeper;
+import skycube.site.uplink.Uplink;
+import skycube.sql.Plan;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
+
+/** Runs one {@link Setup} until all its windows are final. */
+final class Trial implements Seams {
+    private static final long HUB_MEMORY_BYTES = 1 << 30;
+    private static final long UPLINK_MEMORY_BYTES = 256 << 20;
+    private static final long BACKFILL_MILLIS = 20 * 60_000;
+
+    private final Setup setup;
+    private final Findings findings;
+    private final Map<String, Plan> plans = new HashMap<>();
+    private final Map<String, Optional<Demand>> demands = new HashMap<>();
+    private final World world;
+    private final Timeline timeline;
+    private final Watch watch;
+    private final Map<String, Hub> followed = new HashMap<>();
+
+    Trial(Setup setup, Findings findings) {
+        this.setup = setup;
+        this.findings = findings;
+        world = new World(setup.layout(), HUB_MEMORY_BYTES, new SplittableRandom(setup.seed()), this);
+        timeline = world.timeline();
+        watch = new Watch(setup, timeline, findings);
+    }
+
+    Score run() {
+        setup.prepare(this::plan);
+        var weather = new Weather(world, setup);
+        timeline.runFor(Setup.START - 8_000 - timeline.now());
+        register(world.hubs().getFirst());
+        timeline.runFor(8_000);
+        var score = new Score(setup, world, watch, weather);
+        while (watch.unfinished().isPresent()
+                && timeline.now() < setup.traffic().end() + BACKFILL_MILLIS) {
+            world.hubs().forEach(this::follow);
+            score.runSecond();
+        }
+        watch.unfinished().ifPresent(reading -> findings.violation("never final", setup.name() + ": " + reading));
+        return score;
+    }
+
+    /** Puts a light cube under the uplink. The simulated log still holds the catalog and elects the leader. */
+    @Override
+    public Uplink.Parts uplink(Uplink.Parts parts) {
+        LightCube cube = setup.cube(parts.site(), task -> timeline.after(10, task), timeline::now);
+        Function<Definition, Optional<Demand>> demandOf = definition -> demands.computeIfAbsent(
+                parts.site().name() + definition.idText(),
+                _ -> parts.demands().apply(definition).map(setup.design()::demand));
+        return new Uplink.Parts(
+                parts.layout(),
+                parts.site(),
+                cube,
+                new Keeper(parts.catalog(), cube, demandOf),
+                demandOf,
+                parts.leadingTerm(),
+                parts.dialer(),
+                parts.codec(),
+                setup.design().control(timeline::now),
+                parts.random(),
+                UPLINK_MEMORY_BYTES);
+    }
+
+    private Plan plan(Query query) {
+        return plans.computeIfAbsent(
+                query.sql(), sql -> Plan.compile(setup.layout().schema(), sql));
+    }
+
+    private void register(SimulatedHub at) {
+        for (Query query : setup.queries()) {
+            var request = new Hub.Request(
+                    query.name(),
+                    query.sql(),
+                    1_000L * query.windowSeconds(),
+                    1_000L * query.slideSeconds(),
+                    1_000L * query.refreshSeconds(),
+                    query.isBounded(),
+                    OptionalLong.empty(),
+                    "trial");
+            var _ = at.serving().orElseThrow().register(request, at.machine().now());
+        }
+    }
+
+    /** Opens the streams at a hub that has started anew. */
+    private void follow(SimulatedHub at) {
+        at.serving().filter(hub -> followed.put(at.name(), hub) != hub).ifPresent(hub -> {
+            for (Query query : setup.queries()) {
+                if (!hub.follow(
+                        query.name(),
+                        OptionalLong.of(Setup.START),
+                        null,
+                        watch.follower(at, query, plan(query)),
+                        at.machine().now())) {
+                    findings.violation("catalog", at.name() + " lacks " + query.name());
+                }
+            }
+        });
+    }
+
+    private static final class Keeper implements CatalogKeeper {
+        private final CatalogKeeper log;
+        private final LightCube cube;
+        private final Function<Definition, Optional<Demand>> demands;
+        private Catalog kept = Catalog.EMPTY;
+
+        Keeper(CatalogKeeper log, LightCube cube, Function<Definition, Optional<Demand>> demands) {
+            this.log = log;
+            this.cube = cube;
+            this.demands = demands;
+        }
+
+        @Override
+        public Catalog catalog() {
+            if (kept != log.catalog()) {
+                kept = log.catalog();
+                cube.keep(kept.live().stream()
+                        .flatMap(definition -> demands.apply(definition).stream())
+                        .map(Demand::view)
+                        .collect(Collectors.toSet()));
+            }
+            return kept;
+        }
+
+        @Override
+        public void remember(List<Definition> definitions) {
+            log.remember(definitions);
+        }
+    }
+}

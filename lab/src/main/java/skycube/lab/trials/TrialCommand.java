@@ -1,0 +1,185 @@
+package skycube.lab.trials;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import skycube.app.Failure;
+import skycube.app.Subcommand;
+import skycube.lab.audit.Findings;
+import skycube.lab.client.Fault;
+import skycube.lab.light.Reel;
+import skycube.lab.traffic.Profile;
+import skycube.lab.traffic.Queries;
+import skycube.lab.traffic.Query;
+import skycube.wire.Layout;
+
+@Command(
+        name = "trial",
+        description = {
+            "Lab: measure designs against each other in virtual time, on full-rate key sets, with answers recounted.",
+            "It runs every combination of the designs, cases, queries and refreshes. docs/lab.md explains the columns."
+        })
+public final class TrialCommand implements Subcommand, Callable<Integer> {
+    private static final Query PATHS = new Query(
+            "paths", "SELECT path, count(*) AS hits FROM requests GROUP BY path ORDER BY hits DESC LIMIT 100", 60);
+    private static final String WOBBLE = ":wobble";
+
+    @Option(
+            names = "--designs",
+            split = ",",
+            description = "Of built, ladder, fine_ladder, whole and both_hubs. Default: built.")
+    private List<String> designs = List.of("built");
+
+    @Option(
+            names = "--case",
+            paramLabel = "FAULTS",
+            description =
+                    "Faults as in bench, with spaces between them, or `calm`."
+                            + " A `wobble` is a squeeze whose share changes every few seconds, up to fourfold. May be repeated.")
+    private List<String> cases = List.of("calm");
+
+    @Option(
+            names = "--queries",
+            split = ",",
+            description = "A size of the operator mix, `bounded` for the headline queries"
+                    + " with live=bounded, or `domains` or `paths` for one top 100. Default: 3.")
+    private List<String> querySets = List.of("3");
+
+    @Option(
+            names = "--refresh",
+            split = ",",
+            paramLabel = "SECONDS",
+            description = "For all queries, in place of their own.")
+    private List<Integer> refreshes = List.of(0);
+
+    @Option(names = "--sites", description = "Default: ${DEFAULT-VALUE}.")
+    private int sites = 2;
+
+    @Option(
+            names = "--reels",
+            description = "How many sites weigh the domains in their own way. Default: ${DEFAULT-VALUE}.")
+    private int reelCount = 1;
+
+    @Option(names = "--rate", description = "Records a second at each site. Default: ${DEFAULT-VALUE}.")
+    private int rate = 200_000;
+
+    @Option(names = "--skew", description = "Default: ${DEFAULT-VALUE}.")
+    private double skew = Profile.DEFAULT.skew();
+
+    @Option(names = "--minutes", description = "Of traffic. Default: ${DEFAULT-VALUE}.")
+    private int minutes = 3;
+
+    @Option(
+            names = "--seed",
+            description = "Of the traffic, the round trips and the wobble. Default: ${DEFAULT-VALUE}.")
+    private long seed = 1;
+
+    @Option(
+            names = "--forecasts",
+            description = "Also prints what the status foretold of the backfill after the last fault.")
+    private boolean showsForecasts;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "A folder for each trial's seconds, as CSV.")
+    private @Nullable Path out;
+
+    @Override
+    public Integer call() throws IOException {
+        var findings = new Findings();
+        List<Setup> setups = setups();
+        System.out.println(Score.HEADER);
+        for (Setup setup : setups) {
+            Score score = new Trial(setup, findings).run();
+            System.out.println(score.row());
+            if (showsForecasts) {
+                print(score.forecasts());
+            }
+            if (out != null) {
+                score.writeSeconds(
+                        Files.createDirectories(out).resolve(setup.name().replaceAll("\\W+", "-") + ".csv"));
+            }
+        }
+        return findings.print(System.out);
+    }
+
+    private List<Setup> setups() {
+        Profile profile = Profile.DEFAULT.withSeed(seed).withSkew(skew);
+        Layout layout = Setup.layout(sites);
+        List<Reel> reels = IntStream.range(0, reelCount)
+                .mapToObj(reel -> new Reel(profile, "reel-" + reel, rate))
+                .toList();
+        var setups = new ArrayList<Setup>();
+        for (String set : querySets) {
+            for (int refresh : refreshes) {
+                List<Query> queries = queries(set, profile, layout).stream()
+                        .map(query -> refresh == 0 ? query : query.withRefresh(refresh))
+                        .toList();
+                String name = set + (refresh == 0 ? "" : " every " + refresh + " s");
+                cases.forEach(faults -> designs.forEach(design -> setups.add(new Setup(
+                        String.join(", ", design, name, faults),
+                        design(design),
+                        layout,
+                        reels,
+                        queries,
+                        faults(faults),
+                        60 * minutes,
+                        seed))));
+            }
+        }
+        return setups;
+    }
+
+    private static Design design(String word) {
+        return Stream.of(Design.values())
+                .filter(design -> design.word().equals(word))
+                .findFirst()
+                .orElseThrow(() -> new Failure("there is no design named " + word + "; see --help"));
+    }
+
+    private static List<Query> queries(String set, Profile profile, Layout layout) {
+        return switch (set) {
+            case "domains" -> List.of(Queries.TOP);
+            case "paths" -> List.of(PATHS);
+            case "bounded" -> Queries.HEADLINE.stream().map(Query::bounded).toList();
+            case String size
+            when size.matches("\\d{1,5}") ->
+                Queries.mix(
+                        Integer.parseInt(size),
+                        profile,
+                        layout.sites().stream().map(Layout.Site::place).toList());
+            default -> throw new Failure("there is no set of queries named " + set + "; see --help");
+        };
+    }
+
+    private List<Fault> faults(String text) {
+        return Stream.of(text.split(" +"))
+                .filter(fault -> !fault.equals("calm"))
+                .flatMap(fault -> fault.contains(WOBBLE)
+                        ? Setup.wobble(Fault.parse(fault.replace(WOBBLE, ":squeeze")), seed).stream()
+                        : Stream.of(Fault.parse(fault)))
+                .toList();
+    }
+
+    /** About ten of them, evenly spaced. */
+    private static void print(List<Score.Forecast> forecasts) {
+        for (int index = 0; index < forecasts.size(); index += 1 + forecasts.size() / 10) {
+            Score.Forecast forecast = forecasts.get(index);
+            System.out.printf(
+                    Locale.ROOT,
+                    "    after %3d s: backlog %,7d kB (really %,7d), final in %5.1f s (really %5.1f)%n",
+                    forecast.afterMillis() / 1_000,
+                    forecast.backlogBytes() / 1_000,
+                    forecast.actualBytes() / 1_000,
+                    forecast.millisToFinal() / 1e3,
+                    forecast.actualMillis() / 1e3);
+        }
+    }
+}
