@@ -2,20 +2,16 @@ package skycube.app.site;
 
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import skycube.cube.Demand;
 import skycube.cube.Place;
 import skycube.cube.Schema;
-import skycube.cube.View;
 import skycube.hub.Demands;
 import skycube.site.CatalogKeeper;
 import skycube.site.SiteLog;
@@ -33,12 +29,12 @@ final class CompiledCatalog implements CatalogKeeper {
     private final SiteLog log;
     private final Schema schema;
     private final Place place;
-    private final Consumer<Set<View>> keepViews;
+    private final Consumer<List<Demand>> keepViews;
     private final Map<Definition, Optional<Demand>> demands = new ConcurrentHashMap<>();
     private volatile Catalog shown = Catalog.EMPTY;
     private volatile OptionalLong shownInTerm = OptionalLong.empty();
 
-    CompiledCatalog(SiteLog log, Schema schema, Place place, Consumer<Set<View>> keepViews) {
+    CompiledCatalog(SiteLog log, Schema schema, Place place, Consumer<List<Demand>> keepViews) {
         this.log = log;
         this.schema = schema;
         this.place = place;
@@ -83,11 +79,9 @@ final class CompiledCatalog implements CatalogKeeper {
         Catalog committed = log.catalog();
         if (committed != shown) {
             List<Definition> live = committed.live();
-            Set<View> views = live.stream()
+            keepViews.accept(live.stream()
                     .flatMap(definition -> demandOf(definition).stream())
-                    .map(Demand::view)
-                    .collect(Collectors.toCollection(LinkedHashSet::new));
-            keepViews.accept(views);
+                    .toList());
             shown = committed;
             demands.keySet().retainAll(new HashSet<>(live));
         }

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
@@ -22,7 +21,6 @@ import skycube.app.topology.Topology;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Slab;
-import skycube.cube.View;
 import skycube.site.Records;
 import skycube.site.SiteLog;
 import skycube.site.ingest.Intake;
@@ -67,7 +65,7 @@ final class SiteNode {
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());
         opened.complete(log);
-        catalog = new CompiledCatalog(log, schema, place(), this::keep);
+        catalog = new CompiledCatalog(log, schema, place(), cube::keepFor);
         uplink = new Uplink(uplinkParts());
         hubsNeedFrom = () -> Math.max(0, uplink.neededFrom());
         intake = new Intake(schema, log::clockMillis, log::append, HEAP_BYTES / 4);
@@ -103,15 +101,6 @@ final class SiteNode {
     private Records recordsIfServing() {
         role();
         return log.records();
-    }
-
-    /** The cube takes its calls from the uplink's thread only. */
-    private void keep(Set<View> views) {
-        loop.submit(_ -> {
-                    cube.keep(views);
-                    return views;
-                })
-                .join();
     }
 
     private SiteCube.Parts cubeParts() throws IOException {

@@ -74,7 +74,7 @@ final class Rig implements AutoCloseable {
     /** Cuts until every view is ready. */
     Cube.Cut lead(Workload workload) {
         Set<View> views = workload.views();
-        cube.keep(views);
+        cube.keepFor(workload.demands());
         Cube.Cut cut = cube.cut();
         for (; cut.increments().size() < views.size(); cut = cube.cut()) {
             awaitQuiet();
@@ -86,15 +86,15 @@ final class Rig implements AutoCloseable {
     int load(Workload workload, Cube.Cut cut, boolean areSealed) {
         var room = new Semaphore(LOADS_AT_ONCE);
         var all = new ArrayList<CompletableFuture<?>>();
-        workload.standing()
-                .forEach(standing -> standing.windows()
+        workload.demands()
+                .forEach(demand -> demand.windows()
                         .begunBy(cut.sealedBefore())
                         .filter(window -> window.end() <= cut.sealedBefore() == areSealed)
                         .forEach(window -> {
                             room.acquireUninterruptibly();
-                            all.add(cube.load(standing.view(), window)
+                            all.add(cube.load(demand.view(), window)
                                     .thenApply(partial -> areSealed ? someBuckets(partial) : List.<Range>of())
-                                    .thenCompose(ranges -> split(standing.view(), window, ranges))
+                                    .thenCompose(ranges -> split(demand.view(), window, ranges))
                                     .whenComplete((_, _) -> room.release()));
                         }));
         all.forEach(CompletableFuture::join);

@@ -5,7 +5,6 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -116,7 +115,7 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
     private void steady(String name, Tape tape, Workload workload, CubeSettings settings, int cutsPerSlice)
             throws IOException {
         try (var rig = new Rig(tape, settings, true)) {
-            rig.cube().keep(workload.views());
+            rig.cube().keepFor(workload.demands());
             rig.play(SLICES_PER_MINUTE + 1, cutsPerSlice);
             long paneBytes = rig.cube().stats().paneBytes();
             long cpu = rig.cpuNanos();
@@ -155,7 +154,7 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
     /** At the worst moment: just before the five-minute windows end. */
     private static void takeOver(String name, Tape tape, Workload workload, boolean hasAggregated) throws IOException {
         try (var rig = new Rig(tape, withoutRollUp(), false)) {
-            rig.cube().keep(hasAggregated ? workload.views() : Set.of());
+            rig.cube().keepFor(hasAggregated ? workload.demands() : List.of());
             rig.play(5 * SLICES_PER_MINUTE, 0);
             System.out.printf("  %s:%n", name);
             timeLoads("open", tape, rig, () -> rig.load(workload, rig.lead(workload), false));
@@ -164,7 +163,7 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
 
     private void returnFromOutage(Tape tape, Workload workload) throws IOException {
         try (var rig = new Rig(tape, withoutRollUp(), false)) {
-            rig.cube().keep(workload.views());
+            rig.cube().keepFor(workload.demands());
             for (int minute = 1; minute <= minutes; minute++) {
                 rig.play(SLICES_PER_MINUTE, 0);
                 if (minute == 1 || minute % 10 == 0) {
@@ -187,7 +186,7 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
         int bucket = Buckets.of(9_000);
         var ranges = List.of(new Range(0, new Name(new byte[0]), Buckets.low(bucket), Buckets.high(bucket)));
         try (var rig = new Rig(tape, withoutRollUp(), true)) {
-            rig.cube().keep(isKept ? Set.of(view) : Set.of());
+            rig.cube().keepFor(isKept ? Workload.of(3, List.of()).demands() : List.of());
             rig.play(SLICES_PER_MINUTE + 1, 0);
             Look look = rig.cube().look(view, new Span(Tape.START, Tape.START + 60_000));
             long best = Long.MAX_VALUE;

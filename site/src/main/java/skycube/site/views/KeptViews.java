@@ -13,23 +13,28 @@ import skycube.cube.View;
  * The views that standing queries need.
  *
  * @param distinct what is left to compute once they are bound to the site, by rising id
+ * @param rolledUp those of them whose slices are worth merging into minutes and hours
  */
-record KeptViews(Map<View, Kept> byView, List<BoundView> distinct) {
-    static final KeptViews NONE = new KeptViews(Map.of(), List.of());
+record KeptViews(Map<View, Kept> byView, List<BoundView> distinct, List<BoundView> rolledUp) {
+    static final KeptViews NONE = new KeptViews(Map.of(), List.of(), List.of());
 
     record Kept(long id, BoundView bound) {}
 
     /** Ids are digests, so those of the views that stay are not worked out again. */
-    KeptViews replacedBy(Set<View> views, Place place) {
+    KeptViews replacedBy(Set<View> views, Set<View> withLongWindows, Place place) {
         var next = new HashMap<View, Kept>();
         var bound = new TreeMap<Long, BoundView>();
+        var rolled = new TreeMap<Long, BoundView>();
         for (View view : views) {
             Kept known = byView.get(view);
             Kept kept = known != null ? known : new Kept(view.id(), BoundView.of(view, place));
             next.put(view, kept);
             bound.put(kept.bound.id(), kept.bound);
+            if (withLongWindows.contains(view)) {
+                rolled.put(kept.bound.id(), kept.bound);
+            }
         }
-        return new KeptViews(next, List.copyOf(bound.values()));
+        return new KeptViews(next, List.copyOf(bound.values()), List.copyOf(rolled.values()));
     }
 
     /** The feeds of those that are ready, by the {@link View#id} that the uplink knows them by. */

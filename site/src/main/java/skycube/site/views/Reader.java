@@ -96,6 +96,7 @@ final class Reader {
     }
 
     private Cover.Extent extent(Ask ask) {
-        return Cover.Extent.of(ask.span, ask.snapshot, records.get());
+        long start = Math.clamp(standing.emptyBefore(ask.snapshot), ask.span.start(), ask.span.end());
+        return Cover.Extent.of(new Span(start, ask.span.end()), ask.snapshot, records.get());
     }
 }

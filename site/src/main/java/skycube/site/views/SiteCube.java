@@ -8,8 +8,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import skycube.cube.Batch;
 import skycube.cube.Booked;
+import skycube.cube.Demand;
 import skycube.cube.Partial;
 import skycube.cube.Place;
 import skycube.cube.Range;
@@ -24,7 +26,7 @@ import skycube.site.SiteLog;
 
 /**
  * A node's {@link Cube}, fed by its log. Followers keep it too, so that any node can take over at once. {@link #keep},
- * {@link #look}, {@link #neededFrom} and {@link #stats} are safe for any thread.
+ * {@link #keepFor}, * {@link #look}, {@link #neededFrom} and {@link #stats} are safe for any thread.
  */
 public final class SiteCube implements Cube, SiteLog.Listener {
     /**
@@ -50,6 +52,9 @@ public final class SiteCube implements Cube, SiteLog.Listener {
     public record Stats(
             int views, long queuedBytes, long memoryBytes, long paneBytes, long panesLost, long scannedMillis) {}
 
+    /** A window up to this long loads from its slices in good time. Rolling up all views adds a third to the CPU. */
+    private static final long SHORT_WINDOW_MILLIS = 300_000;
+
     private final Parts parts;
     private final Scanner scanner;
     private final ViewPanes panes;
@@ -72,7 +77,7 @@ public final class SiteCube implements Cube, SiteLog.Listener {
     public SiteCube(Parts parts) {
         this.parts = parts;
         scanner = new Scanner(parts.records, parts.settings);
-        panes = new ViewPanes(parts, scanner, () -> kept.distinct());
+        panes = new ViewPanes(parts, scanner, () -> kept);
         standing = new StandingRollUp(parts, scanner);
         backstage = new Backstage(parts, scanner, panes, standing);
         inbox = backstage.inbox();
@@ -108,11 +113,20 @@ public final class SiteCube implements Cube, SiteLog.Listener {
         inbox.post(() -> live.seal(position, sealedBefore));
     }
 
+    /** Not knowing the views' windows, it is ready for any. {@link #keepFor} costs less. */
     @Override
     public void keep(Set<View> views) {
-        if (replaceKept(views)) {
-            inbox.post(() -> live.keep(kept.distinct()));
-        }
+        keep(views, views);
+    }
+
+    /** Keeps exactly the views of these demands. Only those with long windows are rolled up to minutes and hours. */
+    public void keepFor(List<Demand> demands) {
+        keep(
+                demands.stream().map(Demand::view).collect(Collectors.toSet()),
+                demands.stream()
+                        .filter(demand -> demand.windows().length() > SHORT_WINDOW_MILLIS)
+                        .map(Demand::view)
+                        .collect(Collectors.toSet()));
     }
 
     /** The first cut waits for all that the log has told, so that a new leader never reports less than the old one. */
@@ -187,10 +201,12 @@ public final class SiteCube implements Cube, SiteLog.Listener {
                 scanner.scannedMillis());
     }
 
-    private synchronized boolean replaceKept(Set<View> views) {
+    private synchronized void keep(Set<View> views, Set<View> withLongWindows) {
         List<BoundView> before = kept.distinct();
-        kept = kept.replacedBy(views, parts.place);
-        return !before.equals(kept.distinct());
+        kept = kept.replacedBy(views, withLongWindows, parts.place);
+        if (!before.equals(kept.distinct())) {
+            inbox.post(() -> live.keep(kept.distinct()));
+        }
     }
 
     private BoundView bind(View view) {

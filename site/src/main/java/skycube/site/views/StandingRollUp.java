@@ -26,6 +26,10 @@ import skycube.site.Records;
 final class StandingRollUp {
     private final BoundView view;
     private final Panes panes;
+
+    /** One empty pane for all the time before the site's first record, if this node saw the log before any expired. */
+    private final Panes prehistory;
+
     private final Scanner scanner;
     private final Supplier<Records> records;
     private final CubeSettings settings;
@@ -34,6 +38,7 @@ final class StandingRollUp {
     StandingRollUp(SiteCube.Parts parts, Scanner scanner) {
         this.view = BoundView.of(viewOf(parts.schema()), parts.place());
         this.panes = new Panes(parts, "standing", true);
+        this.prehistory = new Panes(parts, "prehistory", true);
         this.scanner = scanner;
         this.records = parts.records();
         this.settings = parts.settings();
@@ -69,6 +74,15 @@ final class StandingRollUp {
         return neededFrom;
     }
 
+    /** A time before which the site is known to have had no records. */
+    long emptyBefore(Snapshot snapshot) {
+        long end = prehistory.latest().orElse(0);
+        return end <= snapshot.sealedBefore()
+                        && prehistory.find(view, new Span(0, end)).isPresent()
+                ? end
+                : 0;
+    }
+
     /** It has nothing for a view that cannot be derived. */
     Cover.Shelf shelf(BoundView wanted, Snapshot snapshot) {
         Optional<Derivation> derivation = Derivation.of(view.view(), wanted.view());
@@ -85,11 +99,8 @@ final class StandingRollUp {
             return;
         }
         long due = snapshot.sealedBefore() - settings.rollUpDelay().toMillis();
-        for (Span minute = firstMinute(snapshot); ; minute = Grain.MINUTE.around(minute.end())) {
+        for (Span minute = firstMinute(snapshot); minute.end() <= due; minute = Grain.MINUTE.around(minute.end())) {
             neededFrom = Math.max(neededFrom, minute.start());
-            if (minute.end() > due) {
-                return;
-            }
             Span hour = Grain.HOUR.around(minute.start());
             if (!panes.hasFile(minute) && !(panes.hasFile(hour) && isPastRetention(minute, snapshot.sealedBefore()))) {
                 writeMinute(minute, snapshot);
@@ -97,6 +108,7 @@ final class StandingRollUp {
             if (hour.end() == minute.end() && !panes.hasFile(hour) && !isPastRetention(hour, snapshot.sealedBefore())) {
                 writeHour(hour, snapshot);
             }
+            neededFrom = Math.max(neededFrom, minute.end());
         }
     }
 
@@ -114,9 +126,13 @@ final class StandingRollUp {
     /** The first whose records are all kept, but none before the hour in which this node's history begins. */
     private Span firstMinute(Snapshot snapshot) {
         long[] occupied = snapshot.occupied(new Span(0, snapshot.sealedBefore()), records.get());
-        long begun = Math.min(panes.earliest(), occupied.length > 0 ? occupied[0] : snapshot.sealedBefore());
-        return Grain.MINUTE.around(
-                Math.max(Grain.HOUR.around(begun).start(), records.get().keptFrom() + Grain.MINUTE.millis - 1));
+        long keptFrom = records.get().keptFrom();
+        long first = Math.min(panes.earliest(), occupied.length > 0 ? occupied[0] : snapshot.sealedBefore());
+        long begun = prehistory.latest().orElse(Grain.HOUR.around(first).start());
+        if (keptFrom == 0 && prehistory.latest().isEmpty()) {
+            prehistory.write(new Span(0, begun), List.of(view), snapshot.sealedBefore(), _ -> {});
+        }
+        return Grain.MINUTE.around(Math.max(begun, keptFrom + Grain.MINUTE.millis - 1));
     }
 
     private void writeMinute(Span minute, Snapshot snapshot) {

@@ -18,7 +18,7 @@ import skycube.site.Records;
 
 /**
  * The panes of the views that are kept: written for each sealed slice, computed again where they lack, rolled up to
- * minutes and hours, and deleted when no window is likely to need them. Safe for any thread.
+ * minutes and hours for long windows, and deleted when no window is likely to need them. Safe for any thread.
  */
 final class ViewPanes {
     /** An old span's pane was computed again because somebody is about to read it. */
@@ -27,7 +27,7 @@ final class ViewPanes {
     private final Panes panes;
     private final Scanner scanner;
     private final Supplier<Records> records;
-    private final Supplier<List<BoundView>> kept;
+    private final Supplier<KeptViews> kept;
     private final long scratchBytes;
 
     /** Whoever computes a slice holds its lock, so that others wait for the result instead of scanning too. */
@@ -42,7 +42,7 @@ final class ViewPanes {
     /** Slices that were sealed while this node was away. */
     private final NavigableSet<Long> missed = new ConcurrentSkipListSet<>();
 
-    ViewPanes(SiteCube.Parts parts, Scanner scanner, Supplier<List<BoundView>> kept) {
+    ViewPanes(SiteCube.Parts parts, Scanner scanner, Supplier<KeptViews> kept) {
         this.panes = new Panes(parts, "views", false);
         this.scanner = scanner;
         this.records = parts.records();
@@ -62,7 +62,7 @@ final class ViewPanes {
     void write(long slice, Snapshot snapshot) {
         Span span = Grain.SLICE.around(slice);
         synchronized (lockOf(slice)) {
-            List<BoundView> views = lacking(kept.get(), span);
+            List<BoundView> views = lacking(kept.get().distinct(), span);
             if (!requireNonNull(snapshot.slices().get(slice)).isWhole()) {
                 compute(span, views, snapshot);
                 return;
@@ -88,7 +88,7 @@ final class ViewPanes {
         synchronized (lockOf(slice)) {
             if (panes.find(asker, span).isEmpty()) {
                 boolean sparesNone = isInLongerPane(asker, slice, snapshot);
-                Stream<BoundView> others = lacking(kept.get(), span).stream()
+                Stream<BoundView> others = lacking(kept.get().distinct(), span).stream()
                         .filter(view ->
                                 view.id() != asker.id() && (sparesNone || !isInLongerPane(view, slice, snapshot)));
                 compute(span, Stream.concat(Stream.of(asker), others).toList(), snapshot);
@@ -108,12 +108,12 @@ final class ViewPanes {
     /** Computes the missed slices, newest first, so that they need not be when this node has just become the leader. */
     void makeUpForAbsence(Snapshot snapshot) {
         for (long slice : missed.headSet(snapshot.sealedBefore(), false).reversed()) {
-            if (!kept.get().isEmpty()
+            if (!kept.get().distinct().isEmpty()
                     && missed.remove(slice)
                     && slice >= records.get().keptFrom()) {
                 Span span = Grain.SLICE.around(slice);
                 synchronized (lockOf(slice)) {
-                    compute(span, lacking(kept.get(), span), snapshot);
+                    compute(span, lacking(kept.get().distinct(), span), snapshot);
                 }
             }
         }
@@ -148,7 +148,7 @@ final class ViewPanes {
         var extent = Cover.Extent.of(span, snapshot, records.get());
         var sources = new HashMap<Long, List<Source>>();
         var views = new ArrayList<BoundView>();
-        for (BoundView view : lacking(kept.get(), span)) {
+        for (BoundView view : lacking(kept.get().rolledUp(), span)) {
             Cover.whole(extent, shelf(view, snapshot)).ifPresent(found -> {
                 views.add(view);
                 sources.put(view.id(), found);

@@ -83,6 +83,18 @@ class RetentionTest {
     }
 
     @Test
+    void theTimeBeforeTheFirstRecordIsEmptyUnlessTheNodeCameTooLateToKnow() {
+        live(3 * HOUR);
+        var twoDays = new Span(START - 2 * DAY, rig.sealedBefore);
+        rig.assertTotals(load(BY_DOMAIN, twoDays), BY_DOMAIN, twoDays, rig.position);
+
+        rig.panes.list().keySet().forEach(rig.panes::delete);
+        rig.restart();
+        live(HOUR);
+        assertExpired(BY_DOMAIN, twoDays);
+    }
+
+    @Test
     void aLostMinuteOfTheRollUpIsNotTakenForAnEmptyOne() {
         live(3 * HOUR);
         rig.panes.delete(
@@ -113,7 +125,7 @@ class RetentionTest {
             var times = LongStream.range(0, 12).map(record -> rig.sealedBefore + record % 4 * 30_000);
             rig.add(draws.batch(12, times.iterator()::nextLong));
             long before = rig.sealedBefore + 10 * MINUTE;
-            rig.seal(before, Math.max(0, Math.min(before - RECORDS_KEPT, rig.cube.neededFrom())));
+            rig.seal(before, Math.max(rig.records.keptFrom(), Math.min(before - RECORDS_KEPT, rig.cube.neededFrom())));
             rig.runTasks();
         }
     }

@@ -12,7 +12,9 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Column;
+import skycube.cube.Demand;
 import skycube.cube.Filter;
+import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
 
@@ -138,6 +140,22 @@ class SiteCubeTest {
         rig.assertLoads(BY_DOMAIN, new Span(START, START + 3_600_000));
         assertThat(rig.panes.list()).hasSize(1);
         assertThat(rig.scannedSlices()).isZero();
+    }
+
+    @Test
+    void onlyViewsWithLongWindowsAreRolledUp() {
+        rig.cube.keepFor(List.of(
+                new Demand(BY_DOMAIN, new Series(60_000, 60_000, START), 5_000, true, 0, true),
+                new Demand(BY_STATUS, new Series(3_600_000, 3_600_000, START), 5_000, true, 0, true)));
+        rig.fillSlices(12, draws);
+        rig.panes.list().keySet().stream()
+                .filter(name -> name.contains("-5000-"))
+                .forEach(rig.panes::delete);
+
+        rig.assertLoads(BY_STATUS, FIRST_MINUTE);
+        assertThat(rig.scannedSlices()).isZero();
+        rig.assertLoads(BY_DOMAIN, FIRST_MINUTE);
+        assertThat(rig.scannedSlices()).isEqualTo(12);
     }
 
     @Test

@@ -1,13 +1,11 @@
 package skycube.lab.sim.world;
 
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Booked;
 import skycube.cube.Demand;
@@ -145,10 +143,9 @@ public final class SimulatedNode implements CatalogKeeper {
         }
         if (shown != state.catalog()) {
             shown = state.catalog();
-            cube.keep(shown.live().stream()
+            cube.keepFor(shown.live().stream()
                     .flatMap(definition -> demandOf(definition).stream())
-                    .map(Demand::view)
-                    .collect(Collectors.toCollection(LinkedHashSet::new)));
+                    .toList());
         }
     }
 
