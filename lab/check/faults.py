@@ -78,6 +78,10 @@ class Faults:
         self.wipe(name)
         shutil.copytree(self.backup_of(name), self.cluster.data(name))
 
+    def void_hint(self, name):
+        """Leaves a site node as after a reboot: docs/site-log.md says that this file ties the folder to its hint."""
+        (self.cluster.data(name) / "log/run").unlink(missing_ok=True)
+
     def flip_bits(self, name):
         """Flips one bit in about half of the files, short of any padding at their end."""
         self.record.disk_changes.append((name, now()))

@@ -65,7 +65,7 @@ def disks(world):
                    lambda: hard_case(world, "osa"))
 
 
-def hard_case(world, site):
+def hard_case(world, site, rebooted=False):
     """A and B commit while C is down. A dies and B returns on an old copy: only A has the records."""
     cluster, faults = world.cluster, world.faults
     a, b, c = cluster.ranked(site)
@@ -75,6 +75,8 @@ def hard_case(world, site):
         sleep(10)
         cluster.kill(a, b)
         faults.roll_back(b)
+        for name in (a, b, c) if rebooted else ():
+            faults.void_hint(name)
         cluster.start(b)
         cluster.start(c)
         waiting = now()
@@ -234,7 +236,7 @@ def blackout(world):
             disk(leader)
 
     with faults.squeezed("ams", "lis", share=0.003):
-        sleep(22)
+        hard_case(world, "osa", rebooted=True)
         with faults.cut("ams"), faults.cut("lis"), faults.cut("osa"), faults.cut_between_hubs():
             with faults.killed(*HUBS):
                 pass
