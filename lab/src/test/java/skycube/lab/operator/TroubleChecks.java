@@ -73,14 +73,18 @@ abstract class TroubleChecks {
         Load load = stage.loads.get("s0");
         load.endAt(System.currentTimeMillis());
         load.join();
-        Stage.Ran count = stage.run(
-                "sql",
-                "SELECT count(*) AS n FROM requests WHERE site = 's0'",
-                "--from=-10m",
-                "--to=" + Wait.next(Stage.WINDOW_MILLIS),
-                "--site=s0",
-                "--json");
-        assertThat(Api.JSON.readTree(count.out()).at("/rows/0/n").asLong()).isEqualTo(load.savedRecords());
+        String[] count = {
+            "sql",
+            "SELECT count(*) AS n FROM requests",
+            "--from=-10m",
+            "--to=" + Wait.next(Stage.WINDOW_MILLIS),
+            "--site=s0",
+            "--json"
+        };
+        // Only a final answer covers every batch: until then, a follower may not have applied the last.
+        Wait.until(
+                "the count to be final", Stage.PATIENCE, () -> stage.run(count).exitCode() == 0);
+        assertThat(stage.run(count).json().at("/rows/0/n").asLong()).isEqualTo(load.savedRecords());
         assertThat(stage.answer(stage.hub("west"), stage.settled).get("rows")).isEqualTo(before.get("rows"));
     }
 
