@@ -1,0 +1,81 @@
+# The site's log: entries, writes and seals
+
+All figures are from one 32-core machine that other work kept at a load of 70 to 150. Variants ran side by side, so their
+ratios mean something; absolute CPU and tail latencies are inflated.
+
+## How many Raft entries
+
+Ratis costs by the entry, and a site takes 80 batches a second. The leader therefore waits a fixed time between entries,
+unless half a megabyte is ready. One site, eight producers, 40,000 records/s:
+
+```
+SKYCUBE_JAVA_OPTS=-Dskycube.log.paceMillis=N bin/skycube bench --sites 1 --producers 8 --rate 40000 --seconds 150
+```
+
+| pace, ms | receipt p50, ms | cores of Ratis, gRPC and the log's threads, three nodes, seconds 110 to 140 | site CPU-s per million, whole run |
+| ---: | ---: | ---: | ---: |
+| 0 | 15 | 0.32 | 21.2 |
+| 20 | 30 | 0.32 | 20.1 |
+| **40** | 47 | 0.24 | 16.3 |
+| 80 | 78 | 0.19 | 14.2 |
+
+The p99 was 470 to 520 ms in all four, so it was the machine's and not the pace's. 80 ms saves another twentieth of a core,
+but a producer sends one batch at a time, and one that sends every 100 ms would have next to no slack. Even at pace 0
+batches merge whenever they arrive while an entry is being proposed.
+
+A batch can be 16 MiB. Ratis sizes its write buffer and each of eight requests per follower by the largest entry, which
+does not fit a 256 MB heap, so parcels are cut into entries of 1 MB instead.
+
+## Preallocation wrote twelve times the bytes
+
+Ratis fills each log file with zeros 4 MB ahead. The guess was that this doubles the log's writes. In the run above, with
+the default and with 4 KB, `write_bytes` in `/proc/PID/io` after 140 s was:
+
+| preallocation | written by each node |
+| --- | ---: |
+| 4 MB | 3.69 to 3.74 GB |
+| 4 KB | 0.31 GB |
+
+That is about a megabyte for each fsync of some 40 KB. The likely cause is that the kernel caches the zeros in large
+pages and counts, or writes, a whole one each time; that was not confirmed at the device. Median latency was the same.
+
+## Where the CPU goes
+
+At 200,000 records/s, in seconds 60 to 80, by thread: 1.44 cores for the site, of which the log had 0.43 and the JIT
+compiler 0.41. At 2,000 records/s the compiler still had 0.32 and the log 0.27. So most of the log's cost is per call and
+not per record, and a short run mostly measures warm-up. Keeping Ratis, Jetty, Jackson and TLS from the optimising
+compiler was tried, and lost: 16.6 against 16.3 CPU-s per million, and 0.31 against 0.24 cores for the log once warm.
+
+Not tried: forwarding batches over one stream instead of a call each, and native TLS.
+
+## Records stay in the bytes they travelled in
+
+A batch is encoded once, where it arrives. Segments append those bytes behind a 48-byte head, so storing costs a checksum
+and a write. Parquet would let other tools read the files, but all three nodes would have to encode every record again,
+and their files would have to come out the same for one to repair another. It was not built; `GET /v1/records` exports.
+
+The index is by slice and not by batch: a day has 17,280 slices but 7 million batches.
+
+## Sealing
+
+The rules are in `docs/site-log.md`. Three were not in the first design.
+
+- **Requests inside a node.** The first version allowed 250 ms between a record's last punctual moment and the log. An
+  independent check found late records in two of three fault-free starts: a producer's *first* batch, which no producer's
+  hold covers yet, took 2.5 to 3.2 s in a cold, busy node. A longer margin would delay every final answer and still be a
+  guess. Now each node reports the age of its oldest request, and the leader asks afresh just as a slice falls due.
+- **A producer's progress** is the upper quartile of 16 of its batch's times. With the newest time, one record from the
+  future would pass for a whole backlog; with the oldest, one late record would hold the seal.
+- **A failed node's hold** fixes a time to seal up to, rather than stopping seals. Otherwise a node that crashes every
+  ten seconds would stop all final answers.
+
+A site that is overloaded, with no node failing, does make records late: a producer that falls behind and gains nothing
+for 15 s loses its hold.
+
+## Failures that changed the system
+
+`aFollowerTakesTheLargestBatchAndTheCatalog` failed at a load of 135: 12 MB took longer than the fixed 5 s that a node
+waited for the leader. A producer would have sent that batch again for ever, so the wait now grows with the size.
+
+`aFailedWriteToTheRaftLogIsWaitedOutOnlyIfTheDiskIsFull` failed because zstd unpacks its native library at the first
+batch, and a full disk then stopped the node. The library is now loaded at the start.
