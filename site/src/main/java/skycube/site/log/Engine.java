@@ -84,20 +84,17 @@ final class Engine implements Raft.User {
         checkpoints.install(checkpoint);
     }
 
-    void checkpointIfDue() throws IOException {
-        if (raft == null) {
+    /** Holds this engine's lock, so that an old run's checkpoint cannot overwrite one that is being installed. */
+    synchronized void checkpointIfDue() throws IOException {
+        Raft running = raft().orElse(null);
+        if (running == null || ranOutOfRoom || !isCheckpointDue()) {
             return;
         }
-        synchronized (this) {
-            Raft running = raft;
-            Optional<Replica.Capture> capture = running != null && !ranOutOfRoom && !isDead.get() && isCheckpointDue()
-                    ? replica.capture(checkpoints)
-                    : Optional.empty();
-            if (running != null && capture.isPresent()) {
-                markCheckpointed();
-                checkpoints.save(capture.get().draft());
-                running.onCheckpoint(capture.get().entry());
-            }
+        Optional<Replica.Capture> capture = replica.capture(checkpoints);
+        if (capture.isPresent()) {
+            markCheckpointed();
+            checkpoints.save(capture.get().draft());
+            running.onCheckpoint(capture.get().entry());
         }
     }
 

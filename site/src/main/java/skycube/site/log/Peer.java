@@ -2,6 +2,7 @@ package skycube.site.log;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,10 +21,23 @@ import skycube.site.log.store.Mender;
 
 /** One of the other two nodes, as this one sees it. One thread polls; any may make the other calls. */
 final class Peer implements Mender.Source {
-    private static final long POLL_MILLIS = 500;
+    /** How often a node is asked for its status, and how long a silence then makes it unreachable. */
+    enum Attention {
+        /** While this node is waiting for what it may hear. */
+        URGENT(0, 1_250),
+        /** The leader's, which seals by it. */
+        CLOSE(500, 1_250),
+        /** A follower's. These calls are most of what an idle node does. */
+        LOOSE(2_000, 3_000);
 
-    /** Two polls and a half. */
-    private static final long SILENCE_MILLIS = 1_250;
+        private final long pollMillis;
+        private final long silenceMillis;
+
+        Attention(long pollMillis, long silenceMillis) {
+            this.pollMillis = pollMillis;
+            this.silenceMillis = silenceMillis;
+        }
+    }
 
     /** After this long a silence the connection is no longer trusted to recover by itself. */
     private static final long REDIAL_MILLIS = 5_000;
@@ -38,6 +52,7 @@ final class Peer implements Mender.Source {
     private final SiteClock clock;
     private final Supplier<Now> time;
     private volatile @Nullable Heard heard;
+    private volatile Attention attention = Attention.URGENT;
     private volatile String trouble = "it has not answered";
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
     private long askedAt = Now.LONG_AGO;
@@ -64,7 +79,7 @@ final class Peer implements Mender.Source {
 
     /** Empty if the node is unreachable. */
     Optional<Status> status() {
-        return silence(time.get()) < SILENCE_MILLIS ? lastStatus() : Optional.empty();
+        return silence(time.get()) < attention.silenceMillis ? lastStatus() : Optional.empty();
     }
 
     /** The node's name, and why the last call to it failed. */
@@ -87,12 +102,12 @@ final class Peer implements Mender.Source {
     /**
      * Asks for the status when that is due.
      *
-     * @param isUrgent whether this node is waiting for what it may hear
      * @return whether the node has just come back from a long absence
      */
-    boolean poll(Now now, boolean isUrgent) {
+    boolean poll(Now now, Attention wanted) {
+        attention = wanted;
         boolean isAway = silence(now) >= REDIAL_MILLIS;
-        if (asking.isDone() && (isUrgent || now.since(askedAt) >= POLL_MILLIS)) {
+        if (asking.isDone() && now.since(askedAt) >= wanted.pollMillis) {
             if (isAway && now.since(dialledAt) >= REDIAL_MILLIS) {
                 dialledAt = now.elapsed();
                 channel.enterIdle();
@@ -152,7 +167,7 @@ final class Peer implements Mender.Source {
         }
         trouble = root instanceof StatusRuntimeException refused
                 ? refused.getStatus().getCode().name()
-                : String.valueOf(root.getMessage());
+                : Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
         return null;
     }
 

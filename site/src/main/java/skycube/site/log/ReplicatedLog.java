@@ -9,11 +9,13 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
 import skycube.cube.Now;
 import skycube.site.Records;
 import skycube.site.SiteLog;
+import skycube.site.log.Peer.Attention;
 import skycube.site.log.raft.Gate;
 import skycube.site.log.raft.Hint;
 import skycube.site.log.raft.Raft;
@@ -112,6 +114,8 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     static ReplicatedLog open(LogConfig config, Surroundings surroundings) {
+        // The codec unpacks a native library on first use, which a disk that has filled up since would fail for good.
+        BatchCodec.encode(new BatchBuilder(config.schema()).build());
         var log = new ReplicatedLog(config, surroundings);
         log.loops.start("log-recovery", TICK, () -> {
             log.engine.tend();
@@ -205,17 +209,23 @@ public final class ReplicatedLog implements SiteLog {
         Optional<Raft> raft = engine.raft();
         OptionalLong term = raft.map(Raft::leadingTerm).orElse(OptionalLong.empty());
         Now now = siteNow();
-        boolean isUrgent = raft.isPresent() && recovery.caughtUp().isEmpty()
-                || term.isPresent()
-                        && SealPolicy.isSliceFallingDue(config.lateness().toMillis(), now);
+        Attention attention = attention(term.isPresent(), now);
         long unsettledMillis = arrivals.unsettledMillis(now);
         for (Peer peer : peers) {
-            if (peer.poll(now, isUrgent)) {
+            if (peer.poll(now, attention)) {
                 raft.ifPresent(running -> Thread.startVirtualThread(() -> running.reconnect(peer.name())));
             }
             unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
         }
         sealer.poll(term, replica.summary().sealedBefore(), reachablePeers().size(), unsettledMillis, now);
+    }
+
+    private Attention attention(boolean leads, Now now) {
+        if (recovery.caughtUp().isEmpty()
+                || leads && SealPolicy.isSliceFallingDue(config.lateness().toMillis(), now)) {
+            return Attention.URGENT;
+        }
+        return leads ? Attention.CLOSE : Attention.LOOSE;
     }
 
     /** One full disk stops the whole site's intake: to go on without that node would only fill the other two. */

@@ -6,7 +6,7 @@ import skycube.site.log.raft.EntryId;
 import skycube.site.log.raft.Mark;
 
 /**
- * What a node tells the other two, twice a second.
+ * What a node tells the other two when they ask.
  *
  * @param fieldsDigest see {@link Fields}
  * @param unsettledMillis see {@link Arrivals#unsettledMillis}

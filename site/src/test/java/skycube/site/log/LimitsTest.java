@@ -7,6 +7,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
@@ -97,6 +98,28 @@ class LimitsTest {
             Files.delete(draft);
             leader.setDiskFull(false);
             site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    @Test
+    void aFailedWriteToTheRaftLogIsWaitedOutOnlyIfTheDiskIsFull() throws Exception {
+        try (var site = new TestSite(folder)) {
+            site.saveMegabytes(1);
+            for (NodeProcess node : List.of(site.others(site.leader()).getFirst(), site.leader())) {
+                node.setDiskFull(true);
+                node.limitFileSize("500000");
+                site.awaitHealth(node, "its disk is full");
+                site.save(3);
+                node.limitFileSize("unlimited");
+                node.setDiskFull(false);
+                site.assertEveryNodeHasEveryReceiptOnce();
+                site.saveMegabytes(1);
+            }
+
+            NodeProcess broken = site.leader();
+            broken.limitFileSize("500000");
+            site.await("the node to stop", () -> !broken.isAlive());
+            assertThat(broken.exitCode()).isEqualTo(NodeMain.FATAL_EXIT);
         }
     }
 

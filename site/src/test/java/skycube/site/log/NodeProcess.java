@@ -81,6 +81,12 @@ final class NodeProcess {
                 .isZero();
     }
 
+    /** From now on a write beyond that offset of any file fails, as it would on a full disk. */
+    void limitFileSize(String bytes) throws IOException, InterruptedException {
+        var prlimit = new ProcessBuilder("prlimit", "--pid", String.valueOf(process.pid()), "--fsize=" + bytes + ":");
+        assertThat(prlimit.start().waitFor()).isZero();
+    }
+
     boolean isAlive() {
         return process != null && process.isAlive();
     }
