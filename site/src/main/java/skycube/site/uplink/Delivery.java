@@ -22,7 +22,9 @@ final class Delivery {
     /** For a hub that is away: about a minute of frames under 400 queries, and few seconds of a squeezed link. */
     private static final long KEPT_BYTES = 1_000_000;
 
-    private static final long RELAY_LAG_MILLIS = 2_000;
+    /** Longer than the other hub takes over sixty sites' frames, which all come at once. */
+    private static final long RELAY_LAG_MILLIS = 3_000;
+
     private static final long RELAY_REST_MILLIS = 20_000;
     private static final long PROBE_MILLIS = 2_000;
 
@@ -36,6 +38,7 @@ final class Delivery {
 
         long waitingSince;
         long stirredAt;
+        long advancedAt;
         boolean hasGap;
 
         Reader(HubLine line) {
@@ -108,9 +111,11 @@ final class Delivery {
             reader.acknowledged = ack.next();
             reader.sent = Math.max(reader.sent, ack.next());
             reader.waitingSince = now.elapsed();
+            reader.advancedAt = now.elapsed();
         }
-        reader.hasGap = ack.gap() && ack.next() == reader.acknowledged;
-        if (ack.gap() && ack.next() < reader.acknowledged) {
+        reader.hasGap = ack.gap() && ack.next() <= reader.acknowledged;
+        // A hub that has restarted has lost its place. But so it seems, too, when a relayed reply has been overtaken.
+        if (ack.gap() && ack.next() < reader.acknowledged && now.since(reader.advancedAt) > RELAY_LAG_MILLIS) {
             broken = true;
             from.abandon(chain);
         }
