@@ -35,7 +35,7 @@ import skycube.wire.LinkBudget;
 
 /**
  * A running site node. Its data folder holds {@code log} (the only truth), {@code panes} (totals, which can be computed
- * again) and {@code spill} (tables too large for the heap, as files already deleted).
+ * again while their records are kept) and {@code spill} (tables too large for the heap, as files already deleted).
  */
 final class SiteNode {
     /** Of the heap, the cube takes a quarter, requests a quarter, and the uplink and cursors an eighth each. */
