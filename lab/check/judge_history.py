@@ -2,6 +2,7 @@
 
 import re
 
+from judge_time import FINAL
 from judge_truth import bounds_of, is_same, is_within
 from oracle import key_of
 
@@ -10,7 +11,7 @@ ONLY_GROWS = re.compile(r"(count|sum)\([^)]*\)( FILTER \([^)]*\))?")
 
 def judge_history(record, query, seen, check_at):
     """`seen` holds (reading, answer) in the order of arrival."""
-    first_final = None
+    first_final = ripe_since = None
     last_of_client = {}
     for index, (reading, answer) in enumerate(seen):
         check = check_at(reading)
@@ -26,6 +27,9 @@ def judge_history(record, query, seen, check_at):
                 if other.client != reading.client:
                     judge_step("no-regress", query, its_answer, answer, check)
                 break
+        if answer.get("awaits_write_off"):
+            ripe_since = ripe_since or reading.pages[0].got
+            check("written-off", reading.pages[0].got - ripe_since <= FINAL, lambda: "lacks nothing, but is not final")
         if answer["final"]:
             first_final = first_final or answer
             check("finals-agree", is_same_final(first_final, answer), lambda: f"{answer['sites']} {answer['rows'][:2]} "

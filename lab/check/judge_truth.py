@@ -44,7 +44,9 @@ def judge_coverage(record, ledger, query, answer, check):
               lambda: f"sites {sites}, missing {answer['missing']}")
         for site in written_off:
             check("written-off", window["end"] > record.written_off.get(site, math.inf), lambda: f"{site} is written off")
-        check("final-means", answer["final"] == (answer["exact"] and complete >= owing),
+        is_ripe = answer["exact"] and complete >= owing
+        answer["awaits_write_off"] = is_ripe and bool(written_off) and not answer["final"]  # judge_history times it
+        check("final-means", answer["final"] == is_ripe or answer["awaits_write_off"],
               lambda: f"final {answer['final']}, exact {answer['exact']}, sites {sites}")
 
 
