@@ -22,6 +22,9 @@ abstract sealed class Coder permits RangeEncoder, RangeDecoder {
 
     static final long WORK_PER_BYTE = 256;
 
+    /** Whatever its size. A frame of 100,000 cells, the most that a site sends, could have 2 KB in every key. */
+    static final long MAX_WORK = 1 << 30;
+
     private static final int DIGIT_BITS = 20;
 
     private long digest;

@@ -56,7 +56,7 @@ final class Memory {
     void account(long moreBytes) {
         laneBytes += moreBytes;
         if (bytes() > budgetBytes) {
-            forgetKeys(budgetBytes * 2 / 3);
+            forgetKeys(budgetBytes * 3 / 4);
             forgetNames();
         } else if (names.memoryBytes() > 2 * usedNameBytes + budgetBytes / 8) {
             forgetNames();

@@ -1,5 +1,6 @@
 package skycube.wire.codec;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,68 +12,88 @@ import skycube.cube.Keys;
  * so a name is spelled once however many keys it is part of.
  */
 final class Names {
-    /** Beside its bytes a name takes an offset, and a slot in a table that is about half full. */
-    private static final int OVERHEAD_BYTES = 24;
-
     private static final byte[] NOTHING = {};
 
-    private Keys keys = new Keys();
-    private long bytes;
+    private int size;
+    private byte[] bytes = {};
+    /** Name {@code n} lies between offsets {@code n} and {@code n + 1}. */
+    private int[] offsets = {0};
+    /** Filled only when a name is looked for, which spares a hub half the memory. */
+    private Keys index = new Keys();
+
     private @Nullable Speller speller;
 
     int size() {
-        return keys.size();
+        return size;
     }
 
     long memoryBytes() {
-        return bytes;
+        return offsets[size] + (long) Integer.BYTES * size;
     }
 
     int memoryBytes(int name) {
-        return keys.length(name) + OVERHEAD_BYTES;
+        return length(name) + Integer.BYTES;
     }
 
     int length(int name) {
-        return keys.length(name);
+        return offsets[name + 1] - offsets[name];
     }
 
-    /** The name's number, or {@link Keys#ABSENT}. */
+    /** The name's number, or {@link Keys#ABSENT}. Only for an encoder, which never has a name twice. */
     int find(byte[] source, int from, int to) {
-        return keys.find(source, from, to - from);
+        for (int name = index.size(); name < size; name++) {
+            index.add(bytes, offsets[name], length(name));
+        }
+        return index.find(source, from, to - from);
     }
 
     void appendTo(Key key, int name) {
-        key.encoded(keys, name);
+        key.encoded(bytes, offsets[name], offsets[name + 1]);
     }
 
     /** @param ascending to a decoder, an empty list */
     void introduce(Coder coder, int count, List<byte[]> ascending) {
         byte[] previous = NOTHING;
         for (int i = 0; i < count; i++) {
+            coder.spend(16);
             previous = speller().code(coder, previous, count, i < ascending.size() ? ascending.get(i) : NOTHING);
-            int expected = keys.size();
-            Coder.require(keys.add(previous) == expected, "a name that it has already");
-            bytes += memoryBytes(expected);
-            coder.spend(OVERHEAD_BYTES);
+            add(previous);
         }
-    }
-
-    /** Forgets all other names, and returns the new numbers of these. */
-    int[] retain(BitSet kept) {
-        Keys old = keys;
-        keys = new Keys();
-        bytes = 0;
-        int[] numbers = new int[old.size()];
-        for (int name = kept.nextSetBit(0); name >= 0; name = kept.nextSetBit(name + 1)) {
-            numbers[name] = keys.add(old, name);
-            bytes += memoryBytes(numbers[name]);
-        }
-        return numbers;
     }
 
     /** Spells some bytes without remembering them. */
     byte[] spell(Coder coder, byte[] name) {
         return speller().code(coder, NOTHING, 1, name);
+    }
+
+    /** Forgets all other names, and returns the new numbers of these. */
+    int[] retain(BitSet kept) {
+        int[] numbers = new int[size];
+        if (kept.cardinality() < size) {
+            index = new Keys();
+        }
+        size = 0;
+        for (int name = kept.nextSetBit(0); name >= 0; name = kept.nextSetBit(name + 1)) {
+            int length = length(name);
+            System.arraycopy(bytes, offsets[name], bytes, offsets[size], length);
+            offsets[size + 1] = offsets[size] + length;
+            numbers[name] = size++;
+        }
+        offsets = Arrays.copyOf(offsets, size + 1);
+        bytes = Arrays.copyOf(bytes, offsets[size]);
+        return numbers;
+    }
+
+    private void add(byte[] name) {
+        int end = offsets[size] + name.length;
+        if (end > bytes.length) {
+            bytes = Arrays.copyOf(bytes, end + end / 4);
+        }
+        if (size + 1 == offsets.length) {
+            offsets = Arrays.copyOf(offsets, size + size / 4 + 2);
+        }
+        System.arraycopy(name, 0, bytes, offsets[size], name.length);
+        offsets[++size] = end;
     }
 
     private Speller speller() {

@@ -10,7 +10,7 @@ final class RangeDecoder extends Coder {
 
     RangeDecoder(byte[] bytes) {
         this.bytes = bytes;
-        workLeft = FREE_WORK + WORK_PER_BYTE * bytes.length;
+        workLeft = Math.min(MAX_WORK, FREE_WORK + WORK_PER_BYTE * bytes.length);
         while (at < RANGE_BYTES) {
             shift();
         }

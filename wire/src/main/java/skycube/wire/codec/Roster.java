@@ -55,7 +55,7 @@ final class Roster {
 
     void add(int[] key) {
         if (size == attendance.length) {
-            resize(size + size / 2 + 1);
+            resize(size + size / 4 + 1);
         }
         System.arraycopy(key, 0, names, size++ * columns, columns);
     }

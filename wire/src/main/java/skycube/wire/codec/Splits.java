@@ -49,10 +49,10 @@ final class Splits {
     /** A group of one column is a name that has crossed already. */
     private byte[] group(byte[] group) {
         Names names = memory.names;
-        int name = names.find(group, 0, group.length);
         if (fields.flag(Field.RANGE, 1, group.length == 0)) {
             return new byte[0];
         }
+        int name = group.length == 0 ? Keys.ABSENT : names.find(group, 0, group.length);
         if (fields.flag(Field.RANGE, 2, name != Keys.ABSENT)) {
             var key = new Key();
             names.appendTo(key, (int) fields.coder().uniform(names.size(), name));

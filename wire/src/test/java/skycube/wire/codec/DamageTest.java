@@ -1,5 +1,6 @@
 package skycube.wire.codec;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
@@ -46,9 +47,22 @@ final class DamageTest {
 
     @Test
     void aDecoderThatHasLearnedOtherwiseGivesNoWrongCell() {
-        FrameCodec.Decoder forgetful = new LearningCodec(2_500).decoder();
-        forgetful.decode(first);
-        assertRefused(forgetful, second);
+        FrameCodec.Decoder faithful = codec.decoder();
+        faithful.decode(first);
+        List<?> sent = Link.describe(faithful.decode(second).reports());
+        int refused = 0;
+        for (int memoryBytes = 0; memoryBytes <= 4_000; memoryBytes += 50) {
+            FrameCodec.Decoder forgetful = new LearningCodec(memoryBytes).decoder();
+            forgetful.decode(first);
+            try {
+                assertThat(Link.describe(forgetful.decode(second).reports())).isEqualTo(sent);
+            } catch (CorruptException _) {
+                refused++;
+            }
+        }
+        assertThat(refused)
+                .as("decoders that had too little memory for the first frame")
+                .isGreaterThan(20);
     }
 
     @Test

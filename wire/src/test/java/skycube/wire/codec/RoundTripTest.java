@@ -48,8 +48,8 @@ final class RoundTripTest {
 
     /** The last checksum stands for every byte of its chain. If this fails, the version in the magic must change. */
     @ParameterizedTest(name = "{0} bytes of memory")
-    @CsvSource({"20000, 44b7d283", "27262976, 562dce29"})
-    void version1WritesTheSameBytesOnEveryMachine(long memoryBytes, String checksum) {
+    @CsvSource({"20000, 6be7bab1", "41943040, be1f3139"})
+    void thisVersionWritesTheSameBytesOnEveryMachine(long memoryBytes, String checksum) {
         byte[] last = sendRandomFrames(new LearningCodec(memoryBytes), 1);
         assertThat(HexFormat.of().formatHex(last, last.length - 4, last.length)).isEqualTo(checksum);
     }
