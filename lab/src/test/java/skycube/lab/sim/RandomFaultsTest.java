@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 
 /** {@code skycube simulate --seeds A..B} runs more, and explains one with {@code --trace}. */
 class RandomFaultsTest {
-    /** Seeds beyond the first 200 that once found a bug; journal/simulator.md says which. */
-    private static final long[] PAST_FINDS = {};
+    /** Later seeds that have caught a bug; journal/simulator.md says which. */
+    private static final long[] PAST_FINDS = {308, 600, 1054};
 
     @Test
     void everyPromiseHoldsThroughRandomFaults() {

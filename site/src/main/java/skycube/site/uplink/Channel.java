@@ -80,7 +80,7 @@ final class Channel {
                     pending.computeIfAbsent(slice, _ -> new ArrayList<>()).add(increment));
         } else if (increments == null && continuous) {
             pending.clear();
-            windows.close();
+            windows.unfollow();
             cadence.hurry();
         }
         continuous = increments != null;

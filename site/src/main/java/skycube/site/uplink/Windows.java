@@ -112,7 +112,14 @@ final class Windows {
         }
     }
 
-    /** Gives up all that relies on an unbroken run of increments. */
+    /** Gives up all that relies on an unbroken run of increments. Sealed windows do not, so their asks still get replies. */
+    void unfollow() {
+        followed.clear();
+        List.copyOf(outboxes.values()).stream()
+                .filter(outbox -> !outbox.isSealed())
+                .forEach(this::forget);
+    }
+
     void close() {
         followed.clear();
         waiting.clear();
