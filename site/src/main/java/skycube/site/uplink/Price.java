@@ -25,7 +25,9 @@ final class Price {
 
     void learn(long cells, long bytes) {
         if (cells >= Outbox.FEW_GROUPS) {
-            bytesPerCell = Math.max(0.25, (double) bytes / cells);
+            // A small report may be all known names, which says little about what a large one would cost.
+            double weight = Math.min(1, 2.0 * cells / Math.max(1, usualCells));
+            bytesPerCell = Math.max(0.25, weight * bytes / cells + (1 - weight) * bytesPerCell);
             // A window's remainder comes but once in many reports, and costs a tenth more if it is cut in two.
             usualCells = Math.max(cells + cells / 2, usualCells - usualCells / 128);
         }
