@@ -54,3 +54,6 @@ and at four nested degrees of blur.
 - `ceil(p * n)` in doubles is wrong: 0.55 of 100 values gives the 56th, and DuckDB the 55th. Close calls are redone in
   decimals. DuckDB itself gives the 56th for `0.55e0`, so a fraction with an exponent is refused.
 - DuckDB's `percentile_disc(0) … DESC` is the least value, not the greatest. The contract says DuckDB, so ours is too.
+
+Jazzer ran 6,928,249 inputs through compiling and evaluating in ten minutes, and found nothing
+(`JAZZER_FUZZ=1 bin/mvn test -pl sql -am -Dtest=FrontEndFuzzTest`).
