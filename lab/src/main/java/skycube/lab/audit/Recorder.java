@@ -24,6 +24,7 @@ import skycube.lab.client.Clients;
 import skycube.lab.client.LineFile;
 import skycube.lab.client.Standing;
 import skycube.lab.client.Tasks;
+import skycube.wire.Layout;
 
 /**
  * Follows queries at every hub, through the hubs' restarts, and records when each answer came and what it covered. Rows
@@ -38,7 +39,7 @@ public final class Recorder implements AutoCloseable {
 
     private final List<Api> hubs;
     private final List<Standing> queries;
-    private final List<String> sites;
+    private final List<Layout.Site> sites;
     private final LineFile file;
     private final Tasks tasks = new Tasks();
     private final Map<String, Integer> finalHashes = new ConcurrentHashMap<>();
@@ -48,9 +49,9 @@ public final class Recorder implements AutoCloseable {
     public Recorder(Clients clients, List<Standing> queries, Duration sampleEvery, Path folder) throws IOException {
         this.queries = queries;
         hubs = clients.hubs();
-        sites = clients.siteNames();
+        sites = clients.topology().layout().sites();
         file = new LineFile(folder.resolve(Event.FILE_NAME));
-        add(new Event.Begun(hubs.stream().map(Api::name).toList(), queries, sites));
+        add(new Event.Begun(hubs.stream().map(Api::name).toList(), queries, clients.siteNames()));
         for (int hub = 0; hub < hubs.size(); hub++) {
             for (int query = 0; query < queries.size(); query++) {
                 tasks.start(new Follower(hub, query)::follow);
@@ -112,6 +113,10 @@ public final class Recorder implements AutoCloseable {
 
         private final Standing query;
         private final Select select;
+        private final boolean filtersPlaces;
+        /** Of a ranking or percentiles. The first page of any other listing holds small groups, by their names. */
+        private final boolean measuresWidth;
+
         private final Map<Long, JsonNode> open = new HashMap<>();
         private final Set<Long> finalStarts = new HashSet<>();
         private long oldestOpenMillis;
@@ -122,6 +127,9 @@ public final class Recorder implements AutoCloseable {
 
             query = queries.get(number);
             select = Select.parse(query.sql());
+            filtersPlaces = select.where().matches("(?is).*\\b(site|region)\\b.*");
+            measuresWidth =
+                    select.ranking().isPresent() || select.aggregates().stream().anyMatch(Aggregate::isPercentile);
             oldestOpenMillis = query.fromMillis();
         }
 
@@ -179,26 +187,27 @@ public final class Recorder implements AutoCloseable {
         private Event.Seen summary(long millis, long start, JsonNode answer) {
             Set<String> missing =
                     answer.path("missing").valueStream().map(JsonNode::asText).collect(Collectors.toSet());
+            // A site that an answer forgets is taken as missing, unless there can be a reason to leave it out.
             long[] through = sites.stream()
                     .mapToLong(site -> answer.path("sites")
-                            .path(site)
+                            .path(site.name())
                             .path("through")
-                            .asLong(missing.contains(site) ? Event.Seen.MISSING : Event.Seen.RULED_OUT))
+                            .asLong(
+                                    missing.contains(site.name())
+                                                    || (!filtersPlaces && site.existsIn(query.window(start)))
+                                            ? Event.Seen.MISSING
+                                            : Event.Seen.RULED_OUT))
                     .toArray();
             Event.State state = answer.path("final").asBoolean()
                     ? Event.State.FINAL
                     : answer.path("exact").asBoolean() ? Event.State.EXACT : Event.State.DEGRADED;
-            return new Event.Seen(millis, hub, number, start, state, width(answer), through);
+            return new Event.Seen(millis, hub, number, start, state, measuresWidth ? width(answer) : 0, through);
         }
 
-        /** Only rankings and percentiles: the first page of any other listing holds small groups, by their names. */
-        private int width(JsonNode answer) {
-            boolean isMeasured =
-                    select.ranking().isPresent() || select.aggregates().stream().anyMatch(Aggregate::isPercentile);
+        private static int width(JsonNode answer) {
             return (int) Math.round(10_000
                     * answer.path("rows")
                             .valueStream()
-                            .filter(_ -> isMeasured)
                             .flatMap(row -> row.path("_bounds").valueStream())
                             .mapToDouble(bounds -> bounds.path(1).isNumber()
                                     ? 1

@@ -88,7 +88,7 @@ public final class Timing {
         reportUncovered();
     }
 
-    public Histogram freshness() {
+    Histogram freshness() {
         return freshness;
     }
 
@@ -147,41 +147,44 @@ public final class Timing {
 
     private void cover(Track track, Progress progress, int site, long position, long millis) {
         List<Receipt> batches = receiptsIn(window(track)).get(site);
-        List<Fault> applying = faults.isEmpty()
-                ? faults
-                : faults.stream()
-                        .filter(fault -> fault.excuses(
-                                begun.sites().get(site), begun.hubs().get(track.hub())))
-                        .toList();
-        boolean isReported = false;
+        int end = progress.covered[site];
+        while (end < batches.size() && batches.get(end).position() <= position) {
+            end++;
+        }
+        if (end > progress.covered[site]) {
+            measure(track, begun.sites().get(site), batches.subList(progress.covered[site], end), millis);
+            progress.covered[site] = end;
+        }
+    }
+
+    private void measure(Track track, String site, List<Receipt> covered, long millis) {
+        String hub = begun.hubs().get(track.hub());
+        List<Fault> excusing =
+                faults.stream().filter(fault -> fault.excuses(site, hub)).toList();
+        long worstMillis = 0;
         long second = 0;
-        for (;
-                progress.covered[site] < batches.size()
-                        && batches.get(progress.covered[site]).position() <= position;
-                progress.covered[site]++) {
-            Receipt receipt = batches.get(progress.covered[site]);
+        for (Receipt receipt : covered) {
             long ageMillis = Math.max(0, millis - receipt.savedMillis());
             if (second != receipt.savedMillis() / 1000) {
                 second = receipt.savedMillis() / 1000;
                 seconds.merge(second, new Second(ageMillis, 0), Second::max);
             }
-            if (applying.isEmpty() || applying.stream().noneMatch(fault -> excuses(fault, receipt, ageMillis))) {
+            if (excusing.isEmpty() || excusing.stream().noneMatch(fault -> excuses(fault, receipt, ageMillis))) {
                 freshness.recordValue(ageMillis);
-                if (ageMillis > PROMISE_MILLIS && !isReported) {
-                    isReported = true;
-                    findings.violation(
-                            "freshness",
-                            "%s@%d at %s did not cover position %d of %s, saved at %d, for %d ms"
-                                    .formatted(
-                                            begun.queries().get(track.query()).name(),
-                                            track.start(),
-                                            begun.hubs().get(track.hub()),
-                                            receipt.position(),
-                                            begun.sites().get(site),
-                                            receipt.savedMillis(),
-                                            ageMillis));
-                }
+                worstMillis = Math.max(worstMillis, ageMillis);
             }
+        }
+        if (worstMillis > PROMISE_MILLIS) {
+            findings.violation(
+                    "freshness",
+                    "%s@%d at %s did not cover a batch that %s saved at %d for %d ms"
+                            .formatted(
+                                    begun.queries().get(track.query()).name(),
+                                    track.start(),
+                                    hub,
+                                    site,
+                                    millis - worstMillis,
+                                    worstMillis));
         }
     }
 

@@ -36,7 +36,7 @@ public final class Plot {
                     .toList());
         }
         List<String> names = files.stream()
-                .map(file -> file.getFileName().toString().replace(".csv", ""))
+                .map(file -> file.toString().replaceFirst("(/seconds)?\\.csv$", ""))
                 .toList();
         Files.writeString(
                 out, plot.draw(Files.readAllLines(files.getFirst()).getFirst().split(","), names));

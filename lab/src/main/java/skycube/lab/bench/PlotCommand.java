@@ -12,7 +12,7 @@ import skycube.app.Subcommand;
 
 @Command(name = "plot", description = "Lab: draw the seconds.csv of one run or several as SVG.")
 public final class PlotCommand implements Subcommand, Callable<Integer> {
-    @Parameters(arity = "1..*", paramLabel = "CSV", description = "Their names label their lines.")
+    @Parameters(arity = "1..*", paramLabel = "CSV", description = "Their paths label their lines.")
     private List<Path> files = new ArrayList<>();
 
     @Option(names = "--out", required = true, paramLabel = "SVG")
