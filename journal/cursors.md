@@ -11,7 +11,7 @@ have millions of rows, and a new one comes every few seconds. The options were w
 | compute the revision again on demand | the hub keeps only the newest facts, on purpose |
 
 **Chosen: hold the answer, and refuse at the door.** `Pins` may use a quarter of the heap. When that is full, a *first*
-page that would need a cursor is 429, and a stream waits and then sends the newest revision. No cursor dies early.
+page that would need a cursor is 503, and a stream waits and then sends the newest revision. No cursor dies early.
 
 Refusal alone would let one huge query fill the budget in a burst and then stall all others for 30 s, twice the promised
 freshness. So the last quarter of the budget is for small answers only, and a stream of a large answer paces itself to

@@ -36,7 +36,7 @@ final class Chaser {
         var inWork = new HashMap<String, Integer>();
         for (Question question : topic.questions().descendingMap().values()) {
             boolean overdue = time - question.window().end() > OVERDUE_MILLIS;
-            if (overdue && question.isCopyDue(now) && copier.begin(question, now)) {
+            if ((overdue || question.awaitsPeer()) && question.isCopyDue(now) && copier.begin(question, now)) {
                 question.onCopyTried(now);
             }
             if ((time < question.window().end() && !question.isSharpened(now)) || copier.isCopying(question)) {

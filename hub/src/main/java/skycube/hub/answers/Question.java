@@ -68,6 +68,7 @@ final class Question {
     private long copyAt = Now.LONG_AGO;
     private int copies;
     private int denials;
+    private boolean writtenOff;
 
     Question(Topic topic, Span window) {
         this.topic = topic;
@@ -207,7 +208,12 @@ final class Question {
         return denials >= DENIALS;
     }
 
+    boolean awaitsPeer() {
+        return writtenOff && !isOpenAtPeer();
+    }
+
     void onWriteOff() {
+        writtenOff = true;
         denials = 0;
         copies = 0;
         copyAt = Now.LONG_AGO;

@@ -1,5 +1,6 @@
 package skycube.hub.asks;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -53,6 +54,9 @@ public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Lim
         int shown = Math.min(plan.limit().orElse(MOST_WATCHED), MOST_WATCHED);
         int[] leaders = result.leaders(2 * shown);
         int[] candidates = result.exact() ? new int[0] : result.undecided();
+        Optional<Limit> limit = limitOf(plan, groups, result, leaders);
+        long[] promise = groups.high()[limit.map(Limit::measure).orElse(0)];
+        IntArrays.unstableSort(candidates, (a, b) -> Long.compare(promise[b], promise[a]));
         int[] watch = IntStream.concat(
                         Arrays.stream(leaders).limit(shown + shown / 5 + 2L),
                         Arrays.stream(candidates).limit(2L * shown + 32))
@@ -62,7 +66,7 @@ public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Lim
         boolean blurred = plan.limit().isPresent()
                 && (Arrays.stream(leaders).limit(shown).anyMatch(row -> counts[row] < mostCounts[row])
                         || Arrays.stream(candidates).anyMatch(row -> isWide(plan, groups, row)));
-        return new Focus(candidates, watch, blurred, limitOf(plan, groups, result, leaders));
+        return new Focus(candidates, watch, blurred, limit);
     }
 
     /** A row that is not among the leaders by its estimate may still truly be, and is then owed narrow bounds. */

@@ -130,19 +130,25 @@ final class Feed {
 
     /** The next frame, if there is anything to say. Call it only when the link can take one. */
     Optional<Built> build(long number, long bytesPerSecond, Now now) {
-        if (due.isEmpty()) {
+        boolean resumes = !due.isEmpty();
+        if (!resumes) {
             cutIfDue(bytesPerSecond, now);
         }
         long maxBytes = reportBytes(bytesPerSecond);
         var draft = new Draft(encoder, number, maxBytes);
+        if (resumes) {
+            // The hubs have seen the cheap refreshes by now, and what they ask about those does not wait for the
+            // costly.
+            topUp(draft, maxBytes, true, now);
+        }
         // A costly refresh does not share a frame with the cheap ones before it, which would wait for it.
-        while (!due.isEmpty()
-                && draft.room() > 0
-                && (draft.isEmpty() || due.element().wantedBytes() < draft.room())) {
+        boolean isFirst = true;
+        while (!due.isEmpty() && draft.room() > 0 && (isFirst || due.element().wantedBytes() < draft.room())) {
+            isFirst = false;
             due.remove().refresh(cut, Math.min(fairBytes, maxBytes), draft, now);
         }
         if (due.isEmpty()) {
-            topUp(draft, maxBytes, now);
+            topUp(draft, maxBytes, false, now);
         }
         if (draft.isEmpty() && now.since(builtAt) < LONGEST_SILENCE_MILLIS) {
             return Optional.empty();
@@ -187,7 +193,7 @@ final class Feed {
         return left / Math.max(1, wanted.length - served);
     }
 
-    private void topUp(Draft draft, long maxBytes, Now now) {
+    private void topUp(Draft draft, long maxBytes, boolean onlySmall, Now now) {
         for (Channel channel : channels.values()) {
             if (channel.hasNewSeries() && draft.room() > 0) {
                 channel.topUp(List.of(), draft.room(), draft, now);
@@ -197,7 +203,9 @@ final class Feed {
         backlogBytes = errands.stream().mapToLong(Errand::bytes).sum();
         for (Errand errand : errands) {
             long portion = errand.portion(maxBytes);
-            if (draft.room() == 0 || (!draft.isEmpty() && portion > draft.room())) {
+            if (draft.room() == 0
+                    || (!draft.isEmpty() && portion > draft.room())
+                    || (onlySmall && portion > maxBytes / 8)) {
                 return;
             }
             if (errand.outbox().backlog() > 0) {
