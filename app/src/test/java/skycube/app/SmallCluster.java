@@ -14,7 +14,9 @@ import skycube.app.security.Provisioning;
 import skycube.app.security.Secrets;
 import skycube.app.topology.Topology;
 
-/** A topology of two hubs and two sites on free ports, with its secrets, whose nodes a test may open as it needs them. */
+/**
+ * A topology of two hubs and two sites on free ports, with its secrets, whose nodes a test may open as it needs them.
+ */
 public record SmallCluster(Path folder, Topology topology) {
     public static SmallCluster in(Path folder, boolean https) throws IOException {
         String text = """

@@ -21,10 +21,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed run of zeroed bytes. Small slabs live on the heap. Large ones spill, and so do middling ones once the heap is half
- * full: they map a deleted file in the folder
- * that the property {@value #SPILL_FOLDER} names, so no number of keys can fill the heap, and the
- * operating system keeps in memory only what it has room for.
+ * A fixed run of zeroed bytes. Small slabs live on the heap. Large ones spill, and so do middling ones once the heap is
+ * half full: they map a deleted file in the folder that the property {@value #SPILL_FOLDER} names, so no number of keys
+ * can fill the heap, and the operating system keeps in memory only what it has room for.
  */
 public final class Slab {
     public static final String SPILL_FOLDER = "skycube.spill";

@@ -11,7 +11,10 @@ public interface Store {
     /** Visits the entries whose keys begin so, in order. */
     void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor);
 
-    /** Applies the changes in order, all or none. A crash may lose the newest writes since {@link #sync}, but leaves no gap. */
+    /**
+     * Applies the changes in order, all or none. A crash may lose the newest writes since {@link #sync}, but leaves no
+     * gap.
+     */
     void write(List<Change> changes);
 
     void sync();

@@ -9,6 +9,8 @@ public interface CatalogKeeper {
     /** What is committed. Cheap, and the same object until it changes. */
     Catalog catalog();
 
-    /** Tries to commit these, without blocking. Success shows in {@link #catalog}; the caller asks again if it does not. */
+    /**
+     * Tries to commit these, without blocking. Success shows in {@link #catalog}; the caller asks again if it does not.
+     */
     void remember(List<Definition> definitions);
 }

@@ -20,8 +20,8 @@ public interface Cube {
      * The cube at one position of the log.
      *
      * @param increments for each view that is ready, by {@link View#id}: by the start of their slice, the totals of the
-     *     records since the cut before. For a view that was not in that cut they mean nothing. Nobody may write to them.
-     *     A view that drops out of a cut has lost its continuity.
+     *     records since the cut before. For a view that was not in that cut they mean nothing. Nobody may write to
+     *     them. A view that drops out of a cut has lost its continuity.
      */
     record Cut(long position, long sealedBefore, Map<Long, SortedMap<Long, Partial>> increments) {}
 
@@ -34,8 +34,9 @@ public interface Cube {
     void stopCutting();
 
     /**
-     * The totals of a span as of the latest cut, which the caller then owns. The span must be sealed by that cut, or the
-     * view be in it. Spans that are open go first. Cancelling the future saves the work; it fails if records have expired.
+     * The totals of a span as of the latest cut, which the caller then owns. The span must be sealed by that cut, or
+     * the view be in it. Spans that are open go first. Cancelling the future saves the work; it fails if records have
+     * expired.
      */
     CompletableFuture<Partial> load(View view, Span span);
 

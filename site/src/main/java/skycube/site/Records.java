@@ -7,8 +7,8 @@ import skycube.cube.Span;
 /** The cube's lower floor: the committed records on this node's disk, and the log's seals. Safe for any thread. */
 public interface Records {
     /**
-     * Hands over, by rising position, each batch up to that position that has a record booked in the span. A batch comes
-     * whole, so it may have others too. The position must be one that a {@link SiteLog.Listener} was told of.
+     * Hands over, by rising position, each batch up to that position that has a record booked in the span. A batch
+     * comes whole, so it may have others too. The position must be one that a {@link SiteLog.Listener} was told of.
      */
     void scan(Span span, long throughPosition, Consumer<Booked> reader);
 

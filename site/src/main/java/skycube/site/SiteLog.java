@@ -14,7 +14,10 @@ import skycube.cube.Booked;
 public interface SiteLog extends CatalogKeeper, AutoCloseable {
     /** Hears of committed entries, in order, one at a time, after {@link Records} has them. Blocking slows the log. */
     interface Listener {
-        /** Comes first, once the node has caught up, and again whenever the state was replaced: forget what was heard, and go on from here. */
+        /**
+         * Comes first, once the node has caught up, and again whenever the state was replaced: forget what was heard,
+         * and go on from here.
+         */
         void onReset(long position, long sealedBefore);
 
         void onBatch(Booked batch);

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.cube.Filter;
 
-/** Gives meaning to conditions on records: WHERE and FILTER. The filters are as written, not yet in {@link NormalForm}. */
+/**
+ * Gives meaning to conditions on records: WHERE and FILTER. The filters are as written, not yet in {@link NormalForm}.
+ */
 record FilterBinder(Function<Syntax.Word, Column> columns) {
     private static final BigDecimal BELOW_ALL = BigDecimal.valueOf(-1);
     private static final BigDecimal ABOVE_ALL = BigDecimal.valueOf(Column.MAX_INTEGER + 1);

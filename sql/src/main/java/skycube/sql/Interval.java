@@ -6,8 +6,8 @@ import skycube.cube.Fold;
  * What is known of a number: it is null, or lies between the ends. Narrower operands never give a wider result.
  *
  * <p>The truth of a floating operation is itself rounded, and rounding keeps order, so its ends need no slack. Those of
- * an exact operation are moved {@link #outward} once a double cannot hold them. It is mutable, so that a scan of millions
- * of groups allocates nothing.
+ * an exact operation are moved {@link #outward} once a double cannot hold them. It is mutable, so that a scan of
+ * millions of groups allocates nothing.
  */
 final class Interval {
     static final double NO_LIMIT = Double.POSITIVE_INFINITY;

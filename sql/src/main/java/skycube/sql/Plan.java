@@ -16,7 +16,10 @@ public interface Plan {
      * @param fraction stands for its shortest decimal; negative to count from the greatest value down
      */
     record Percentile(int distribution, int counter, double fraction) {
-        /** Which of {@code count} ascending values it is, from 1. It never falls as the count grows by one, nor rises by more. */
+        /**
+         * Which of {@code count} ascending values it is, from 1. It never falls as the count grows by one, nor rises by
+         * more.
+         */
         public long rank(long count) {
             long rank = Math.max(1, share(count));
             return fraction < 0 ? Math.max(1, count - rank + 1) : rank;
@@ -43,7 +46,9 @@ public interface Plan {
     /** Equal for plans that give the same rows, however their text was spelled. Aliases count. */
     long fingerprint();
 
-    /** What sites must total. Terms of WHERE that only pick sites are left to {@link #covers}, so that views are shared. */
+    /**
+     * What sites must total. Terms of WHERE that only pick sites are left to {@link #covers}, so that views are shared.
+     */
     View view();
 
     /** False if WHERE rules out every record of that site by its name or region. */

@@ -40,7 +40,10 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
         return scale == FLOATING;
     }
 
-    /** Whether no totals can make it overflow or underflow. Plans have no others, so infinity only ever means "no limit". */
+    /**
+     * Whether no totals can make it overflow or underflow. Plans have no others, so infinity only ever means "no
+     * limit".
+     */
     boolean staysFinite() {
         return top <= MAX_EXPONENT && grain <= MAX_EXPONENT && scale <= MAX_SCALE;
     }

@@ -15,9 +15,15 @@ public interface Result extends Rows {
     /** The rows of {@link Groups} that may belong to the truth and have a slot that is not exact. */
     int[] undecided();
 
-    /** Up to that many rows of {@link Groups} that HAVING may let pass, best first by their estimates, whatever the LIMIT. */
+    /**
+     * Up to that many rows of {@link Groups} that HAVING may let pass, best first by their estimates, whatever the
+     * LIMIT.
+     */
     int[] leaders(int count);
 
-    /** Whether a group within those bounds, whatever its key, is surely kept out by HAVING, or by LIMIT and the known rows. */
+    /**
+     * Whether a group within those bounds, whatever its key, is surely kept out by HAVING, or by LIMIT and the known
+     * rows.
+     */
     boolean excludes(Groups.Bounds group);
 }

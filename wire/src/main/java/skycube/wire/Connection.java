@@ -11,7 +11,10 @@ public interface Connection {
     /** Drops the connection and all that is queued. The endpoint hears no more of it, not even {@code onClose}. */
     void close();
 
-    /** When a byte last arrived, even of an unfinished message, as a {@link Now#elapsed}; {@link Now#LONG_AGO} if none has. */
+    /**
+     * When a byte last arrived, even of an unfinished message, as a {@link Now#elapsed}; {@link Now#LONG_AGO} if none
+     * has.
+     */
     long heardAt();
 
     interface Dialer {

@@ -3,8 +3,8 @@ package skycube.wire;
 import skycube.wire.codec.LearningCodec;
 
 /**
- * Codes the frames of one chain. Each end keeps what it has learned from the earlier frames, so a decoder must see every
- * frame of its encoder, once and in order. Its memory is bounded whatever the keys.
+ * Codes the frames of one chain. Each end keeps what it has learned from the earlier frames, so a decoder must see
+ * every frame of its encoder, once and in order. Its memory is bounded whatever the keys.
  */
 public interface FrameCodec {
     /** What sites and hubs use. */

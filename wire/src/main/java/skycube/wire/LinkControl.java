@@ -2,7 +2,10 @@ package skycube.wire;
 
 import skycube.cube.Now;
 
-/** Decides how much a sender may put on a link. {@link LinkBudget} is the one in use; the lab measures it against others. */
+/**
+ * Decides how much a sender may put on a link. {@link LinkBudget} is the one in use; the lab measures it against
+ * others.
+ */
 public interface LinkControl {
     /** One message on its way. */
     record Flight(long bytes, long bytesAhead, long sentAt) {}

@@ -101,7 +101,9 @@ public final class Call {
         throw new Problem(413, "the body may be " + maxBytes + " bytes at most");
     }
 
-    /** The body, which must be a JSON object with no other keys than these. Read it within {@link Problem#ifInvalid}. */
+    /**
+     * The body, which must be a JSON object with no other keys than these. Read it within {@link Problem#ifInvalid}.
+     */
     public Setting json(String... keys) throws IOException {
         try {
             JsonNode document = Json.MAPPER.readTree(body(MAX_JSON_BYTES));

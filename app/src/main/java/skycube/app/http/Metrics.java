@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** One scrape, in Prometheus's text format. Samples may be added in any order; labels come as name, value, name, value. */
+/**
+ * One scrape, in Prometheus's text format. Samples may be added in any order; labels come as name, value, name, value.
+ */
 public final class Metrics {
     public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 

@@ -19,7 +19,10 @@ public final class Routes {
     }
 
     public interface Handler {
-        /** Replies, or throws a {@link Problem} or an {@link SqlException}. An IOException means that the client is gone. */
+        /**
+         * Replies, or throws a {@link Problem} or an {@link SqlException}. An IOException means that the client is
+         * gone.
+         */
         void handle(Call call) throws IOException, InterruptedException;
     }
 

@@ -71,7 +71,9 @@ final class AnswerHandlers {
         }
     }
 
-    /** The newest window that has ended, so that counts do not saw; with {@code window=open}, the newest that has begun. */
+    /**
+     * The newest window that has ended, so that counts do not saw; with {@code window=open}, the newest that has begun.
+     */
     void metrics(Call call) throws IOException {
         String name = call.segment("name");
         String which = Objects.requireNonNullElse(call.parameter("window"), "ended");

@@ -10,7 +10,9 @@ import skycube.app.http.Metrics;
 import skycube.hub.Answer;
 import skycube.sql.Row;
 
-/** One answer as Prometheus samples: a row's group columns become labels, and each other value a sample with its bounds. */
+/**
+ * One answer as Prometheus samples: a row's group columns become labels, and each other value a sample with its bounds.
+ */
 record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
     void report(int limit, Metrics metrics) {
         String[] labels = {"query", query};

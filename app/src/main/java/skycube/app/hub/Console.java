@@ -7,12 +7,18 @@ import skycube.app.http.Call;
 import skycube.app.http.Problem;
 import skycube.app.http.Routes;
 
-/** The console's files, from the jars. They hold nothing of the cluster's, so they need no token; what they ask for does. */
+/**
+ * The console's files, from the jars. They hold nothing of the cluster's, so they need no token; what they ask for
+ * does.
+ */
 final class Console {
 
     private static final Map<String, String> TYPES =
             Map.of("html", "text/html", "js", "text/javascript", "css", "text/css", "yaml", "application/yaml");
-    /** Rows hold text from strangers. Should any of it ever be taken for markup, it can neither run nor call out. Loopback is for the demo's buttons. */
+    /**
+     * Rows hold text from strangers. Should any of it ever be taken for markup, it can neither run nor call out.
+     * Loopback is for the demo's buttons.
+     */
     private static final String POLICY =
             "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self' http://127.0.0.1:*; img-src data:;"
                     + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";

@@ -57,7 +57,9 @@ record SiteHandlers(Desk desk, Node node) {
         call.reply(200, Json.object().put("site", site).put("from", from));
     }
 
-    /** Whether it is past its {@code until}, or before its {@code since}, and owes nothing: then silence is no trouble. */
+    /**
+     * Whether it is past its {@code until}, or before its {@code since}, and owes nothing: then silence is no trouble.
+     */
     static boolean isRetired(Node node, Hub.SiteStatus status) {
         Layout.Site site = node.topology().site(status.site()).layout();
         long now = Clock.now().wall();

@@ -15,7 +15,9 @@ record StoreFolder(Path data) {
         return data.resolve("store");
     }
 
-    /** RocksDB's native library is unpacked here under one name. In a temporary folder, each kill would leave a copy. */
+    /**
+     * RocksDB's native library is unpacked here under one name. In a temporary folder, each kill would leave a copy.
+     */
     Path nativeLibrary() throws IOException {
         return Files.createDirectories(data.resolve("native"));
     }

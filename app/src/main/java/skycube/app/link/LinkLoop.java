@@ -15,7 +15,9 @@ import skycube.app.http.Metrics;
 import skycube.cube.Now;
 import skycube.wire.Endpoint;
 
-/** Drives an {@link Endpoint} on one thread. A turn takes what has arrived, polls, and then sends all that was queued. */
+/**
+ * Drives an {@link Endpoint} on one thread. A turn takes what has arrived, polls, and then sends all that was queued.
+ */
 public final class LinkLoop implements AutoCloseable {
     private static final long POLL_MILLIS = 50;
     /** So that polling and sending get their share however much arrives. */

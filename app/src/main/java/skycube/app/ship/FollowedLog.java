@@ -16,7 +16,9 @@ import java.util.stream.Stream;
  * it moves to the copy, and the original starts again from nothing. Either may happen while the shipper is down.
  */
 final class FollowedLog implements Closeable {
-    /** A file can be missed in the midst of a rotation, so a cursor outlives its file until this many more have gone. */
+    /**
+     * A file can be missed in the midst of a rotation, so a cursor outlives its file until this many more have gone.
+     */
     private static final int MAX_STRAY_CURSORS = 16;
 
     private final Path path;

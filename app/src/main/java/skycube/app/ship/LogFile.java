@@ -9,7 +9,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 
-/** One open file of a log, which stays readable when it is renamed or deleted. Its size and head are as last looked at. */
+/**
+ * One open file of a log, which stays readable when it is renamed or deleted. Its size and head are as last looked at.
+ */
 final class LogFile implements Closeable {
     /** Several lines, with their times, so that two files hardly ever share them unless one is a copy. */
     static final int HEAD_BYTES = 1_024;
@@ -74,7 +76,8 @@ final class LogFile implements Closeable {
     }
 
     /**
-     * Whole lines from there on, which a power cut can no longer take back; none if the file was truncated since the look.
+     * Whole lines from there on, which a power cut can no longer take back; none if the file was truncated since the
+     * look.
      *
      * @param mayCut whether a line that is longer than the limit is cut there, so that it cannot block the rest forever
      */

@@ -64,7 +64,9 @@ final class NginxTemplate {
         return matcher.matches() ? Optional.of(matcher) : Optional.empty();
     }
 
-    /** What nginx had before it escaped it. Bytes that are not UTF-8 become U+FFFD, so that the request still counts. */
+    /**
+     * What nginx had before it escaped it. Bytes that are not UTF-8 become U+FFFD, so that the request still counts.
+     */
     String valueOf(String variable, MatchResult line) {
         String value = line.group(requireNonNull(groups.get(variable)));
         if (value.indexOf('\\') >= 0) {

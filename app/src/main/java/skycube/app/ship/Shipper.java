@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
-/** Reads, notes down, sends, and begins again. One batch is under way at a time, so the log files are the only queue. */
+/**
+ * Reads, notes down, sends, and begins again. One batch is under way at a time, so the log files are the only queue.
+ */
 final class Shipper implements Closeable {
     /** Well inside the 2 s after which a record is late. */
     private static final long BATCH_MILLIS = 200;

@@ -18,8 +18,8 @@ import skycube.cube.Place;
 import skycube.cube.View;
 
 /**
- * Settles what a view says about {@link Column.Location}, which is the same for all records of a site. Views that differ
- * only in that, such as a query and its copy for the site's own region, become equal and share their work.
+ * Settles what a view says about {@link Column.Location}, which is the same for all records of a site. Views that
+ * differ only in that, such as a query and its copy for the site's own region, become equal and share their work.
  */
 public final class Binding {
     private Binding() {}

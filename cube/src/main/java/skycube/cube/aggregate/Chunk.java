@@ -10,8 +10,8 @@ import skycube.cube.KeyList;
 import skycube.cube.Partial;
 
 /**
- * One view's totals over some records, as bytes. The two parts are apart because a load reads only the first and a split
- * only the second. Whoever stores them adds the checksums and the version.
+ * One view's totals over some records, as bytes. The two parts are apart because a load reads only the first and a
+ * split only the second. Whoever stores them adds the checksums and the version.
  *
  * <pre>
  * totals  varint, the size when unpacked; then, packed by zstd if that is 256 or more, a table of the groups and one of

@@ -65,7 +65,9 @@ final class Conditions {
         return selection -> selection.keepBetween(column.values(), from, to);
     }
 
-    /** Tests each entry of the column's dictionary at most once for each batch, and only if a selected record has it. */
+    /**
+     * Tests each entry of the column's dictionary at most once for each batch, and only if a selected record has it.
+     */
     private static final class OnText implements Condition {
         private static final byte UNTESTED = -1;
 

@@ -10,7 +10,9 @@ import skycube.cube.Keys;
  * tells whether an earlier record has the same group, so a group is looked up once however many records it has.
  */
 final class Grouper {
-    /** Beyond this many combinations their array would miss the cache as often as the table does, and seldom repay it. */
+    /**
+     * Beyond this many combinations their array would miss the cache as often as the table does, and seldom repay it.
+     */
     private static final int MAX_COMBINATIONS = 1 << 18;
 
     private final Key buffer = new Key();

@@ -5,8 +5,8 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
 /**
- * The exact values in one bucket of one group, as offsets from the bucket's low end. Each distinct offset comes once, in
- * rising order, so the bytes grow with the variety of the values and hardly with their number.
+ * The exact values in one bucket of one group, as offsets from the bucket's low end. Each distinct offset comes once,
+ * in rising order, so the bytes grow with the variety of the values and hardly with their number.
  *
  * <pre>
  * varint  twice the distance from the offset before (or from 0), plus 1 if a count follows

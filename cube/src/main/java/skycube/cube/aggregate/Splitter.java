@@ -13,8 +13,8 @@ import skycube.cube.Range;
 import skycube.cube.Split;
 
 /**
- * Gathers the values in some ranges from the chunks of one view, and splits each range as {@link Split#of} does. A range
- * takes the same memory however many values it holds.
+ * Gathers the values in some ranges from the chunks of one view, and splits each range as {@link Split#of} does. A
+ * range takes the same memory however many values it holds.
  */
 public final class Splitter {
     private record Wish(long bucketLow, Counter counter) {}
@@ -58,7 +58,9 @@ public final class Splitter {
         }
     }
 
-    /** Counts single values until there are too many to list. From then on a value may stand for others of its piece. */
+    /**
+     * Counts single values until there are too many to list. From then on a value may stand for others of its piece.
+     */
     private static final class Counter {
         private final Range range;
         private final TreeMap<Long, Long> counts = new TreeMap<>();

@@ -13,7 +13,10 @@ import skycube.wire.Message.Ask;
 
 /** Decides when a question's asks go out, and gives the other hub the first chance to make them needless. */
 final class Chaser {
-    /** Both hubs read the same frames and want the same things, so the one that does not lead waits for the other to ask. */
+    /**
+     * Both hubs read the same frames and want the same things, so the one that does not lead waits for the other to
+     * ask.
+     */
     private static final long PATIENCE_MILLIS = 4_000;
 
     private static final long REPEAT_MILLIS = OrderBook.MEMORY_MILLIS + 1_000;
@@ -59,8 +62,8 @@ final class Chaser {
     }
 
     /**
-     * To open a window, the site must have sealed it and must not be about to report it anyway. Nor may it have just done
-     * so: the wish dates from the last evaluation, and would make the site send the whole window again.
+     * To open a window, the site must have sealed it and must not be about to report it anyway. Nor may it have just
+     * done so: the wish dates from the last evaluation, and would make the site send the whole window again.
      */
     private boolean isWorthAsking(SiteLine line, Question question, Ask ask) {
         return !ask.restart()

@@ -30,8 +30,8 @@ import skycube.wire.Message.Ask;
 import skycube.wire.Sieve;
 
 /**
- * One look at one question, in three steps: {@link #gather} reads the ledger while nothing changes it, {@link #conclude}
- * works on that copy in the background, and {@link #asks} says what is still needed.
+ * One look at one question, in three steps: {@link #gather} reads the ledger while nothing changes it,
+ * {@link #conclude} works on that copy in the background, and {@link #asks} says what is still needed.
  */
 final class Evaluation {
     /** A rough measure of work that reads no clock. */

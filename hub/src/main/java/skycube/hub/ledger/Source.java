@@ -4,7 +4,9 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.wire.Chain;
 
-/** The frames of one chain that a sheet has learned from. A sheet with all of another's sources knows at least as much. */
+/**
+ * The frames of one chain that a sheet has learned from. A sheet with all of another's sources knows at least as much.
+ */
 public record Source(Chain chain, long firstFrame, long lastFrame) {
     public boolean includes(Source other) {
         return chain.equals(other.chain) && firstFrame <= other.firstFrame && lastFrame >= other.lastFrame;

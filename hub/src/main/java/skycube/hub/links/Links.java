@@ -36,14 +36,16 @@ import skycube.wire.Message.Taken;
 import skycube.wire.Messages;
 import skycube.wire.Session;
 
-/** All of a hub's connections. A site speaks only for itself: its name comes from its certificate, never from a message. */
+/**
+ * All of a hub's connections. A site speaks only for itself: its name comes from its certificate, never from a message.
+ */
 public final class Links {
     private static final Logger LOG = LoggerFactory.getLogger(Links.class);
     private static final long SITE_SILENCE_MILLIS = 15_000;
 
     /**
-     * A site that still hears this hub cannot tell a dead way up from a slow one. The hub can, and hangs up soon after a
-     * pulse is overdue, so that the site turns to the other hub within the promised 15 s.
+     * A site that still hears this hub cannot tell a dead way up from a slow one. The hub can, and hangs up soon after
+     * a pulse is overdue, so that the site turns to the other hub within the promised 15 s.
      */
     private static final long SENDER_SILENCE_MILLIS = 7_500;
 

@@ -11,7 +11,9 @@ import org.apache.flink.api.common.functions.RichFlatMapFunction;
 import org.apache.flink.types.Row;
 import org.apache.flink.util.Collector;
 
-/** Stands in for the Kafka sink: it builds the very batches that a producer would, and counts instead of sending them. */
+/**
+ * Stands in for the Kafka sink: it builds the very batches that a producer would, and counts instead of sending them.
+ */
 final class Shipper extends RichFlatMapFunction<Row, Boolean> {
     static final String BYTES = "bytes";
     static final String RECORDS = "records";

@@ -50,7 +50,10 @@ public record Audit(
         requireSome(findings.counted(Answers.FINALS_CHECKED));
     }
 
-    /** The first of two steps, at a site. It checks the receipts, if the folder has them, and leaves a {@link Reduction}. */
+    /**
+     * The first of two steps, at a site. It checks the receipts, if the folder has them, and leaves a
+     * {@link Reduction}.
+     */
     public void reduce(String site, Path folder) throws IOException, SQLException, InterruptedException {
         Finals finals = finals(
                 List.of(clients.node(clients.topology().site(site).layout().home())));

@@ -32,7 +32,9 @@ public final class Finals {
         deadlineMillis = System.currentTimeMillis() + patience.toMillis();
     }
 
-    /** Waits until every window inside the span is final at every hub, and returns those for which its patience ended. */
+    /**
+     * Waits until every window inside the span is final at every hub, and returns those for which its patience ended.
+     */
     public List<String> await(List<Standing> queries, Span span) throws InterruptedException {
         var failures = new ArrayList<String>();
         for (Standing query : queries) {

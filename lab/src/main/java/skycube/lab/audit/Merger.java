@@ -13,7 +13,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.Schema;
 
-/** The second step of an audit across machines: adds up the sites' {@link Reduction}s and compares the claims with them. */
+/**
+ * The second step of an audit across machines: adds up the sites' {@link Reduction}s and compares the claims with them.
+ */
 public final class Merger implements AutoCloseable {
     public static final String CHECKED_WHOLE = "final answers checked whole";
     public static final String CHECKED_BY_SAMPLE = "final answers checked by sample";
@@ -103,7 +105,9 @@ public final class Merger implements AutoCloseable {
         return merged + expression.substring(done);
     }
 
-    /** Whether every group that is not whole stays below the last place, even with the caps of the sites that lack it. */
+    /**
+     * Whether every group that is not whole stays below the last place, even with the caps of the sites that lack it.
+     */
     private boolean noOtherCanRank(Select select, String isWhole) throws SQLException {
         Optional<Aggregate> ranking = select.ranking();
         if (ranking.isEmpty()) {

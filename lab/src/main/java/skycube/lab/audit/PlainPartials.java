@@ -19,7 +19,9 @@ public final class PlainPartials {
 
     private PlainPartials() {}
 
-    /** Queries are the same here if they differ only in HAVING, ORDER BY, LIMIT, their windows or a percentile's rank. */
+    /**
+     * Queries are the same here if they differ only in HAVING, ORDER BY, LIMIT, their windows or a percentile's rank.
+     */
     private record Work(String where, List<String> keys, List<String> values, List<String> distributions) {}
 
     /** Over all the records that the truth holds, which should be one slice of one site. */

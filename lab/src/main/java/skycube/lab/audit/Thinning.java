@@ -12,7 +12,8 @@ import java.util.stream.Collectors;
 /**
  * Which groups of a large answer the two-step audit checks, so that its files stay small: those on the first page, and
  * those whose keys have the least hashes. Every site, and the claim, names the hash below which it left nothing out, so
- * the groups below the least of those limits are whole everywhere: a fair sample, which also shows rows that are missing.
+ * the groups below the least of those limits are whole everywhere: a fair sample, which also shows rows that are
+ * missing.
  */
 final class Thinning {
     static final int SAMPLED_GROUPS = 200;

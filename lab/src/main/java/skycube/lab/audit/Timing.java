@@ -19,7 +19,8 @@ import skycube.lab.load.ReceiptFile;
 
 /**
  * Freshness and time to final, from a recording and the receipts. Freshness is measured for every batch, in each of its
- * windows, for each query, at each hub: from its receipt to the first answer that covers it. All times are milliseconds.
+ * windows, for each query, at each hub: from its receipt to the first answer that covers it. All times are
+ * milliseconds.
  */
 public final class Timing {
     private static final long PROMISE_MILLIS = 15_000;
@@ -38,7 +39,10 @@ public final class Timing {
     private long lastMillis;
     private long lastFinalAfterFaultsMillis;
 
-    /** The worst of one second: of the batches saved in it, and of the answers that came in it from 15 s into their windows. */
+    /**
+     * The worst of one second: of the batches saved in it, and of the answers that came in it from 15 s into their
+     * windows.
+     */
     public record Second(long freshnessMillis, int width) {
         Second max(Second other) {
             return new Second(Math.max(freshnessMillis, other.freshnessMillis), Math.max(width, other.width));
@@ -198,7 +202,9 @@ public final class Timing {
         return startMillis + fault.atMillis() + fault.forMillis();
     }
 
-    /** Counts each batch that no answer covered, in windows that were never answered too, as covered at the very end. */
+    /**
+     * Counts each batch that no answer covered, in windows that were never answered too, as covered at the very end.
+     */
     private void reportUncovered() {
         var saved = receipts.values().stream()
                 .flatMap(List::stream)

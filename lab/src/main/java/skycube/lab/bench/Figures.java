@@ -22,7 +22,9 @@ import skycube.lab.client.Fault;
 import skycube.lab.load.Receipt;
 import skycube.lab.load.ReceiptFile;
 
-/** What a run's files say about bytes, time, CPU and memory. A kB is 1,000 bytes of TCP payload, both ways, with TLS. */
+/**
+ * What a run's files say about bytes, time, CPU and memory. A kB is 1,000 bytes of TCP payload, both ways, with TLS.
+ */
 public final class Figures {
     private final SortedMap<String, NavigableMap<Long, Reading>> meters;
     private final List<Receipt> receipts;
@@ -96,7 +98,10 @@ public final class Figures {
         }
     }
 
-    /** Writes and plots {@code seconds.csv}: the link of the first site that a fault hits, and the worst freshness and bounds of any. */
+    /**
+     * Writes and plots {@code seconds.csv}: the link of the first site that a fault hits, and the worst freshness and
+     * bounds of any.
+     */
     public void writeSeconds(Path folder) throws IOException {
         String site = sites.stream()
                 .filter(any -> faults.stream().anyMatch(fault -> fault.hits(any, false)))

@@ -11,7 +11,9 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Draws CSV files with the same columns as SVG: a panel for each column against the first, and a line for each file. */
+/**
+ * Draws CSV files with the same columns as SVG: a panel for each column against the first, and a line for each file.
+ */
 public final class Plot {
     private static final List<String> COLOURS = List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7");
     private static final int LEFT = 60;

@@ -10,8 +10,8 @@ import skycube.lab.client.Folders;
 import skycube.lab.client.LineFile;
 
 /**
- * A site or a hub at one second, seen from outside its processes. Counts run from the start of those. A meter's file is a
- * {@link LineFile} of JSON.
+ * A site or a hub at one second, seen from outside its processes. Counts run from the start of those. A meter's file is
+ * a {@link LineFile} of JSON.
  *
  * @param capacity of its link, in bytes a second
  * @param residentMegabytes of its largest process

@@ -121,7 +121,10 @@ public final class Workload {
         return new Span(startMillis, startMillis + 1000L * seconds);
     }
 
-    /** Where bytes and CPU are measured: after the first minute, in which names cross and code is compiled, if there is time. */
+    /**
+     * Where bytes and CPU are measured: after the first minute, in which names cross and code is compiled, if there is
+     * time.
+     */
     public Span steadySpan(long startMillis) {
         Span span = span(startMillis);
         return span.length() >= 2 * MINUTE_MILLIS ? new Span(startMillis + MINUTE_MILLIS, span.end()) : span;

@@ -45,7 +45,9 @@ public final class Cluster implements AutoCloseable {
         this.logs = Files.createDirectories(logs);
     }
 
-    /** For tests: all of a blueprint in one folder, with small nodes on links of 20 Mbit/s and 40 ms, ready to serve. */
+    /**
+     * For tests: all of a blueprint in one folder, with small nodes on links of 20 Mbit/s and 40 ms, ready to serve.
+     */
     public static Cluster start(Blueprint blueprint, Path folder) throws IOException, InterruptedException {
         blueprint.write(folder.resolve(TOPOLOGY));
         var cluster = new Cluster(

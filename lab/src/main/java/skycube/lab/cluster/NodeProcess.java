@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** A hub or a site node, through all its restarts. It cannot outlive this process, however this one ends. */
 public final class NodeProcess {
     /**
-     * Leaves a watcher on the pipe that is the node's input, then becomes the node. The kernel closes that pipe when this
-     * process dies, even of SIGKILL, and the watcher then kills the node.
+     * Leaves a watcher on the pipe that is the node's input, then becomes the node. The kernel closes that pipe when
+     * this process dies, even of SIGKILL, and the watcher then kills the node.
      */
     private static final String TETHER =
             "exec 3<&0; (trap '' INT TERM HUP; read -r _ <&3; kill -KILL $$ 2>/dev/null) & exec \"$@\" </dev/null 3<&-";

@@ -17,7 +17,8 @@ import skycube.wire.Report.Withheld;
 
 /**
  * Turns traffic into the frames that a site would send for a few views, without a site: a report of each view every
- * five seconds, in windows of a minute whose ends cut the reports unevenly. All codecs can then be given the same frames.
+ * five seconds, in windows of a minute whose ends cut the reports unevenly. All codecs can then be given the same
+ * frames.
  */
 final class Script {
     /**

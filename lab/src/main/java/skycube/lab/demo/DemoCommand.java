@@ -35,7 +35,9 @@ public final class DemoCommand implements Subcommand, Callable<Integer> {
             List.of(new Place("fra", "europe"), new Place("gru", "americas"), new Place("sin", "asia"));
     private static final Map<String, Integer> ROUND_TRIPS_MILLIS = Map.of("fra", 30, "gru", 180, "sin", 300);
 
-    /** Thin enough that a flood of the demo's modest traffic overruns a squeezed link, as a real flood does a real one. */
+    /**
+     * Thin enough that a flood of the demo's modest traffic overruns a squeezed link, as a real flood does a real one.
+     */
     private static final double SITE_MEGABITS = 0.8;
 
     private static final double HUB_MEGABITS = 50;

@@ -11,8 +11,8 @@ import skycube.cube.Column;
 import skycube.cube.Schema;
 
 /**
- * A format for batches that lost: each column's numbers are split into their lowest bytes, their second bytes and so on,
- * and zstd codes each such plane by its own statistics. It checks nothing.
+ * A format for batches that lost: each column's numbers are split into their lowest bytes, their second bytes and so
+ * on, and zstd codes each such plane by its own statistics. It checks nothing.
  */
 final class PlaneCodec {
     private static final int ZSTD_LEVEL = 1;

@@ -7,7 +7,9 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One site's made-up traffic. Popularity follows the records' times, so a virtual clock drifts it as a real one does. */
+/**
+ * One site's made-up traffic. Popularity follows the records' times, so a virtual clock drifts it as a real one does.
+ */
 public final class Traffic implements Source {
     /** The parent of every domain in a flood. */
     public static final String VICTIM = "victim.example";

@@ -7,7 +7,9 @@ import skycube.cube.View;
 final class EachViewTests {
     private EachViewTests() {}
 
-    /** The index does not see through a double negation, and the compiler of conditions drops it, so it costs nothing. */
+    /**
+     * The index does not see through a double negation, and the compiler of conditions drops it, so it costs nothing.
+     */
     static View hideFromIndex(View view) {
         return new View(
                 new Filter.Not(new Filter.Not(view.filter())), view.keys(), view.measures(), view.distributions());

@@ -37,8 +37,8 @@ final class Rig implements AutoCloseable {
     private final SiteCube cube;
 
     /**
-     * @param isInline whether the caller does all the work. Fed flat out, threads would keep the queue full, which costs the
-     *     collector dearly and does not happen at a site.
+     * @param isInline whether the caller does all the work. Fed flat out, threads would keep the queue full, which
+     *     costs the collector dearly and does not happen at a site.
      */
     Rig(Tape tape, CubeSettings settings, boolean isInline) throws IOException {
         this.tape = tape;
@@ -82,7 +82,9 @@ final class Rig implements AutoCloseable {
         return cut;
     }
 
-    /** Loads the windows that have begun and are open, or else sealed, and returns how many. Sealed ones are split too. */
+    /**
+     * Loads the windows that have begun and are open, or else sealed, and returns how many. Sealed ones are split too.
+     */
     int load(Workload workload, Cube.Cut cut, boolean areSealed) {
         var room = new Semaphore(LOADS_AT_ONCE);
         var all = new ArrayList<CompletableFuture<?>>();

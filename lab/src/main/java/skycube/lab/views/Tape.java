@@ -20,8 +20,8 @@ import skycube.site.Records;
 import skycube.site.SiteLog;
 
 /**
- * A log of any length: one minute of traffic, coded as the real log codes it, kept off the heap and played in a loop. Each
- * slice takes a position for each of its batches, and then one for the seal of the slice before it.
+ * A log of any length: one minute of traffic, coded as the real log codes it, kept off the heap and played in a loop.
+ * Each slice takes a position for each of its batches, and then one for the seal of the slice before it.
  */
 final class Tape implements Records {
     static final long START = 1_799_002_800_000L;

@@ -36,7 +36,9 @@ import skycube.lab.shaper.Link;
 import skycube.lab.traffic.Queries;
 import skycube.lab.traffic.Query;
 
-/** Real processes under load, judged by the audit. How fast answers came is not judged, since the machine may be busy. */
+/**
+ * Real processes under load, judged by the audit. How fast answers came is not judged, since the machine may be busy.
+ */
 @Timeout(value = 6, unit = TimeUnit.MINUTES)
 class ClusterTest {
     private static final int WINDOW_SECONDS = 10;

@@ -61,7 +61,9 @@ public record CubeSettings(long memoryBytes, int threads, Duration rollUpDelay, 
         return memoryBytes / 8;
     }
 
-    /** For the totals of one look at the past: about a million groups in a 2 GB heap, and never too few to be of use. */
+    /**
+     * For the totals of one look at the past: about a million groups in a 2 GB heap, and never too few to be of use.
+     */
     long lookBytes() {
         return Math.max(4 << 20, memoryBytes / 4);
     }

@@ -9,8 +9,8 @@ import skycube.cube.aggregate.Chunk;
 import skycube.cube.aggregate.Tally;
 
 /**
- * The totals of some of one slice's records, for some feeds. It is made from tallies at no cost, and codes them when first
- * asked, which shrinks them several times. Safe for any thread.
+ * The totals of some of one slice's records, for some feeds. It is made from tallies at no cost, and codes them when
+ * first asked, which shrinks them several times. Safe for any thread.
  */
 final class Layer {
     private static final long CHUNK_OVERHEAD_BYTES = 96;

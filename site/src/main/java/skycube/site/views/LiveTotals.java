@@ -17,9 +17,9 @@ import skycube.cube.aggregate.Aggregator.Tallies;
 /**
  * The totals of the slices that have no panes yet. Only the {@link Inbox}'s turn touches it.
  *
- * <p>Batches go into the aggregator's tallies. A cut, a seal or a lack of memory turns those into layers. A sealed slice's
- * layers are handed over to be written, and held until they are. New views are totalled live at once, while the records
- * that they missed are scanned beside; views that come during such a catch-up wait, and share the next.
+ * <p>Batches go into the aggregator's tallies. A cut, a seal or a lack of memory turns those into layers. A sealed
+ * slice's layers are handed over to be written, and held until they are. New views are totalled live at once, while the
+ * records that they missed are scanned beside; views that come during such a catch-up wait, and share the next.
  */
 final class LiveTotals {
     /** Slow work, done elsewhere. Each job reports back, through the inbox, whether or not it succeeded. */

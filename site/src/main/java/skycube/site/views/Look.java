@@ -12,8 +12,8 @@ import skycube.cube.Split;
 import skycube.site.Records;
 
 /**
- * One view over one span, sealed or not, as of one position of the log: what a question about the past needs. Whatever is
- * asked of it, and however much later, is about the same records.
+ * One view over one span, sealed or not, as of one position of the log: what a question about the past needs. Whatever
+ * is asked of it, and however much later, is about the same records.
  *
  * <p>Looks take turns on one thread and leave no panes behind, so a costly one delays only other looks. Cancelling a
  * future stops its work. A future fails with {@link ExpiredException}, {@link TooCostlyException}, or {@link

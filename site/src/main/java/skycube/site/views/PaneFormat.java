@@ -9,8 +9,8 @@ import skycube.cube.CorruptException;
 import skycube.cube.Span;
 
 /**
- * A pane file: the {@link Chunk}s of some views for one sealed span. A view is in it whole or not at all, and its totals
- * are the merge of its chunks. Numbers are big-endian, and checksums are CRC-32C.
+ * A pane file: the {@link Chunk}s of some views for one sealed span. A view is in it whole or not at all, and its
+ * totals are the merge of its chunks. Numbers are big-endian, and checksums are CRC-32C.
  *
  * <pre>
  * chunks     each its totals, then its values

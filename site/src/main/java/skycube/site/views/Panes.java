@@ -25,11 +25,11 @@ import skycube.site.views.PaneFormat.Extent;
 import skycube.site.views.PaneFormat.Row;
 
 /**
- * One family of pane files, named {@code FAMILY-START-LENGTH-SERIAL.pane}. A file never changes: views that come later go
- * into another for the same span. Ask only about spans that are sealed. Safe for any thread.
+ * One family of pane files, named {@code FAMILY-START-LENGTH-SERIAL.pane}. A file never changes: views that come later
+ * go into another for the same span. Ask only about spans that are sealed. Safe for any thread.
  *
- * <p>A sealed span's totals follow from the committed log alone, so a pane that is intact is right, however old the disk
- * that it lies on.
+ * <p>A sealed span's totals follow from the committed log alone, so a pane that is intact is right, however old the
+ * disk that it lies on.
  */
 final class Panes {
     private static final Logger LOG = LoggerFactory.getLogger(Panes.class);
@@ -167,7 +167,9 @@ final class Panes {
         return span.end() > records.get().keptFrom() ? position : PaneFormat.NO_SEAL;
     }
 
-    /** A durable pane may be the last word on its span, so one that merely could not be read stays for the next start. */
+    /**
+     * A durable pane may be the last word on its span, so one that merely could not be read stays for the next start.
+     */
     private LostPaneException lose(Pane pane, Exception cause) {
         if (forget(pane)) {
             lost.increment();

@@ -46,8 +46,8 @@ final class StandingRollUp {
     }
 
     /**
-     * Keys multiply, so only the first text dimension goes in as it is. Each later one goes in at its first coarser level,
-     * if it has one. For the default schema that makes domain, section and status.
+     * Keys multiply, so only the first text dimension goes in as it is. Each later one goes in at its first coarser
+     * level, if it has one. For the default schema that makes domain, section and status.
      */
     static View viewOf(Schema schema) {
         var keys = new ArrayList<Column>();
@@ -93,7 +93,9 @@ final class StandingRollUp {
                                 (_, reader) -> source.read(Part.TOTALS, chunk -> reader.accept(derive.apply(chunk)))));
     }
 
-    /** Makes every pane that is due and missing, which includes those found damaged. One thread at a time may call it. */
+    /**
+     * Makes every pane that is due and missing, which includes those found damaged. One thread at a time may call it.
+     */
     void advance(Snapshot snapshot) {
         if (neededFrom == Long.MAX_VALUE) {
             return;

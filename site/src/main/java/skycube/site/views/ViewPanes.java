@@ -58,7 +58,9 @@ final class ViewPanes {
         return span -> span.end() <= snapshot.sealedBefore() ? panes.find(view, span) : Optional.empty();
     }
 
-    /** Writes what memory holds of a slice that has just been sealed. After a restart, the pane may be there already. */
+    /**
+     * Writes what memory holds of a slice that has just been sealed. After a restart, the pane may be there already.
+     */
     void write(long slice, Snapshot snapshot) {
         Span span = Grain.SLICE.around(slice);
         synchronized (lockOf(slice)) {
@@ -80,8 +82,9 @@ final class ViewPanes {
     }
 
     /**
-     * Computes a sealed slice that a view lacks, and in the same scan every kept view that is about to miss it too. Those
-     * that have it within a longer pane are spared, unless the asker does as well: then short windows are being read.
+     * Computes a sealed slice that a view lacks, and in the same scan every kept view that is about to miss it too.
+     * Those that have it within a longer pane are spared, unless the asker does as well: then short windows are being
+     * read.
      */
     void repair(BoundView asker, long slice, Snapshot snapshot) {
         Span span = Grain.SLICE.around(slice);
@@ -96,7 +99,9 @@ final class ViewPanes {
         }
     }
 
-    /** The log goes on from here. A node without any panes cannot tell how long it was away, and takes it for an hour. */
+    /**
+     * The log goes on from here. A node without any panes cannot tell how long it was away, and takes it for an hour.
+     */
     void noteReturn(long sealedBefore) {
         long left = panes.latest().orElse(sealedBefore - Grain.HOUR.millis);
         long from = Math.max(left, sealedBefore - retentionMillis(Grain.MINUTE));

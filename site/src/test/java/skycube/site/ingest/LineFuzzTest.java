@@ -21,9 +21,9 @@ import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 
 /**
- * The fast reader and Jackson must give every line the same verdict and the same values. With {@code JAZZER_FUZZ=1} Jazzer
- * searches for a line on which they differ. Each one found is kept here, and replayed without Jazzer, whose agent would
- * slow all later tests in the same process.
+ * The fast reader and Jackson must give every line the same verdict and the same values. With {@code JAZZER_FUZZ=1}
+ * Jazzer searches for a line on which they differ. Each one found is kept here, and replayed without Jazzer, whose
+ * agent would slow all later tests in the same process.
  */
 class LineFuzzTest {
     private static final long NOW = 1799000041000L;

@@ -36,7 +36,9 @@ import skycube.cube.View;
 import skycube.cube.aggregate.Aggregator;
 import skycube.site.Cube;
 
-/** Does to a cube all that a log, an uplink and a bad disk can, in any order, and holds each answer against the oracle. */
+/**
+ * Does to a cube all that a log, an uplink and a bad disk can, in any order, and holds each answer against the oracle.
+ */
 class RandomHistoryTest {
     private static final int STEPS = 400;
 
