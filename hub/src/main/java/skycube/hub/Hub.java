@@ -1,7 +1,6 @@
 package skycube.hub;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -112,7 +111,7 @@ public final class Hub implements Endpoint {
      * @param silentMillis since it was last heard
      * @param linkRate the site's estimate, in bytes a second
      * @param windowsOwed ended windows, counted once for each plan, that wait for this site
-     * @param millisToFinal expected, from the backlog and the rate
+     * @param millisToFinal expected; -1 while no frames come
      */
     public record SiteStatus(
             String site,
@@ -194,13 +193,8 @@ public final class Hub implements Endpoint {
 
     /** While {@code waitingFor} is present, no other question may be put. */
     public Status status(Now now) {
-        Map<String, Integer> owed = answers.windowsOwed();
         List<SiteStatus> sites = links.lines().stream()
-                .map(line -> line.status(
-                        parts,
-                        owed.getOrDefault(line.site().name(), 0),
-                        registry.queries().size(),
-                        now))
+                .map(line -> line.status(parts, answers.debtOf(line.site().name()), now))
                 .toList();
         return new Status(waitingFor, links.peer().isUp(), registry.byName().size(), answers.views(), sites);
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import skycube.hub.ledger.Board;
 import skycube.hub.ledger.BoardId;
 import skycube.hub.ledger.Ledger;
 import skycube.hub.ledger.Witness;
+import skycube.hub.links.Backlog;
 import skycube.hub.links.Links;
 import skycube.hub.links.SiteLine;
 import skycube.sql.Plan;
@@ -139,14 +141,20 @@ public final class Answers implements Links.Listener {
                 .toList();
     }
 
-    /** By site, how many ended windows wait for it. */
-    public Map<String, Integer> windowsOwed() {
-        var owed = new HashMap<String, Integer>();
-        topics.all().stream()
-                .flatMap(topic -> topic.questions().values().stream())
-                .filter(question -> question.window().end() <= time)
-                .forEach(question -> question.wants().keySet().forEach(site -> owed.merge(site, 1, Integer::sum)));
-        return owed;
+    public Backlog.Debt debtOf(String site) {
+        int windows = 0;
+        var unsent = new HashSet<BoardId>();
+        for (Topic topic : topics.all()) {
+            for (Question question : topic.questions().values()) {
+                if (question.window().end() <= time && question.wants().get(site) instanceof Question.Want want) {
+                    windows++;
+                    if (want.ask.restart()) {
+                        unsent.add(question.board());
+                    }
+                }
+            }
+        }
+        return new Backlog.Debt(windows, unsent);
     }
 
     public CompletableFuture<Hub.Lookup> read(Definition definition, long start, @Nullable String after, Now now) {

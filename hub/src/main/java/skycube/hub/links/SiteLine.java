@@ -46,6 +46,7 @@ public final class SiteLine {
     private final Deque<Facts> inbox = new ArrayDeque<>();
     private final List<Message.ToSite> replies = new ArrayList<>();
     private final Meter meter = new Meter();
+    private final Backlog backlog = new Backlog();
     private final Map<Long, Meter> viewMeters = new HashMap<>();
 
     private Chain chain = Chain.NONE;
@@ -114,11 +115,7 @@ public final class SiteLine {
         return chainBeganAt;
     }
 
-    /** @param windowsOwed ended windows that wait for this site, each taken to cost a minute of an average query */
-    public Hub.SiteStatus status(Hub.Parts parts, int windowsOwed, int queries, Now now) {
-        long rate = 1_000 * progress.kilobytesPerSecond();
-        long backlog = Math.max(
-                1_000 * progress.backlogKilobytes(), windowsOwed * meter.perMinute(now) / Math.max(1, queries) / 4);
+    public Hub.SiteStatus status(Hub.Parts parts, Backlog.Debt debt, Now now) {
         String route = !isSpeaking(now)
                 ? ""
                 : relayed ? parts.layout().otherHub(parts.name()).orElseThrow() : parts.name();
@@ -132,11 +129,11 @@ public final class SiteLine {
                 progress.position(),
                 meter.total(),
                 meter.perMinute(now),
-                rate,
+                1_000 * progress.kilobytesPerSecond(),
                 degradedBy,
-                backlog,
-                windowsOwed,
-                isSpeaking(now) && rate > 0 ? 1_000 * backlog / rate : -1);
+                backlog.bytes(debt),
+                debt.windows(),
+                isSpeaking(now) ? backlog.millis(debt, now) : -1);
     }
 
     public OrderBook orders() {
@@ -183,6 +180,7 @@ public final class SiteLine {
             Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()));
             account(frame, facts.frame().length, now);
             progress = facts.progress();
+            backlog.onFrame(progress, facts.frame().length, now);
             appliedAt = now.elapsed();
             replies.add(new Ack(chain, ++applied, false));
             return Optional.of(new Ledger.Arrival(site.name(), chain, facts.number(), progress, frame));
@@ -229,9 +227,9 @@ public final class SiteLine {
         meter.add(bytes, now);
         double weight = frame.reports().stream().mapToLong(SiteLine::weightOf).sum();
         for (Report report : frame.reports()) {
-            viewMeters
-                    .computeIfAbsent(report.view(), _ -> new Meter())
-                    .add(Math.round(bytes * weightOf(report) / weight), now);
+            long share = Math.round(bytes * weightOf(report) / weight);
+            viewMeters.computeIfAbsent(report.view(), _ -> new Meter()).add(share, now);
+            backlog.onReport(report, share, now);
         }
         var forced = EnumSet.noneOf(Answer.Degradation.class);
         frame.reports().forEach(report -> noteForced(report, forced));

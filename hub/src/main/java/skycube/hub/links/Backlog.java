@@ -1,0 +1,110 @@
+package skycube.hub.links;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import skycube.cube.Now;
+import skycube.hub.ledger.BoardId;
+import skycube.wire.Message;
+import skycube.wire.Report;
+
+/**
+ * Foretells what one site has yet to send, and how long that will take. The site knows only of the windows that it has
+ * loaded. Each of the others is taken to cost what that view's past windows have, and to come at their pace.
+ */
+public final class Backlog {
+    /** For a view of which no past window has come yet. */
+    private static final long FIRST_WINDOW_BYTES = 1_000;
+    /** A seal's wait and the last rounds of asks, which take time and few bytes. */
+    private static final long LAST_ROUNDS_MILLIS = 4_000;
+
+    private static final long MEMORY_MILLIS = 10_000;
+
+    /**
+     * The ended windows that wait for a site.
+     *
+     * @param windows counted once for each plan
+     * @param unsent those of which it has yet to say anything complete
+     */
+    public record Debt(int windows, Set<BoardId> unsent) {}
+
+    /** The windows of one view that were sealed already when they were first reported. */
+    private static final class Past {
+        long newestEnd = Long.MIN_VALUE;
+        long windows;
+        long bytes;
+    }
+
+    private final Map<Long, Past> pasts = new HashMap<>();
+    private long loadedBytes;
+    private long linkRate;
+    private long frameAt;
+    /** While there was a backlog, lately: what came, and what the link could have carried. */
+    private double carriedBytes;
+
+    private double possibleBytes;
+    /** The present run of past windows. */
+    private long runBeganAt;
+
+    private long runWindows;
+    private long runLastAt = Now.LONG_AGO;
+
+    void onReport(Report report, long bytes, Now now) {
+        Past past = pasts.computeIfAbsent(report.view(), _ -> new Past());
+        for (Report.Status status : report.statuses()) {
+            if (status.fresh() && status.sealedAt() != Report.Status.OPEN) {
+                past.newestEnd = Math.max(past.newestEnd, status.window().end());
+                past.windows++;
+                extendRun(now);
+            }
+        }
+        if (report.statuses().stream().anyMatch(status -> status.window().end() <= past.newestEnd)) {
+            past.bytes += bytes;
+        }
+    }
+
+    void onFrame(Message.Progress progress, long bytes, Now now) {
+        long millis = now.since(frameAt);
+        double kept = StrictMath.exp(-1.0 * millis / MEMORY_MILLIS);
+        boolean wasBusy = loadedBytes > 0 && millis < MEMORY_MILLIS;
+        carriedBytes = kept * carriedBytes + (wasBusy ? bytes : 0);
+        possibleBytes = kept * possibleBytes + (wasBusy ? linkRate * millis / 1e3 : 0);
+        loadedBytes = 1_000 * progress.backlogKilobytes();
+        linkRate = 1_000 * progress.kilobytesPerSecond();
+        frameAt = now.elapsed();
+    }
+
+    long bytes(Debt debt) {
+        // What is loaded and not yet sent belongs to past windows too, and makes them dearer than they seem so far.
+        double scale = 1
+                + loadedBytes
+                        / (1.0
+                                + pasts.values().stream()
+                                        .mapToLong(past -> past.bytes)
+                                        .sum());
+        return loadedBytes
+                + debt.unsent.stream()
+                        .mapToLong(board -> pasts.get(board.view()) instanceof Past past && past.windows > 0
+                                ? Math.round(scale * past.bytes / past.windows)
+                                : FIRST_WINDOW_BYTES)
+                        .sum();
+    }
+
+    /** The longer of what the bytes and the windows take: either end's work may be slower than the link. */
+    long millis(Debt debt, Now now) {
+        double use = Math.min(1, (carriedBytes + linkRate + 1) / (possibleBytes + linkRate + 1));
+        long forBytes = Math.round(1_000 * bytes(debt) / Math.max(1, use * linkRate));
+        long forWindows =
+                now.since(runLastAt) < MEMORY_MILLIS ? debt.unsent.size() * now.since(runBeganAt) / runWindows : 0;
+        return Math.max(forBytes, forWindows) + (debt.windows > 0 ? LAST_ROUNDS_MILLIS : 0);
+    }
+
+    private void extendRun(Now now) {
+        if (now.since(runLastAt) >= MEMORY_MILLIS) {
+            runBeganAt = now.elapsed();
+            runWindows = 0;
+        }
+        runWindows++;
+        runLastAt = now.elapsed();
+    }
+}
