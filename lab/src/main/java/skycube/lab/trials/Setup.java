@@ -23,6 +23,7 @@ import skycube.wire.Layout;
  * All that decides a trial's outcome.
  *
  * @param reels sites take them in turn
+ * @param linkBytesPerSecond of each link, before any squeeze
  * @param seconds of traffic, a multiple of 60
  */
 record Setup(
@@ -32,6 +33,7 @@ record Setup(
         List<Reel> reels,
         List<Query> queries,
         List<Fault> faults,
+        long linkBytesPerSecond,
         int seconds,
         long seed) {
     /** When the traffic starts: where windows of five minutes do. */

@@ -72,6 +72,9 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--rate", description = "Records a second at each site. Default: ${DEFAULT-VALUE}.")
     private int rate = 200_000;
 
+    @Option(names = "--mbit", description = "Of every link. Default: ${DEFAULT-VALUE}.")
+    private double megabits = 20;
+
     @Option(names = "--skew", description = "Default: ${DEFAULT-VALUE}.")
     private double skew = Profile.DEFAULT.skew();
 
@@ -130,6 +133,7 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
                         reels,
                         queries,
                         faults(faults),
+                        Math.round(125_000 * megabits),
                         60 * minutes,
                         seed))));
             }

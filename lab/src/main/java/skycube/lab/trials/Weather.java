@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import skycube.lab.client.Fault;
-import skycube.lab.sim.world.Bottleneck;
 import skycube.lab.sim.world.Machine;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
@@ -15,11 +14,15 @@ import skycube.lab.sim.world.World;
 /** Does a setup's faults to a simulated world. Floods are the cubes' own business. */
 final class Weather {
     private final World world;
+    private final long usualRate;
     private final Map<String, Long> capacities = new HashMap<>();
 
     Weather(World world, Setup setup) {
         this.world = world;
+        usualRate = setup.linkBytesPerSecond();
         List<String> hubs = setup.layout().hubs();
+        setup.layout().sites().forEach(site -> squeeze(site.name(), site.home(), 1));
+        squeeze(hubs.getFirst(), hubs.getLast(), 1);
         if (setup.design() == Design.BOTH_HUBS) {
             cut(hubs.getFirst(), hubs.getLast());
         }
@@ -35,7 +38,7 @@ final class Weather {
 
     /** Of a site's link, in bytes a second. */
     long capacity(String site) {
-        return capacities.getOrDefault(site, Bottleneck.USUAL_BYTES_PER_SECOND);
+        return capacities.getOrDefault(site, usualRate);
     }
 
     /** @param beginning returns what ends the fault, which comes before another that begins in the same millisecond */
@@ -89,7 +92,7 @@ final class Weather {
     }
 
     private void squeeze(String name, String hub, double share) {
-        capacities.put(name, Math.round(share * Bottleneck.USUAL_BYTES_PER_SECOND));
+        capacities.put(name, Math.round(share * usualRate));
         world.network().setRate(name, hub, capacity(name));
     }
 
