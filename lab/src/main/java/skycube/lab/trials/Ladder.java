@@ -14,8 +14,6 @@ final class Ladder implements LinkControl {
     private static final double LEAST_RATE = 4_000;
     private static final long CONGESTED_MILLIS = 300;
     private static final long BLOCKED_MILLIS = 2_000;
-    /** A step needs a round trip and a message or two to show. */
-    private static final long STEP_MILLIS = 500;
 
     private final double factor;
     private final long calmMillis;
@@ -61,13 +59,13 @@ final class Ladder implements LinkControl {
         inFlight -= flight.bytes();
         roundTripMillis = Math.min(roundTripMillis, now.since(flight.sentAt()));
         queueMillis = queueMillisOf(flight, now);
-        step();
+        step(flight, now);
     }
 
     @Override
     public void onWaiting(Flight flight, Now now) {
         queueMillis = Math.max(queueMillis, queueMillisOf(flight, now));
-        step();
+        step(flight, now);
     }
 
     @Override
@@ -75,11 +73,11 @@ final class Ladder implements LinkControl {
         inFlight -= flight.bytes();
     }
 
-    private void step() {
-        long now = clockMillis.getAsLong();
+    private void step(Flight oldest, Now time) {
+        long now = time.elapsed();
         if (queueMillis > CONGESTED_MILLIS) {
-            // A queue that is draining needs no further step.
-            if (now - steppedAt >= STEP_MILLIS && queueMillis > queueMillisAtStep) {
+            // Only what was sent since the last step can tell of it, and a queue that is draining needs no other.
+            if (oldest.sentAt() > steppedAt && queueMillis > queueMillisAtStep) {
                 rate = Math.max(LEAST_RATE, rate / factor);
                 steppedAt = now;
                 queueMillisAtStep = queueMillis;
