@@ -16,7 +16,7 @@ public final class Backlog {
     /** For a view of which no past window has come yet. */
     private static final long FIRST_WINDOW_BYTES = 1_000;
     /** A seal's wait and the last rounds of asks, which take time and few bytes. */
-    private static final long LAST_ROUNDS_MILLIS = 4_000;
+    private static final long LAST_ROUNDS_MILLIS = 3_000;
 
     private static final long MEMORY_MILLIS = 10_000;
 

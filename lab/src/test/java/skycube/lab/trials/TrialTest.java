@@ -1,0 +1,137 @@
+package skycube.lab.trials;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Cells;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.lab.audit.Findings;
+import skycube.lab.client.Fault;
+import skycube.lab.light.Reel;
+import skycube.lab.traffic.Profile;
+import skycube.lab.traffic.Queries;
+import skycube.lab.traffic.Query;
+import skycube.sql.Groups;
+import skycube.sql.Plan;
+import skycube.sql.Result;
+
+/** The trials in small: a fiftieth of the traffic. */
+class TrialTest {
+    private static final Profile PROFILE = Profile.DEFAULT.withDomains(5_000);
+    private static final List<Reel> REELS = List.of(new Reel(PROFILE, "reel", 4_000));
+    private static final long USUAL_LINK = 2_500_000;
+
+    @Test
+    void askingForATopListCostsAFractionOfSendingItsViewWhole() {
+        Score asked = run(setup(Design.BUILT, List.of(Queries.TOP), USUAL_LINK, 2));
+        Score whole = run(setup(Design.WHOLE, List.of(Queries.TOP), USUAL_LINK, 2));
+
+        assertThat(asked.siteKilobytes()).isLessThan(whole.siteKilobytes() / 4);
+    }
+
+    @Test
+    void theRelaySparesASiteNearlyHalfOfItsBytes() {
+        Score relayed = run(setup(Design.BUILT, Queries.HEADLINE, USUAL_LINK, 2));
+        Score direct = run(setup(Design.BOTH_HUBS, Queries.HEADLINE, USUAL_LINK, 2));
+
+        assertThat(relayed.siteKilobytes()).isLessThan(0.6 * direct.siteKilobytes());
+    }
+
+    @Test
+    void bothHubsStayFreshWhenFloodsOverfillTheRelay() {
+        Score score = run(setup(
+                Design.BUILT, Queries.HEADLINE, USUAL_LINK, 1, "sites:flood=0.5@10+50", "hubs:squeeze=0.005@10+50"));
+
+        assertThat(score.stalestMillis()).isLessThan(15_000);
+        assertThat(score.longestQueueBytes()).isLessThan(USUAL_LINK / 10);
+    }
+
+    @Test
+    void aLadderOfLevelsGivesRightAnswersToo() {
+        Score score = run(
+                setup(Design.LADDER, Queries.HEADLINE, USUAL_LINK, 1, "s0:flood=1@10+50", "s0:squeeze=0.008@10+50"));
+
+        assertThat(score.use()).isBetween(0.3, 1.0);
+    }
+
+    @Test
+    void theStatusForetellsABackfillWithinAFactorOfTwo() {
+        Score score = run(setup(Design.BUILT, Queries.HEADLINE, 20_000, 10, "s0:flood=0.1@0+600", "s0:cut@60+540"));
+
+        // It needs a first past window to learn from, and the last seconds go on rounds of asks.
+        assertThat(score.forecasts().stream()
+                        .filter(forecast -> forecast.afterMillis() >= 15_000 && forecast.actualMillis() >= 15_000))
+                .hasSizeGreaterThan(20)
+                .allSatisfy(forecast -> {
+                    assertThat(forecast.backlogBytes())
+                            .isBetween(forecast.actualBytes() / 2, forecast.actualBytes() * 2);
+                    assertThat(forecast.millisToFinal())
+                            .isBetween(forecast.actualMillis() / 2, forecast.actualMillis() * 2);
+                });
+    }
+
+    @Test
+    void aRecountObjectsToAnAnswerThatLacksOneBatch() {
+        Setup setup = setup(Design.BUILT, List.of(Queries.TOP), USUAL_LINK, 1);
+        Plan plan = Plan.compile(Schema.CDN, Queries.TOP.sql());
+        var window = new Span(Setup.START, Setup.START + 60_000);
+        long through = window.end() / 1_000;
+        Cells cells = setup.cube(setup.layout().sites().getFirst(), Runnable::run, () -> 0)
+                .totals(plan.view(), window, through - 1)
+                .groups();
+        long[][] totals = IntStream.range(0, cells.width())
+                .mapToObj(slot -> IntStream.range(0, cells.size())
+                        .mapToLong(row -> cells.get(row, slot))
+                        .toArray())
+                .toArray(long[][]::new);
+        Result rows = plan.evaluate(new Groups(cells.keys(), totals, totals, null));
+        LongFunction<Optional<String>> objection = claimed -> {
+            var answer = new Answer(
+                    window,
+                    "",
+                    false,
+                    true,
+                    List.of(new Answer.Coverage("s0", claimed, false, 0, Set.of())),
+                    List.of(),
+                    List.of(),
+                    plan.outputs(),
+                    rows,
+                    null,
+                    List.of(),
+                    List.of());
+            return new Recount(plan, answer, setup).objection(answer);
+        };
+
+        assertThat(objection.apply(through - 1)).isEmpty();
+        assertThat(objection.apply(through)).isPresent();
+    }
+
+    private static Setup setup(Design design, List<Query> queries, long link, int minutes, String... faults) {
+        return new Setup(
+                design.word(),
+                design,
+                Setup.layout(2),
+                REELS,
+                queries,
+                Stream.of(faults).map(Fault::parse).toList(),
+                link,
+                60 * minutes,
+                1);
+    }
+
+    private static Score run(Setup setup) {
+        var findings = new Findings();
+        Score score = new Trial(setup, findings).run();
+        assertThat(findings.examples()).isEmpty();
+        assertThat(findings.counted("final answers recounted")).isPositive();
+        return score;
+    }
+}
