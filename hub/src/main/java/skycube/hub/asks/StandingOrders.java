@@ -5,7 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import skycube.cube.Name;
 import skycube.cube.Now;
@@ -70,9 +72,15 @@ final class StandingOrders {
                 .map(Map.Entry::getKey)
                 .toList();
         stale.forEach(wantedAt::remove);
+        // The site drops every group that has one of these tags, so any that is still wanted is named again.
+        Set<Integer> staleTags = stale.stream().map(Steer::tagOf).collect(Collectors.toSet());
+        wantedAt.keySet().stream()
+                .filter(group -> staleTags.contains(Steer.tagOf(group)))
+                .forEach(untold::add);
         toldSieves = sievesHold ? toldSieves : sieves;
         renewedAt = anew ? now.elapsed() : renewedAt;
-        List<Name> watch = (anew ? wantedAt.keySet() : untold).stream().sorted().toList();
+        List<Name> watch =
+                (anew ? wantedAt.keySet() : untold).stream().distinct().sorted().toList();
         untold.clear();
         return Optional.of(new Steer(
                 view,

@@ -1,9 +1,9 @@
 package skycube.site.uplink;
 
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import skycube.cube.Demand;
 import skycube.cube.Name;
 import skycube.wire.Message.Steer;
@@ -13,7 +13,7 @@ import skycube.wire.Sieve;
 final class Wish {
     private static final int MAX_WATCHED = 20_000;
 
-    private final Map<Integer, Name> watched = new LinkedHashMap<>();
+    private final Set<Name> watched = new LinkedHashSet<>();
     private List<Sieve> sieves = List.of();
     private boolean whole;
     private boolean listsAll;
@@ -30,8 +30,11 @@ final class Wish {
         if (steer.anew() || watched.size() > MAX_WATCHED) {
             watched.clear();
         }
-        steer.unwatch().forEach(watched::remove);
-        steer.watch().forEach(group -> watched.put(Steer.tagOf(group), group));
+        Set<Integer> tags = Set.copyOf(steer.unwatch());
+        if (!tags.isEmpty()) {
+            watched.removeIf(group -> tags.contains(Steer.tagOf(group)));
+        }
+        watched.addAll(steer.watch());
     }
 
     /** Empty if nobody has said. */
@@ -40,7 +43,7 @@ final class Wish {
     }
 
     Collection<Name> watched() {
-        return watched.values();
+        return watched;
     }
 
     /** How many of the largest groups to send when there is no sieve. */
