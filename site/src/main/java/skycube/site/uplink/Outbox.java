@@ -166,10 +166,11 @@ final class Outbox {
 
     /** Takes what is wanted, the largest groups first, up to about that many cells. */
     Status drain(int maxCells, long frame, List<Block> blocks, Now now) {
-        int maxGroups = (int) Math.max(1, maxCells / withholding.cellsPerGroup());
         boolean isLongBacklog = !changed && !asked && leftOver != null && leftOver.heavierThan(HEAVY_SHARE) == 0;
-        List<Name> names = takeNames(maxGroups);
-        Partial taken = withholding.take(takeRows(Math.max(1, maxGroups - names.size() / 2)), names);
+        List<Name> names = takeNames(maxCells);
+        double cellsLeft =
+                maxCells - names.stream().mapToDouble(withholding::cellsOf).sum() / 2;
+        Partial taken = withholding.take(takeRows((int) Math.max(1, cellsLeft / withholding.cellsPerGroup())), names);
         if (taken.size() > 0) {
             blocks.add(new Block(List.of(window), taken));
         }
@@ -223,12 +224,17 @@ final class Outbox {
         return rows;
     }
 
-    private List<Name> takeNames(int most) {
+    /** Each name is counted by its own length: a flood's long names must not ration the short ones that readers watch. */
+    private List<Name> takeNames(int maxCells) {
         if (changed) {
             askedGroups.addAll(wish.watched());
         }
-        List<Name> names = askedGroups.stream().limit(most).toList();
-        names.forEach(askedGroups::remove);
+        var names = new ArrayList<Name>();
+        double cells = 0;
+        for (var queue = askedGroups.iterator(); queue.hasNext() && cells < maxCells; queue.remove()) {
+            names.add(queue.next());
+            cells += withholding.cellsOf(names.getLast());
+        }
         return names;
     }
 

@@ -19,8 +19,12 @@ final class Price {
     /** How many cells it counts as. */
     static long cellsOf(Partial partial) {
         Keys names = partial.groups().keys();
-        return partial.size()
-                + Math.max(0, names.keyBytes() - (long) USUAL_NAME_BYTES * names.size()) / NAME_BYTES_PER_CELL;
+        return partial.size() + cellsOfNames(names.size(), names.keyBytes());
+    }
+
+    /** What so many names of that length in all add, by being long. */
+    static long cellsOfNames(long names, long bytes) {
+        return Math.max(0, bytes - USUAL_NAME_BYTES * names) / NAME_BYTES_PER_CELL;
     }
 
     void learn(long cells, long bytes) {

@@ -44,6 +44,12 @@ final class Withholding {
         return Math.max(1, (double) Price.cellsOf(unsent) / Math.max(1, cells().size()));
     }
 
+    /** About how many cells that group would bring along. */
+    double cellsOf(Name group) {
+        return Math.max(1, (double) unsent.size() / Math.max(1, cells().size()))
+                + Price.cellsOfNames(1, group.bytes().length);
+    }
+
     long memoryBytes() {
         return unsent.memoryBytes();
     }
