@@ -24,6 +24,9 @@ public final class LinkBudget implements LinkControl {
     /** The delay of less than this says more about the far end's disk than about the link. */
     private static final long TELLING_BYTES = 8_000;
 
+    /** Longer than a collection of garbage stops either end. */
+    private static final long LONGEST_PAUSE_MILLIS = 2_000;
+
     private double rate = FIRST_RATE;
     private long roundTripMillis = 400;
     private long inFlight;
@@ -91,6 +94,10 @@ public final class LinkBudget implements LinkControl {
         int slot = (sameClump ? slowSamples - 1 : slowSamples++) % lateRates.length;
         lateRates[slot] = sameClump ? Math.max(lateRates[slot], sample) : sample;
         slowAt = sameClump ? slowAt : now.elapsed();
+        if (slowSamples == 2 && now.since(flight.sentAt()) > LONGEST_PAUSE_MILLIS) {
+            // A third sample would be a frame of the old size, which on such a link takes many seconds.
+            lateRates[slowSamples++] = sample;
+        }
         if (slowSamples >= lateRates.length) {
             rate = Math.max(LEAST_RATE, Arrays.stream(lateRates).max().orElseThrow());
             slowSamples = lateRates.length + slowSamples % lateRates.length;

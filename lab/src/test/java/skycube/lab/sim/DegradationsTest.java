@@ -42,7 +42,7 @@ class DegradationsTest {
         var pressed = Recording.of(flooded.with(STARVE, 0, 10, 50, 10_000));
 
         assertThat(free.seen()).noneMatch(seen -> seen.isDegradedBy("s0", Degradation.TIME));
-        assertThat(pressed.live("q0", 30, 60)).anyMatch(seen -> seen.isDegradedBy("s0", Degradation.TIME));
+        assertThat(pressed.live("q0", 30, 40)).anyMatch(seen -> seen.isDegradedBy("s0", Degradation.TIME));
         assertThat(reportsOfFirstSite(pressed)).isPositive().isLessThan(reportsOfFirstSite(free) / 3);
     }
 
@@ -102,7 +102,7 @@ class DegradationsTest {
 
     /** From when the site has had time to learn its link's rate. */
     private static long reportsOfFirstSite(Recording run) {
-        return run.live("q0", 45, 60).stream()
+        return run.live("q0", 39, 60).stream()
                 .flatMap(seen -> seen.answer().sites().stream())
                 .filter(site -> site.site().equals("s0"))
                 .mapToLong(Answer.Coverage::through)

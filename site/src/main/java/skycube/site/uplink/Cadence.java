@@ -15,6 +15,9 @@ final class Cadence {
     /** A pressed link has a queue as well, and the two together should stay under 10 s. */
     private static final long PRESSED_MILLIS = 6_250;
 
+    /** A report that had to wait this long for room on the link is as sure a sign as a leftover, and an earlier one. */
+    private static final long HELD_UP_MILLIS = 3_000;
+
     private static final long JITTER_MILLIS = 100;
 
     private long refreshMillis = LONGEST_MILLIS;
@@ -39,7 +42,8 @@ final class Cadence {
 
     /** @param pressed whether the link has not even carried what the report before this one left over */
     void onReport(boolean pressed, Now now) {
-        intervalMillis = pressed
+        boolean heldUp = dueAt != Now.LONG_AGO && now.since(dueAt) > Math.max(refreshMillis, HELD_UP_MILLIS);
+        intervalMillis = pressed || heldUp
                 ? Math.clamp(2 * intervalMillis, refreshMillis, Math.max(refreshMillis, PRESSED_MILLIS))
                 : refreshMillis;
         long sincePhase = Math.floorMod(now.wall() - PHASE_MILLIS + JITTER_MILLIS, intervalMillis) - JITTER_MILLIS;
