@@ -328,7 +328,14 @@ public final class Answers implements Links.Listener {
                 || (wasExact
                         && evaluation.isPressed()
                         && !conclusion.shown().answer().exact());
-        question.onEvaluated(conclusion.shown(), blurred, evaluation.workMillis(), now);
+        question.onEvaluated(
+                conclusion.shown(), blurred ? blurOf(question) : Question.Blur.NONE, evaluation.workMillis(), now);
+    }
+
+    private Question.Blur blurOf(Question question) {
+        boolean backlog = question.topic().sites().stream()
+                .anyMatch(site -> links.line(site.name()).progress().backlogKilobytes() > 0);
+        return backlog ? Question.Blur.BEHIND_A_BACKLOG : Question.Blur.FOR_A_ROUND_TRIP;
     }
 
     private void finish(Question question) {

@@ -36,6 +36,14 @@ final class Question {
 
     private static final long FORGET_MILLIS = 30_000;
 
+    /** Whether an answer is wider than readers are promised, and how soon the sites' replies can mend that. */
+    enum Blur {
+        NONE,
+        FOR_A_ROUND_TRIP,
+        /** Replies wait for the frames before them, on the site's link and again on the relay. */
+        BEHIND_A_BACKLOG
+    }
+
     /** An ask, and when it was first wanted and last sent. */
     static final class Want {
         final Ask ask;
@@ -58,6 +66,7 @@ final class Question {
     private @Nullable Shown held;
     private long heldSince;
     private long advancedAt;
+    private long holdMillis;
     private long shownAt;
     private boolean stale = true;
     private boolean trickled;
@@ -138,7 +147,7 @@ final class Question {
     }
 
     /** @param workMillis about how long it took */
-    void onEvaluated(Shown result, boolean blurred, long workMillis, Now now) {
+    void onEvaluated(Shown result, Blur blur, long workMillis, Now now) {
         evaluating = false;
         restsUntil = now.elapsed() + Math.clamp(REST_FACTOR * workMillis, LEAST_GAP_MILLIS, LONGEST_GAP_MILLIS);
         tricklesUntil = now.elapsed() + Math.clamp(TRICKLE_FACTOR * workMillis, LEAST_GAP_MILLIS, FORGET_MILLIS / 2);
@@ -146,14 +155,15 @@ final class Question {
         if (held == null || !held.revision().covers(result.revision())) {
             advancedAt = now.elapsed();
         }
+        holdMillis = blur == Blur.BEHIND_A_BACKLOG ? LONGEST_HOLD_MILLIS : HOLD_MILLIS;
         held = result;
-        if (!blurred) {
+        if (blur == Blur.NONE) {
             release(now);
         }
     }
 
     void poll(Now now) {
-        if (held != null && (now.since(advancedAt) >= HOLD_MILLIS || now.since(heldSince) >= LONGEST_HOLD_MILLIS)) {
+        if (held != null && (now.since(advancedAt) >= holdMillis || now.since(heldSince) >= LONGEST_HOLD_MILLIS)) {
             release(now);
         }
         // In a long outage there are thousands of these, and each answer pins its board's keys.
