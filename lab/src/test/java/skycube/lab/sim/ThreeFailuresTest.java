@@ -1,0 +1,91 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.lab.sim.Fault.Kind.FLOOD;
+import static skycube.lab.sim.Fault.Kind.KILL_LEADER;
+import static skycube.lab.sim.Fault.Kind.OUTAGE;
+import static skycube.lab.sim.Fault.Kind.SQUEEZE;
+import static skycube.lab.sim.Fault.Kind.SQUEEZE_HUB_LINK;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import skycube.hub.Answer;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+
+/**
+ * The failures that Skycube was designed for, under the three headline queries. Every run checks all promises on every
+ * revision, among them the 15 s and the floors on usefulness; the assertions here add that the failure did bite.
+ */
+class ThreeFailuresTest {
+    static final StandingQuery ERRORS = StandingQuery.of(Question.by("domain", Value.HITS, Value.ERROR_RATE), 30);
+    static final StandingQuery TOP =
+            StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 30);
+    static final StandingQuery LATENCY = StandingQuery.of(Question.by("region", Value.P50, Value.P99), 30);
+
+    private static final Load BUSY = new Load(300, 5_000, 1.1, false, 170);
+    private static final Load QUIET = new Load(10, 300, 1.1, false, 170);
+
+    /** With those names, 340 KB a second: more than the 250 that a squeezed link carries. */
+    private static final int FLOOD_KEYS_PER_SECOND = 2_000;
+
+    private static final int HALF_AN_HOUR = 1_800;
+    private static final long THREE_MINUTES = 180_000;
+
+    @Test
+    void aLinkAtATenthKeepsAListingExactWhileItFits() {
+        var run = Recording.of(headline(BUSY).with(SQUEEZE, 0, 20, 50, 0));
+
+        assertThat(run.live("q0", 20, 70))
+                .isNotEmpty()
+                .allMatch(seen -> seen.answer().exact());
+    }
+
+    @Test
+    void aFloodsTailNeverCrossesForATopList() {
+        var run = Recording.of(Scenario.calm(BUSY, TOP, LATENCY).with(FLOOD, 0, 30, 40, FLOOD_KEYS_PER_SECOND));
+
+        long tailBytes = 40L * FLOOD_KEYS_PER_SECOND * BUSY.floodNameBytes();
+        assertThat(run.outcome().uplinkBytes().getFirst()).isLessThan(tailBytes / 10);
+    }
+
+    @Test
+    void aFloodOnASqueezedLinkDegradesTheListingAndLeavesTheCheapQueryAlone() {
+        var statuses = StandingQuery.of(Question.by("status", Value.HITS), 30);
+        var run = Recording.of(Scenario.calm(BUSY, ERRORS, TOP, LATENCY, statuses)
+                .with(SQUEEZE, 0, 25, 45, 0)
+                .with(SQUEEZE_HUB_LINK, 0, 25, 45, 0)
+                .with(FLOOD, 0, 30, 40, FLOOD_KEYS_PER_SECOND));
+
+        assertThat(run.live("q0", 45, 70)).anyMatch(seen -> !seen.answer().exact());
+        assertThat(run.live("q3", 25, 70))
+                .isNotEmpty()
+                .allMatch(seen -> seen.answer().exact() && !seen.isDegradedBy("s0", Answer.Degradation.TIME));
+    }
+
+    @Test
+    void aSiteThatWasCutOffForHalfAnHourIsNamedAndThenFinalWithinThreeMinutes() {
+        var run = Recording.of(headline(QUIET).with(OUTAGE, 1, 20, HALF_AN_HOUR, 0));
+
+        assertThat(run.live("q0", 40, 20 + HALF_AN_HOUR))
+                .isNotEmpty()
+                .allMatch(seen -> seen.answer().missing().equals(List.of("s1")));
+        assertThat(run.outcome().backfillMillis()).isLessThan(THREE_MINUTES);
+    }
+
+    @Test
+    void allThreeAtOneSiteEndInFinalAnswersEvenIfTheBackfillIsInterrupted() {
+        int back = 20 + HALF_AN_HOUR;
+        var run = Recording.of(headline(QUIET)
+                .with(OUTAGE, 0, 20, HALF_AN_HOUR, 0)
+                .with(FLOOD, 0, back - 100, 30, FLOOD_KEYS_PER_SECOND)
+                .with(SQUEEZE, 0, back - 10, 60, 0)
+                .with(KILL_LEADER, 0, back + 12, 10, 0));
+
+        assertThat(run.outcome().backfillMillis()).isLessThan(THREE_MINUTES);
+    }
+
+    private static Scenario headline(Load load) {
+        return Scenario.calm(load, ERRORS, TOP, LATENCY);
+    }
+}
