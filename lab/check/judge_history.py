@@ -53,15 +53,15 @@ def coverage_of(answer):
 
 
 def judge_step(promise, query, earlier, later, check):
-    if set(later.get("written_off", ())) > set(earlier.get("written_off", ())) and not earlier["final"]:
-        return  # A write-off takes the site out of windows that were waiting for it.
-    fault = regress_in_coverage(earlier, later) or regress_in_rows(query, earlier, later)
+    # A write-off takes the site, and so its part of each row, out of a window that was waiting for it.
+    taken_out = set() if earlier["final"] else {*later.get("written_off", ())} & {*earlier["sites"]}
+    fault = regress_in_coverage(earlier, later, taken_out) or not taken_out and regress_in_rows(query, earlier, later)
     check(promise, not fault, lambda: f"{fault}; {earlier['read_as']} {earlier['sites']}, then {later['sites']}")
 
 
-def regress_in_coverage(earlier, later):
-    for site, was in earlier["sites"].items():
-        entry = later["sites"].get(site)
+def regress_in_coverage(earlier, later, taken_out):
+    for site in sorted(earlier["sites"].keys() - taken_out):
+        was, entry = earlier["sites"][site], later["sites"].get(site)
         if not entry or entry["through"] < was["through"]:
             return f"rule 1: {site} fell back"
         if was["complete"] and not (entry["complete"] and entry["through"] == was["through"]):

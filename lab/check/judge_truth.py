@@ -45,7 +45,9 @@ def judge_coverage(record, ledger, query, answer, check):
         for site in written_off:
             check("written-off", window["end"] > record.written_off.get(site, math.inf), lambda: f"{site} is written off")
         is_ripe = answer["exact"] and complete >= owing
-        answer["awaits_write_off"] = is_ripe and bool(written_off) and not answer["final"]  # judge_history times it
+        # A window that had ended before the write-off waits for the other hub's word; judge_history times that.
+        may_wait = bool(written_off) and window["end"] <= record.write_off_made
+        answer["awaits_write_off"] = is_ripe and may_wait and not answer["final"]
         check("final-means", answer["final"] == is_ripe or answer["awaits_write_off"],
               lambda: f"final {answer['final']}, exact {answer['exact']}, sites {sites}")
 

@@ -105,6 +105,7 @@ class Record:
     disk_changes: list = field(default_factory=list)  # (node, time)
     retired: dict = field(default_factory=dict)  # site -> its `until`
     written_off: dict = field(default_factory=dict)  # site -> from when
+    write_off_made: int = 0
     expectations: list = field(default_factory=list)  # (promise, held, evidence)
 
     def expect(self, promise, held, evidence):

@@ -282,6 +282,7 @@ def years(world):
         sleep(10)
         record.written_off["osa"] = now() // 5000 * 5000 - 20_000
         reply = world.web.insist("west", "POST", "/v1/sites/osa/write-off", {"from": record.written_off["osa"]})
+        record.write_off_made = reply.got
         record.expect("written-off", reply.status < 300, reply.text)
         sleep(10)
     sleep(10)

@@ -71,10 +71,17 @@ class Court:
                 refused_since.pop(reading.client, None)
                 seen.append((reading, self.hear_answer(subject, reading, check, findings)))
             elif reading.client == "sql":
-                check("looking-back", reply.status in (0, 422, 429, 503), lambda: f"{reply.status} {reply.text}")
+                is_excused = reply.status in (0, 429, 503) or reply.status == 422 and self.is_too_costly(subject, reading)
+                check("looking-back", is_excused, lambda: f"{reply.status} {reply.text}")
             else:
                 judge_refusal(self.timeline, subject, reading, refused_since.setdefault(reading.client, reply.sent), check)
         return seen
+
+    def is_too_costly(self, subject, reading):
+        """A site may refuse to group by the keys of its own flood."""
+        return {"domain", "path"} & {*subject.query.keys} and any(
+            batch.producer == "flood" and reading.pages[0].node.startswith(batch.site)
+            and reading.start <= batch.made < reading.end for batch in self.record.batches)
 
     def hear_answer(self, subject, reading, check, findings):
         reply, answer = reading.pages[0], joined(reading, check)
