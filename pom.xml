@@ -24,6 +24,10 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- bin/skycube builds elsewhere, so that it never disturbs a build or a test that is under way. -->
     <output>target</output>
+    <!-- How much runs side by side: test JVMs, simulations in each, sites under test. bin/test fits them to the cores. -->
+    <test.forks>1</test.forks>
+    <test.threads>4</test.threads>
+    <test.sites>6</test.sites>
   </properties>
 
   <dependencyManagement>
@@ -121,7 +125,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.5</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
+            -Djava.util.concurrent.ForkJoinPool.common.parallelism=${test.threads}</argLine>
+          <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>
