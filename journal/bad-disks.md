@@ -62,7 +62,8 @@ the leader's log begins is told for ever to fetch a checkpoint that it says it h
 ## Searches
 
 - `bin/mvn -pl site -am test -Dtest=RandomFaultsTest -Dskycube.faults.seeds=6 -Dskycube.faults.rounds=25`: 150 pairs of
-  overlapping faults on real processes. No receipt lost or doubled, no record late.
+  overlapping faults on real processes. No receipt lost or doubled, no record late. Later, with 12 seeds of 12 rounds, the same.
+- The referee's `crashes --scale 0.2`: seed 1183900533 had one violation, at a hub; seeds 1161608363 and 1156735517 none.
 - `JAZZER_FUZZ=1 bin/mvn -pl site -am test -Dtest='FileFuzzTest#anyBytes*'`: 4,296,495 inputs to the readers of
   checkpoints, segments and commands. No finding.
 

@@ -72,6 +72,12 @@ The rules are in `docs/site-log.md`. Three were not in the first design.
 A site that is overloaded, with no node failing, does make records late: a producer that falls behind and gains nothing
 for 15 s loses its hold.
 
+## How often to checkpoint
+
+By bytes alone, a quiet site replays thousands of small entries in a cold JVM. With a checkpoint each minute, the referee's
+`crashes --scale 0.2` once took 11 s from all three restarted nodes being in touch to serving, at a load near 200. The
+interval is now 20 s. Replay is the likely cause, and the gain was not measured apart.
+
 ## Failures that changed the system
 
 `aFollowerTakesTheLargestBatchAndTheCatalog` failed at a load of 135: 12 MB took longer than the fixed 5 s that a node

@@ -19,8 +19,8 @@ import skycube.site.log.store.CheckpointFile;
  * failed fsync cannot be tried again.
  */
 final class Engine implements Raft.User {
-    /** Checkpoints also come by time, because they are what deletes expired records. */
-    private static final Duration CHECKPOINT_INTERVAL = Duration.ofMinutes(1);
+    /** Checkpoints also come by time: many small entries are slow to replay, and expired records go only at one. */
+    private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(20);
 
     private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
 

@@ -120,11 +120,11 @@ final class Recovery {
         }
         if (segments.suspectCount() > 0) {
             return Optional.of(waitForRecords());
-        } else if (target == null) {
+        } else if (target == null && raft.leader().isEmpty()) {
             return Optional.of(
                     raft.mark().last().reaches(gate.floor().orElseThrow().last()) ? waitForLeader() : waitForEntries());
         }
-        return summary.applied().reaches(target) && summary.position() > 0
+        return target != null && summary.applied().reaches(target) && summary.position() > 0
                 ? Optional.empty()
                 : Optional.of("catching up with the leader");
     }
