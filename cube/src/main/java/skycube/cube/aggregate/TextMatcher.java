@@ -8,7 +8,7 @@ import skycube.cube.Filter;
 import skycube.cube.Keys;
 
 /** A filter on one text column, compiled to work on UTF-8 as it lies in a batch. */
-sealed interface TextMatcher {
+public sealed interface TextMatcher {
     Column column();
 
     boolean passes(byte[] text, int from, int to);
