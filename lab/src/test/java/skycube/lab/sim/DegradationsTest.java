@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.Fault.Kind.FLOOD;
 import static skycube.lab.sim.Fault.Kind.STARVE;
 
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.Answer;
 import skycube.hub.Answer.Degradation;
 import skycube.hub.Hub;
@@ -25,6 +27,7 @@ class DegradationsTest {
     private static final int FLOOD_KEYS_PER_SECOND = 500;
 
     @Test
+    @Execution(CONCURRENT)
     void timeASiteThatCannotKeepUpReportsLessOften() {
         var everySecond = new StandingQuery(
                 LISTING,
@@ -47,6 +50,7 @@ class DegradationsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void dimensionsOneRollupNamesTheVictimOfAFloodWhoseKeysCannotCross() {
         var run = Recording.of(Scenario.calm(LOAD, StandingQuery.of(LISTING, 30))
                 .with(FLOOD, 0, 10, 50, FLOOD_KEYS_PER_SECOND)
@@ -65,6 +69,7 @@ class DegradationsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void sketchATopListSendsItsHeavyKeysAndACap() {
         var bytes = Question.by("domain", Value.TOTAL_BYTES);
 
@@ -91,6 +96,7 @@ class DegradationsTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void sketchAPercentileSendsBucketsAndIsExactInTheEndForUnderAByteARecord() {
         var load = new Load(2_000, 10, 1.1, false, 0);
         var run = Recording.of(Scenario.calm(load, StandingQuery.of(Question.by("region", Value.P50, Value.P99), 30)));

@@ -1,9 +1,11 @@
 package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -12,6 +14,7 @@ class PlantedBugsTest {
     private static final int MOST_SEEDS = 2_000;
 
     @ParameterizedTest
+    @Execution(CONCURRENT)
     @EnumSource
     void randomSeedsCatch(Bug bug) {
         Optional<Outcome> caught = LongStream.rangeClosed(1, MOST_SEEDS)

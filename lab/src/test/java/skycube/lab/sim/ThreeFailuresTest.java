@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.Fault.Kind.FLOOD;
 import static skycube.lab.sim.Fault.Kind.KILL_LEADER;
 import static skycube.lab.sim.Fault.Kind.OUTAGE;
@@ -9,6 +10,7 @@ import static skycube.lab.sim.Fault.Kind.SQUEEZE_HUB_LINK;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.Answer;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
@@ -33,6 +35,7 @@ class ThreeFailuresTest {
     private static final long THREE_MINUTES = 180_000;
 
     @Test
+    @Execution(CONCURRENT)
     void aLinkAtATenthKeepsAListingExactWhileItFits() {
         var run = Recording.of(headline(BUSY).with(SQUEEZE, 0, 20, 50, 0));
 
@@ -42,6 +45,7 @@ class ThreeFailuresTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aFloodsTailNeverCrossesForATopList() {
         var run = Recording.of(Scenario.calm(BUSY, TOP, LATENCY).with(FLOOD, 0, 30, 40, FLOOD_KEYS_PER_SECOND));
 
@@ -50,6 +54,7 @@ class ThreeFailuresTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aFloodOnASqueezedLinkDegradesTheListingAndLeavesTheCheapQueryAlone() {
         var statuses = StandingQuery.of(Question.by("status", Value.HITS), 30);
         var run = Recording.of(Scenario.calm(BUSY, ERRORS, TOP, LATENCY, statuses)
@@ -64,6 +69,7 @@ class ThreeFailuresTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aSiteThatWasCutOffForHalfAnHourIsNamedAndThenFinalWithinThreeMinutes() {
         var run = Recording.of(headline(QUIET).with(OUTAGE, 1, 20, HALF_AN_HOUR, 0));
 
@@ -74,6 +80,7 @@ class ThreeFailuresTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void allThreeAtOneSiteEndInFinalAnswersEvenIfTheBackfillIsInterrupted() {
         int back = 20 + HALF_AN_HOUR;
         var run = Recording.of(headline(QUIET)

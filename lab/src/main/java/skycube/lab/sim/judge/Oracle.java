@@ -115,12 +115,12 @@ public final class Oracle {
 
     private static void checkBounds(Revision revision, Truth truth) {
         var belonging = new HashSet<List<Object>>();
-        Line unlisted = revision.unlisted().orElse(null);
+        Optional<Line> unlisted = revision.unlisted();
         for (Line real : truth.rows()) {
             belonging.add(real.key());
-            boolean accounted =
-                    revision.line(real.key()) != null || (unlisted != null && unlisted.allows(real.estimate()));
-            BOUNDS_HOLD.require(accounted, "%s is not listed, and unlisted is %s", real, String.valueOf(unlisted));
+            boolean accounted = revision.line(real.key()) != null
+                    || (unlisted.isPresent() && unlisted.get().allows(real.estimate()));
+            BOUNDS_HOLD.require(accounted, "%s is not listed, and unlisted is %s", real, unlisted);
         }
         for (Line line : revision.lines()) {
             BOUNDS_HOLD.require(line.maybe() || belonging.contains(line.key()), "%s is not a row of the truth", line);

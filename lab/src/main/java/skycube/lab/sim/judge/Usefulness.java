@@ -3,6 +3,7 @@ package skycube.lab.sim.judge;
 import static skycube.lab.sim.judge.Promise.BOUNDS_ARE_OF_USE;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The contract's floors on what a degraded answer shows of skewed traffic. */
@@ -51,6 +52,6 @@ record Usefulness(Question question, Revision revision, List<Line> truth) {
     private void requireWithin(Line real, int value, double width) {
         Line line = revision.line(real.key());
         BOUNDS_ARE_OF_USE.require(
-                line != null && !(line.width(value) > width), "%s is shown as %s", real, String.valueOf(line));
+                line != null && !(line.width(value) > width), "%s is shown as %s", real, Optional.ofNullable(line));
     }
 }
