@@ -32,7 +32,6 @@ public final class Session {
     private boolean hasTheirCatalog;
     private long storedMessages;
     private long confirmedMessages;
-    private long bytesSent;
     private long sentAt;
 
     public Session(Connection connection, long term, Catalog catalog, Now now) {
@@ -72,10 +71,6 @@ public final class Session {
         return unstored.stream().flatMap(List::stream).toList();
     }
 
-    public long bytesSent() {
-        return bytesSent;
-    }
-
     public long silentMillis(Now now) {
         return now.since(Math.max(openedAt, connection.heardAt()));
     }
@@ -83,7 +78,6 @@ public final class Session {
     public void send(Message message, Now now) {
         byte[] bytes = Messages.encode(message);
         connection.send(bytes);
-        bytesSent += bytes.length;
         sentAt = now.elapsed();
     }
 

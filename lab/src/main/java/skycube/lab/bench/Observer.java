@@ -39,10 +39,6 @@ public final class Observer implements AutoCloseable {
                 clients, followed, Duration.ofMillis(workload.span(0).length() / MAX_SAMPLES), out);
     }
 
-    public List<Standing> followed() {
-        return followed;
-    }
-
     /** Returns once the traffic is over and all its windows are final, or the time for that has passed. */
     public void awaitEnd(long startMillis, Findings findings) throws InterruptedException {
         Span span = workload.span(startMillis);

@@ -36,7 +36,6 @@ public record LogConfig(
         SiteLog.Listener listener,
         Consumer<Throwable> onFatal) {
     public static final Duration DEFAULT_LATENESS = Duration.ofSeconds(2);
-    public static final Duration DEFAULT_RETENTION = Duration.ofHours(24);
 
     /** A node, and the address of its log port. */
     public record Member(String name, String host, int port) {}
