@@ -5,14 +5,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.answers.Answers;
 import skycube.hub.ledger.Ledger;
@@ -132,21 +129,15 @@ public final class Hub implements Endpoint {
     public record Status(
             Optional<String> waitingFor, boolean peerReachable, int queries, int views, List<SiteStatus> sites) {}
 
-    /** How long a second machine may take to confirm a change of the catalog. */
-    private static final long CONFIRM_MILLIS = 8_000;
     /** How long a starting hub waits for the other hub and the sites, before it goes on with those that it has heard. */
     private static final long CATCH_UP_MILLIS = 8_000;
-    /** A look back has one window: its next would start in over a century. */
-    private static final long ONCE_MILLIS = Span.SLICE_MILLIS << 30;
-    /** One whose hub died while it waited is cleared away by whichever hub sees it this much later. */
-    private static final long LOOK_BACK_LIFE_MILLIS = 3_600_000;
 
     private final Parts parts;
     private final Crew crew;
     private final Registry registry;
     private final Links links;
     private final Answers answers;
-    private final Deadlines deadlines = new Deadlines();
+    private final Registrar registrar;
     private final long startedAt;
     private Optional<String> waitingFor = Optional.of("starting");
     private Now now;
@@ -161,6 +152,7 @@ public final class Hub implements Endpoint {
         var ledger = new Ledger(parts.store(), crew, start);
         links = new Links(parts, ledger, crew, start);
         answers = new Answers(parts, ledger, links, crew);
+        registrar = new Registrar(parts, registry, links, answers, () -> now);
         answers.onCatalog(registry.queries(), registry.writeOffs());
     }
 
@@ -177,18 +169,18 @@ public final class Hub implements Endpoint {
     @Override
     public void poll(Now time) {
         now = time;
-        learn(links.arrivedDefinitions());
+        registrar.learn(links.arrivedDefinitions());
         links.receive(now).forEach(answers::onNews);
         links.reply(now);
         waitingFor = waitingFor.flatMap(_ -> catchUp());
         if (waitingFor.isEmpty()) {
             crew.collect(now);
-            answers.poll(time(), now);
+            answers.poll(ClusterTime.of(links.lines(), now), now);
             crew.collect(now);
             links.reply(now);
         }
         links.poll(registry.catalog(), answers.neededFrom(), now);
-        deadlines.poll(now);
+        registrar.poll(now);
     }
 
     /** While {@code waitingFor} is present, no other question may be put. */
@@ -206,45 +198,20 @@ public final class Hub implements Endpoint {
 
     /** @throws SqlException if the text is outside the dialect */
     public CompletableFuture<Registration> register(Request request, Now now) {
-        Plan.compile(parts.layout().schema(), request.sql());
-        long slide = request.slideMillis();
-        long next = Math.ceilDiv(time(), slide) * slide;
-        long from = Math.min(next, Math.floorDiv(request.since().orElse(next), slide) * slide);
-        var wanted = new Definition(
-                parts.random().nextLong(),
-                request.name(),
-                request.sql(),
-                new Series(request.windowMillis(), slide, from),
-                request.refreshMillis(),
-                request.bounded(),
-                request.owner(),
-                time(),
-                false);
-        Definition holder = registry.byName().getOrDefault(request.name(), wanted);
-        if (!isSame(holder, wanted, request.since().isPresent())) {
-            return CompletableFuture.completedFuture(new NameTaken(standing(request.name(), holder)));
-        }
-        return publish(holder, now)
-                .thenApply(stored -> stored
-                        ? new Registered(standing(request.name(), holder), holder == wanted)
-                        : new Unconfirmed());
+        return registrar.register(request, now);
     }
 
     public CompletableFuture<Deletion> delete(String name, Now now) {
-        Definition definition = registry.byName().get(name);
-        return definition == null
-                ? CompletableFuture.completedFuture(Deletion.UNKNOWN)
-                : publish(definition.tombstone(), now)
-                        .thenApply(stored -> stored ? Deletion.DELETED : Deletion.UNCONFIRMED);
+        return registrar.delete(name, now);
     }
 
     public Optional<Standing> query(String name) {
-        return Optional.ofNullable(registry.byName().get(name)).map(definition -> standing(name, definition));
+        return Optional.ofNullable(registry.byName().get(name)).map(definition -> registrar.standing(name, definition));
     }
 
     public List<Standing> queries() {
         return registry.byName().entrySet().stream()
-                .map(entry -> standing(entry.getKey(), entry.getValue()))
+                .map(entry -> registrar.standing(entry.getKey(), entry.getValue()))
                 .toList();
     }
 
@@ -288,50 +255,12 @@ public final class Hub implements Endpoint {
      * @throws SqlException if the text is outside the dialect
      */
     public CompletableFuture<Lookup> lookBack(String sql, Span span, long timeoutMillis, Now now) {
-        Plan.compile(parts.layout().schema(), sql);
-        var once = new Definition(
-                parts.random().nextLong(),
-                Registry.LOOK_BACK,
-                sql,
-                new Series(span.length(), ONCE_MILLIS, span.start()),
-                Span.SLICE_MILLIS,
-                false,
-                "",
-                time(),
-                false);
-        learn(Stream.concat(
-                        Stream.of(once),
-                        registry.lookBacksBefore(time() - LOOK_BACK_LIFE_MILLIS).map(Definition::tombstone))
-                .toList());
-        return deadlines
-                .await(() -> answers.isOver(once), timeoutMillis, now)
-                .thenCompose(_ -> answers.read(once, span.start(), null, this.now))
-                .whenComplete((_, _) ->
-                        deadlines.await(() -> true, 0, this.now).thenRun(() -> learn(List.of(once.tombstone()))));
+        return registrar.lookBack(sql, span, timeoutMillis, now);
     }
 
     /** Windows that end after that time no longer wait for the site. Completes with whether a second machine has it. */
     public CompletableFuture<Boolean> writeOff(String site, long from, Now now) {
-        var windows = new Series(Span.SLICE_MILLIS, ONCE_MILLIS, Span.sliceOf(from));
-        return publish(
-                new Definition(
-                        parts.random().nextLong(), Registry.WRITE_OFF + site, "", windows, 0, false, "", time(), false),
-                now);
-    }
-
-    private long time() {
-        return ClusterTime.of(links.lines(), now);
-    }
-
-    private void learn(List<Definition> definitions) {
-        if (registry.add(definitions)) {
-            answers.onCatalog(registry.queries(), registry.writeOffs());
-        }
-    }
-
-    private CompletableFuture<Boolean> publish(Definition definition, Now now) {
-        learn(List.of(definition));
-        return deadlines.await(() -> links.isStoredElsewhere(definition), CONFIRM_MILLIS, now);
+        return registrar.writeOff(site, from, now);
     }
 
     /** A disk may be old without showing it, so every start waits for the others' catalogs and the sites' first frames. */
@@ -349,30 +278,5 @@ public final class Hub implements Endpoint {
                                         || links.hasCatalogOf(line.site().name()))))
                 .findFirst()
                 .map(line -> "news of the site " + line.site().name());
-    }
-
-    private Standing standing(String name, Definition definition) {
-        Optional<Plan> plan = answers.planOf(definition);
-        long view = plan.map(found -> found.view().id()).orElse(0L);
-        var bytes = new TreeMap<String, Long>();
-        links.lines().stream()
-                .filter(line ->
-                        plan.isPresent() && plan.get().covers(line.site().place()))
-                .forEach(line -> bytes.put(line.site().name(), line.bytesPerMinute(view, now)));
-        return new Standing(
-                name,
-                definition,
-                plan.map(found -> found.view().canonical()).orElse(""),
-                Math.max(0, answers.usersOf(view).size() - 1),
-                bytes);
-    }
-
-    private static boolean isSame(Definition held, Definition wanted, boolean sinceCounts) {
-        return held.sql().equals(wanted.sql())
-                && held.windows().length() == wanted.windows().length()
-                && held.windows().slide() == wanted.windows().slide()
-                && (!sinceCounts || held.windows().first() <= wanted.windows().first())
-                && held.refreshMillis() == wanted.refreshMillis()
-                && held.bounded() == wanted.bounded();
     }
 }

@@ -11,49 +11,40 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.Answer;
 import skycube.hub.Crew;
 import skycube.hub.Hub;
-import skycube.hub.ledger.Board;
 import skycube.hub.ledger.BoardId;
 import skycube.hub.ledger.Ledger;
-import skycube.hub.ledger.Witness;
 import skycube.hub.links.Backlog;
 import skycube.hub.links.Links;
 import skycube.hub.links.SiteLine;
 import skycube.sql.Plan;
 import skycube.wire.Definition;
-import skycube.wire.Layout;
 import skycube.wire.Message;
 import skycube.wire.Message.FinalPart;
 import skycube.wire.Message.FinalWanted;
 
-/** Keeps every question moving: evaluates those that have changed and that someone needs, and acts on the results. */
+/** Keeps every question moving, and serves those who read. Only what has changed and is needed gets evaluated. */
 public final class Answers implements Links.Listener {
     private static final long SWEEP_MILLIS = 40;
     private static final long TIDY_MILLIS = 2_000;
-    /** Gathering holds up the hub's thread, and each result holds memory until it is taken. */
-    private static final int EVALUATIONS_AT_ONCE = 256;
     /** Sites are told what is still needed in steps this coarse, so that it is seldom news. */
     private static final long NEEDED_STEP_MILLIS = 600_000;
 
     private final Hub.Parts parts;
     private final Ledger ledger;
     private final Links links;
-    private final Crew crew;
     private final Finals finals;
     private final Topics topics;
     private final Copier copier;
     private final Chaser chaser;
+    private final Evaluator evaluator;
     private final Map<String, List<Object>> siteStates = new HashMap<>();
 
-    private Map<String, WriteOff> writeOffs = Map.of();
-    private int evaluating;
     private long time;
     private long sweptAt = Now.LONG_AGO;
     private long tidiedAt = Now.LONG_AGO;
@@ -63,17 +54,16 @@ public final class Answers implements Links.Listener {
         this.parts = parts;
         this.ledger = ledger;
         this.links = links;
-        this.crew = crew;
         finals = new Finals(parts.store());
         topics = new Topics(parts.layout(), parts.store(), finals);
         copier = new Copier(finals, links.peer());
         chaser = new Chaser(links, ledger, copier);
+        evaluator = new Evaluator(parts.layout(), ledger, links, crew, finals);
     }
 
     public void onCatalog(List<Definition> queries, Map<String, WriteOff> lostSites) {
         topics.update(queries);
-        if (!lostSites.equals(writeOffs)) {
-            writeOffs = lostSites;
+        if (evaluator.learn(lostSites)) {
             topics.all().forEach(topic -> topic.questions().values().forEach(Question::onWriteOff));
         }
     }
@@ -92,7 +82,7 @@ public final class Answers implements Links.Listener {
     public void onPeerMessage(Message message, Now now) {
         switch (message) {
             case FinalWanted wanted -> copier.onWanted(wanted);
-            case FinalPart part -> copier.onPart(part, now).ifPresent(this::finish);
+            case FinalPart part -> copier.onPart(part, now).ifPresent(evaluator::finish);
             default ->
                 throw new CorruptException(
                         "a hub does not send " + message.getClass().getSimpleName());
@@ -247,7 +237,7 @@ public final class Answers implements Links.Listener {
         // Live windows go first, whatever the backlog.
         due.sort(Comparator.comparingLong(
                 question -> -Math.min(time, question.window().end())));
-        evaluate(due.subList(0, Math.min(due.size(), EVALUATIONS_AT_ONCE - evaluating)), now);
+        evaluator.evaluate(due, now);
     }
 
     /** An open window that nobody reads is still evaluated if the sites withhold from it or could, to steer them. */
@@ -258,92 +248,5 @@ public final class Answers implements Links.Listener {
                 || question.topic().isFollowed(question.window())
                 || !question.topic().plan().listsAll()
                 || ledger.withholds(question.board());
-    }
-
-    private void evaluate(List<Question> questions, Now now) {
-        var gatherings = new ArrayList<Supplier<Evaluation>>();
-        for (Question question : questions) {
-            Board found = ledger.board(question.board());
-            Board board = found != null && found.shape().equals(question.topic().shape()) ? found : null;
-            Evaluation.Roll roll = callRoll(question, board, now);
-            boolean mayBeFinal = mayBeFinal(question, roll);
-            question.onEvaluating();
-            gatherings.add(() -> Evaluation.gather(question, parts.layout().schema(), board, roll, mayBeFinal));
-        }
-        for (Evaluation evaluation : crew.map(gatherings, Supplier::get)) {
-            evaluating++;
-            crew.later(() -> evaluation.conclude(finals), (conclusion, later) -> act(evaluation, conclusion, later));
-        }
-    }
-
-    /** A window that ended before a write-off may be final at the other hub already, with the site in it. */
-    private boolean mayBeFinal(Question question, Evaluation.Roll roll) {
-        return parts.layout().hubs().size() == 1
-                || question.isOpenAtPeer()
-                || roll.writtenOff().stream()
-                        .allMatch(site -> question.window().end()
-                                > requireNonNull(writeOffs.get(site)).madeAt());
-    }
-
-    private Evaluation.Roll callRoll(Question question, @Nullable Board board, Now now) {
-        var roll = new Evaluation.Roll(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-        for (Layout.Site site : question.topic().sites()) {
-            if (!site.existsIn(question.window())) {
-                continue;
-            }
-            WriteOff writeOff = writeOffs.get(site.name());
-            if (writeOff != null && question.window().end() > writeOff.from()) {
-                roll.writtenOff().add(site.name());
-                continue;
-            }
-            Optional<Witness> witness = ledger.witness(site.place(), question.board(), board);
-            witness.ifPresentOrElse(roll.witnesses()::add, () -> roll.unheard().add(site.name()));
-            if (witness.filter(Witness::isComplete).isEmpty()
-                    && !links.line(site.name()).isReachable(now)) {
-                roll.unreachable().add(site.name());
-            }
-        }
-        return roll;
-    }
-
-    private void act(Evaluation evaluation, Evaluation.Conclusion conclusion, Now now) {
-        evaluating--;
-        Question question = evaluation.question();
-        if (question.topic().questions().get(question.window()) != question) {
-            return;
-        }
-        if (conclusion.shown().answer().isFinal()) {
-            finish(question);
-            return;
-        }
-        evaluation.wishes(conclusion).forEach((site, wish) -> {
-            if (links.line(site).leads()) {
-                links.line(site).orders().steer(wish, now);
-            }
-        });
-        question.want(evaluation.asks(conclusion, question.isSharpened(now)), now);
-        boolean wasExact =
-                question.latest().filter(shown -> shown.answer().exact()).isPresent();
-        boolean blurred = conclusion.focus().blurred()
-                || (wasExact
-                        && evaluation.isPressed()
-                        && !conclusion.shown().answer().exact());
-        question.onEvaluated(
-                conclusion.shown(), blurred ? blurOf(question) : Question.Blur.NONE, evaluation.workMillis(), now);
-    }
-
-    private Question.Blur blurOf(Question question) {
-        boolean backlog = question.topic().sites().stream()
-                .anyMatch(site -> links.line(site.name()).progress().backlogKilobytes() > 0);
-        return backlog ? Question.Blur.BEHIND_A_BACKLOG : Question.Blur.FOR_A_ROUND_TRIP;
-    }
-
-    private void finish(Question question) {
-        Topic topic = question.topic();
-        if (topic.questions().remove(question.window(), question)) {
-            Answer answer = topic.finalAnswer(question.window(), finals).orElseThrow();
-            topic.publish(Shown.ofFinal(answer));
-            question.close(new Hub.Found(answer));
-        }
     }
 }

@@ -1,0 +1,158 @@
+package skycube.hub;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import skycube.cube.Now;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.hub.Hub.Deletion;
+import skycube.hub.Hub.Lookup;
+import skycube.hub.Hub.NameTaken;
+import skycube.hub.Hub.Parts;
+import skycube.hub.Hub.Registered;
+import skycube.hub.Hub.Registration;
+import skycube.hub.Hub.Request;
+import skycube.hub.Hub.Standing;
+import skycube.hub.Hub.Unconfirmed;
+import skycube.hub.answers.Answers;
+import skycube.hub.links.Links;
+import skycube.sql.Plan;
+import skycube.wire.Definition;
+
+/** Makes every change to the catalog, and waits until a second machine has it. {@link Hub} documents the calls. */
+final class Registrar {
+    /** How long a second machine may take to confirm a change of the catalog. */
+    private static final long CONFIRM_MILLIS = 8_000;
+    /** A look back has one window: its next would start in over a century. */
+    private static final long ONCE_MILLIS = Span.SLICE_MILLIS << 30;
+    /** One whose hub died while it waited is cleared away by whichever hub sees it this much later. */
+    private static final long LOOK_BACK_LIFE_MILLIS = 3_600_000;
+
+    private final Parts parts;
+    private final Registry registry;
+    private final Links links;
+    private final Answers answers;
+    private final Supplier<Now> polledAt;
+    private final Deadlines deadlines = new Deadlines();
+
+    /** @param polledAt the time of the hub's latest turn */
+    Registrar(Parts parts, Registry registry, Links links, Answers answers, Supplier<Now> polledAt) {
+        this.parts = parts;
+        this.registry = registry;
+        this.links = links;
+        this.answers = answers;
+        this.polledAt = polledAt;
+    }
+
+    void learn(List<Definition> definitions) {
+        if (registry.add(definitions)) {
+            answers.onCatalog(registry.queries(), registry.writeOffs());
+        }
+    }
+
+    void poll(Now now) {
+        deadlines.poll(now);
+    }
+
+    CompletableFuture<Registration> register(Request request, Now now) {
+        Plan.compile(parts.layout().schema(), request.sql());
+        long slide = request.slideMillis();
+        long next = Math.ceilDiv(time(), slide) * slide;
+        long from = Math.min(next, Math.floorDiv(request.since().orElse(next), slide) * slide);
+        var wanted = new Definition(
+                parts.random().nextLong(),
+                request.name(),
+                request.sql(),
+                new Series(request.windowMillis(), slide, from),
+                request.refreshMillis(),
+                request.bounded(),
+                request.owner(),
+                time(),
+                false);
+        Definition holder = registry.byName().getOrDefault(request.name(), wanted);
+        if (!isSame(holder, wanted, request.since().isPresent())) {
+            return CompletableFuture.completedFuture(new NameTaken(standing(request.name(), holder)));
+        }
+        return publish(holder, now)
+                .thenApply(stored -> stored
+                        ? new Registered(standing(request.name(), holder), holder == wanted)
+                        : new Unconfirmed());
+    }
+
+    CompletableFuture<Deletion> delete(String name, Now now) {
+        Definition definition = registry.byName().get(name);
+        return definition == null
+                ? CompletableFuture.completedFuture(Deletion.UNKNOWN)
+                : publish(definition.tombstone(), now)
+                        .thenApply(stored -> stored ? Deletion.DELETED : Deletion.UNCONFIRMED);
+    }
+
+    CompletableFuture<Lookup> lookBack(String sql, Span span, long timeoutMillis, Now now) {
+        Plan.compile(parts.layout().schema(), sql);
+        var once = new Definition(
+                parts.random().nextLong(),
+                Registry.LOOK_BACK,
+                sql,
+                new Series(span.length(), ONCE_MILLIS, span.start()),
+                Span.SLICE_MILLIS,
+                false,
+                "",
+                time(),
+                false);
+        learn(Stream.concat(
+                        Stream.of(once),
+                        registry.lookBacksBefore(time() - LOOK_BACK_LIFE_MILLIS).map(Definition::tombstone))
+                .toList());
+        return deadlines
+                .await(() -> answers.isOver(once), timeoutMillis, now)
+                .thenCompose(_ -> answers.read(once, span.start(), null, polledAt.get()))
+                .whenComplete((_, _) ->
+                        deadlines.await(() -> true, 0, polledAt.get()).thenRun(() -> learn(List.of(once.tombstone()))));
+    }
+
+    CompletableFuture<Boolean> writeOff(String site, long from, Now now) {
+        var windows = new Series(Span.SLICE_MILLIS, ONCE_MILLIS, Span.sliceOf(from));
+        return publish(
+                new Definition(
+                        parts.random().nextLong(), Registry.WRITE_OFF + site, "", windows, 0, false, "", time(), false),
+                now);
+    }
+
+    Standing standing(String name, Definition definition) {
+        Optional<Plan> plan = answers.planOf(definition);
+        long view = plan.map(found -> found.view().id()).orElse(0L);
+        var bytes = new TreeMap<String, Long>();
+        links.lines().stream()
+                .filter(line ->
+                        plan.isPresent() && plan.get().covers(line.site().place()))
+                .forEach(line -> bytes.put(line.site().name(), line.bytesPerMinute(view, polledAt.get())));
+        return new Standing(
+                name,
+                definition,
+                plan.map(found -> found.view().canonical()).orElse(""),
+                Math.max(0, answers.usersOf(view).size() - 1),
+                bytes);
+    }
+
+    private CompletableFuture<Boolean> publish(Definition definition, Now now) {
+        learn(List.of(definition));
+        return deadlines.await(() -> links.isStoredElsewhere(definition), CONFIRM_MILLIS, now);
+    }
+
+    private long time() {
+        return ClusterTime.of(links.lines(), polledAt.get());
+    }
+
+    private static boolean isSame(Definition held, Definition wanted, boolean sinceCounts) {
+        return held.sql().equals(wanted.sql())
+                && held.windows().length() == wanted.windows().length()
+                && held.windows().slide() == wanted.windows().slide()
+                && (!sinceCounts || held.windows().first() <= wanted.windows().first())
+                && held.refreshMillis() == wanted.refreshMillis()
+                && held.bounded() == wanted.bounded();
+    }
+}

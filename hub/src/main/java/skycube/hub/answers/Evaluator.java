@@ -1,0 +1,137 @@
+package skycube.hub.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.hub.Answer;
+import skycube.hub.Crew;
+import skycube.hub.Hub;
+import skycube.hub.ledger.Board;
+import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.Witness;
+import skycube.hub.links.Links;
+import skycube.wire.Layout;
+
+/** Has the crew evaluate questions, and acts on each result: shows it, steers the sites by it, or makes it final. */
+final class Evaluator {
+    /** Gathering holds up the hub's thread, and each result holds memory until it is taken. */
+    private static final int EVALUATIONS_AT_ONCE = 256;
+
+    private final Layout layout;
+    private final Ledger ledger;
+    private final Links links;
+    private final Crew crew;
+    private final Finals finals;
+    private Map<String, WriteOff> writeOffs = Map.of();
+    private int evaluating;
+
+    Evaluator(Layout layout, Ledger ledger, Links links, Crew crew, Finals finals) {
+        this.layout = layout;
+        this.ledger = ledger;
+        this.links = links;
+        this.crew = crew;
+        this.finals = finals;
+    }
+
+    /** Takes the write-offs by site, and returns whether they have changed. */
+    boolean learn(Map<String, WriteOff> lostSites) {
+        boolean isNews = !lostSites.equals(writeOffs);
+        writeOffs = lostSites;
+        return isNews;
+    }
+
+    /** Begins on as many as there is room for, from the first. The rest stay due. */
+    void evaluate(List<Question> due, Now now) {
+        var gatherings = new ArrayList<Supplier<Evaluation>>();
+        for (Question question : due.subList(0, Math.min(due.size(), EVALUATIONS_AT_ONCE - evaluating))) {
+            Board found = ledger.board(question.board());
+            Board board = found != null && found.shape().equals(question.topic().shape()) ? found : null;
+            Evaluation.Roll roll = callRoll(question, board, now);
+            boolean mayBeFinal = mayBeFinal(question, roll);
+            question.onEvaluating();
+            gatherings.add(() -> Evaluation.gather(question, layout.schema(), board, roll, mayBeFinal));
+        }
+        for (Evaluation evaluation : crew.map(gatherings, Supplier::get)) {
+            evaluating++;
+            crew.later(() -> evaluation.conclude(finals), (conclusion, later) -> act(evaluation, conclusion, later));
+        }
+    }
+
+    /** Hands out its final answer, which must be in {@link Finals}, and forgets it. */
+    void finish(Question question) {
+        Topic topic = question.topic();
+        if (topic.questions().remove(question.window(), question)) {
+            Answer answer = topic.finalAnswer(question.window(), finals).orElseThrow();
+            topic.publish(Shown.ofFinal(answer));
+            question.close(new Hub.Found(answer));
+        }
+    }
+
+    /** A window that ended before a write-off may be final at the other hub already, with the site in it. */
+    private boolean mayBeFinal(Question question, Evaluation.Roll roll) {
+        return layout.hubs().size() == 1
+                || question.isOpenAtPeer()
+                || roll.writtenOff().stream()
+                        .allMatch(site -> question.window().end()
+                                > requireNonNull(writeOffs.get(site)).madeAt());
+    }
+
+    private Evaluation.Roll callRoll(Question question, @Nullable Board board, Now now) {
+        var roll = new Evaluation.Roll(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        for (Layout.Site site : question.topic().sites()) {
+            if (!site.existsIn(question.window())) {
+                continue;
+            }
+            WriteOff writeOff = writeOffs.get(site.name());
+            if (writeOff != null && question.window().end() > writeOff.from()) {
+                roll.writtenOff().add(site.name());
+                continue;
+            }
+            Optional<Witness> witness = ledger.witness(site.place(), question.board(), board);
+            witness.ifPresentOrElse(roll.witnesses()::add, () -> roll.unheard().add(site.name()));
+            if (witness.filter(Witness::isComplete).isEmpty()
+                    && !links.line(site.name()).isReachable(now)) {
+                roll.unreachable().add(site.name());
+            }
+        }
+        return roll;
+    }
+
+    private void act(Evaluation evaluation, Evaluation.Conclusion conclusion, Now now) {
+        evaluating--;
+        Question question = evaluation.question();
+        if (question.topic().questions().get(question.window()) != question) {
+            return;
+        }
+        if (conclusion.shown().answer().isFinal()) {
+            finish(question);
+            return;
+        }
+        evaluation.wishes(conclusion).forEach((site, wish) -> {
+            if (links.line(site).leads()) {
+                links.line(site).orders().steer(wish, now);
+            }
+        });
+        question.want(evaluation.asks(conclusion, question.isSharpened(now)), now);
+        boolean wasExact =
+                question.latest().filter(shown -> shown.answer().exact()).isPresent();
+        boolean blurred = conclusion.focus().blurred()
+                || (wasExact
+                        && evaluation.isPressed()
+                        && !conclusion.shown().answer().exact());
+        question.onEvaluated(
+                conclusion.shown(), blurred ? blurOf(question) : Question.Blur.NONE, evaluation.workMillis(), now);
+    }
+
+    private Question.Blur blurOf(Question question) {
+        boolean backlog = question.topic().sites().stream()
+                .anyMatch(site -> links.line(site.name()).progress().backlogKilobytes() > 0);
+        return backlog ? Question.Blur.BEHIND_A_BACKLOG : Question.Blur.FOR_A_ROUND_TRIP;
+    }
+}
