@@ -38,6 +38,8 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         }
         long first = Long.parseLong(range.group(1));
         long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
+        // Thousands of nodes would each log their chains, under the real time. It works since none has a logger yet.
+        System.setProperty("org.slf4j.simpleLogger.log.skycube", trace ? "info" : "warn");
         List<Outcome> outcomes = LongStream.rangeClosed(first, last)
                 .parallel()
                 .mapToObj(this::run)
