@@ -36,7 +36,7 @@ Seeds are as drawn at the time; later kinds of fault have changed what the early
 | flood on a squeeze | a refresh of 503 KB, on a link of 270 KB/s | A small report of known names had set the price for a large one of new names. |
 | flood on a starved link | 290 KB queued on 5 KB/s | An idle link keeps its old rate, which fell only after three late acknowledgements. An overdue frame now counts. |
 | flood on a squeeze | an order of 415 KB | Early in a window one record is 0.01% of all, so every name of the flood was watched. |
-| flood on a squeeze | a group of 46 records stayed inexact | Sites kept watched groups by a 21-bit tag, and a clash silently dropped one. Among 5,000 names, six pairs clash. |
+| flood on a squeeze | a group of 46 records stayed inexact | Sites kept watched groups by a 21-bit tag, and a clash silently dropped one. Among 5,000 names, about six pairs clash. |
 | squeeze alone | a row of the top 100 was 14% wide | Only the leaders by estimate could hold an answer back, and a site that had sealed was asked nothing until all had. |
 
 The clash of tags took us two wrong guesses: that the hub did not wait long enough, and that long names rationed the
