@@ -230,6 +230,11 @@ public final class Hub implements Endpoint {
                         .toList());
     }
 
+    /** What {@link #answer} would give, if that is at hand. This is the one call that any thread may make. */
+    public Optional<Answer> peek(String name, long start) {
+        return Optional.ofNullable(registry.byName().get(name)).flatMap(definition -> answers.peek(definition, start));
+    }
+
     /** @throws IllegalArgumentException if {@code after} is no revision */
     public CompletableFuture<Lookup> answer(String name, long start, @Nullable String after, Now now) {
         Definition definition = registry.byName().get(name);

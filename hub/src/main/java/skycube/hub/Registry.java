@@ -26,7 +26,8 @@ final class Registry {
 
     private final Store store;
     private Catalog catalog;
-    private SortedMap<String, Definition> byName = new TreeMap<>();
+    /** Replaced whole, so that any thread may read it. */
+    private volatile SortedMap<String, Definition> byName = new TreeMap<>();
 
     Registry(Store store) {
         this.store = store;
@@ -85,12 +86,13 @@ final class Registry {
     }
 
     private void name() {
-        byName = new TreeMap<>();
+        var named = new TreeMap<String, Definition>();
         catalog.live().stream()
                 .filter(definition -> !definition.name().startsWith("~"))
                 .sorted(Comparator.comparingLong(Definition::createdAt).thenComparingLong(Definition::id))
                 .forEach(one ->
-                        byName.put(byName.containsKey(one.name()) ? one.name() + "~" + one.idText() : one.name(), one));
+                        named.put(named.containsKey(one.name()) ? one.name() + "~" + one.idText() : one.name(), one));
+        byName = named;
     }
 
     private static Store.Put save(Definition definition) {

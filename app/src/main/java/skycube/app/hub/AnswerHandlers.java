@@ -47,7 +47,11 @@ final class AnswerHandlers {
         pages.reply(
                 call,
                 name,
-                () -> found(desk.await((hub, now) -> checking(after, () -> hub.answer(name, start, after, now)))));
+                () -> desk.hub()
+                        .peek(name, start)
+                        .filter(_ -> after == null)
+                        .orElseGet(() -> found(
+                                desk.await((hub, now) -> checking(after, () -> hub.answer(name, start, after, now))))));
     }
 
     void stream(Call call) throws IOException, InterruptedException {

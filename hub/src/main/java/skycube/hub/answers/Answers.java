@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.hub.Answer;
 import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.ledger.BoardId;
@@ -172,6 +173,11 @@ public final class Answers implements Links.Listener {
                 .filter(query ->
                         query.hasUnopened(window) || query.topic().questions().containsKey(window))
                 .isEmpty();
+    }
+
+    /** Any thread may call it. */
+    public Optional<Answer> peek(Definition definition, long start) {
+        return topics.query(definition).flatMap(query -> query.showcase().get(start));
     }
 
     public boolean follow(Definition definition, OptionalLong from, @Nullable String after, Hub.Follower follower) {

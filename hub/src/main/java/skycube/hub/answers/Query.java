@@ -56,6 +56,7 @@ final class Query {
     private final Topic topic;
     private final Finals finals;
     private final List<Feed> feeds = new ArrayList<>();
+    private final Showcase showcase = new Showcase();
     /** The windows not yet opened: old ones, up to where the recent ones began, and those that have not begun. */
     private Series old;
 
@@ -82,6 +83,10 @@ final class Query {
 
     Series windows() {
         return definition.windows();
+    }
+
+    Showcase showcase() {
+        return showcase;
     }
 
     boolean hasFollowers() {
@@ -146,6 +151,7 @@ final class Query {
     /** Forgets the followers that have gone, and shows the others some more of what they are owed. */
     void serveFollowers(Now now) {
         feeds.removeIf(feed -> !feed.follower.isOpen());
+        showcase.poll(hasFollowers(), now);
         for (Feed feed : feeds) {
             for (int shown = 0; feed.owed.first() <= feed.owedUpTo && shown < REPLAYED_AT_ONCE; shown++) {
                 Span window = feed.owed.window(feed.owed.first());

@@ -126,8 +126,12 @@ final class Topic {
     }
 
     void publish(Shown shown) {
-        queries.stream()
+        List<Query> concerned = queries.stream()
                 .filter(query -> query.windows().has(shown.answer().window()))
-                .forEach(query -> query.publish(shown));
+                .toList();
+        concerned.stream()
+                .filter(Query::hasFollowers)
+                .forEach(query -> query.showcase().put(shown.answer()));
+        concerned.forEach(query -> query.publish(shown));
     }
 }

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,9 @@ final class Topics {
     private final Layout layout;
     private final Store store;
     private final Finals finals;
-    private final SortedMap<Long, Query> queries = new TreeMap<>();
+    /** Read by other threads too, for the showcases. */
+    private final SortedMap<Long, Query> queries = new ConcurrentSkipListMap<>();
+
     private final SortedMap<Long, Topic> byPlan = new TreeMap<>();
     private final Map<Long, List<Topic>> byView = new HashMap<>();
     private final Map<Long, Long> savedProgress = new HashMap<>();
