@@ -24,7 +24,19 @@ but a producer sends one batch at a time, and one that sends every 100 ms would 
 batches merge whenever they arrive while an entry is being proposed.
 
 A batch can be 16 MiB. Ratis sizes its write buffer and each of eight requests per follower by the largest entry, which
-does not fit a 256 MB heap, so parcels are cut into entries of 1 MB instead.
+does not fit a 256 MB heap, so parcels are cut into pieces instead.
+
+The pieces were 1 MB at first, until `LimitsTest.batchesAreRefusedWhileTheLeaderCannotKeepUp` failed at a load of 230. The
+logs showed a healthy leader deposed: its first piece had not reached either follower after 2 s, and heartbeats go by the
+same stream. With the test and its three nodes held to one core (`taskset`), the two sizes side by side:
+
+| piece | runs | failed | runs with a second leader |
+| --- | ---: | ---: | ---: |
+| 1 MB | 13 | 4 | 3 |
+| **256 KB** | 13 | 0 | 0 |
+
+A longer election timeout would have slowed every real takeover. The price is an entry more for each 256 KB of a parcel,
+and was not measured. A leader that stalls for over a second can still be deposed, which that test does not allow for.
 
 ## Preallocation wrote twelve times the bytes
 

@@ -14,7 +14,7 @@ final class Proposer {
     /** Entries are this far apart unless they are full: see {@code journal/site-log.md} for the trade-off. */
     static final long PACE_MILLIS = Long.getLong("skycube.log.paceMillis", 40);
 
-    private static final int FULL_BYTES = Entries.PIECE_BYTES / 2;
+    private static final int FULL_BYTES = 512 << 10;
 
     private record Proposal(byte[] command, CompletableFuture<byte[]> outcome) {}
 

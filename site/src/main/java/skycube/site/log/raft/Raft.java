@@ -29,7 +29,8 @@ import skycube.site.log.LogConfig.Member;
 
 /** One run of a Ratis server, from a checkpoint until it is closed. Safe for any thread. */
 public final class Raft implements Closeable {
-    public static final int MAX_ENTRY_BYTES = 1 << 20;
+    /** Heartbeats queue behind entries, so even a starved node must get one across well within an election timeout. */
+    public static final int MAX_ENTRY_BYTES = 256 << 10;
 
     /** Callers hold memory until a proposal ends, so none may hang for ever, whatever Ratis does. */
     private static final long PROPOSAL_LIFE_MINUTES = 2;
