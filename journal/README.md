@@ -1,0 +1,36 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, what failed, and why one was chosen. Figures
+date from when the decision was made, mostly on a shared and busy machine; the results are in the [README](../README.md).
+"The referee" is an outside harness that judged the system through its public interface. It is not in this repository.
+
+**The idea**
+- [prior-art](prior-art.md): why raw records cannot cross, what others have sent in their place, and why this design.
+
+**Into a site**
+- [shipper](shipper.md): exactly once from log files that are renamed, truncated and deleted.
+- [parser](parser.md): a parser of our own for lines, held to Jackson's verdicts.
+- [batch-format](batch-format.md): the bytes of a batch in the log and on disk, and why they are not Parquet.
+- [site-log](site-log.md): the pace and size of Raft entries, writes to disk, seals and checkpoints.
+- [bad-disks](bad-disks.md): why no disk is trusted after a restart, and how a node earns back its vote.
+- [jvm](jvm.md): the collector and compiler flags of a site node.
+
+**A site's cube**
+- [aggregation](aggregation.md): totalling 400 views in the time of a few.
+- [panes](panes.md): what a sealed slice leaves on disk, and when records are scanned again instead.
+- [followers](followers.md): why followers aggregate too, rather than replay on takeover.
+- [standing-roll-up](standing-roll-up.md): the view that outlives the records, and what it costs.
+
+**Across the link**
+- [facts](facts.md): why a site keeps what is unsent, not what was sent.
+- [codec](codec.md): three codecs, the distance to the entropy, and the waste that lay outside the coding.
+- [link-transport](link-transport.md): what TLS costs, and threads against a selector.
+
+**At a hub**
+- [sql](sql.md): the choice of parser, and evaluating a query over bounds.
+- [cursors](cursors.md): cursors that last 30 s in bounded memory.
+- [console](console.md): charts that claim nothing that was not measured.
+
+**Judging it**
+- [simulator](simulator.md): the bugs that it found, those planted to test it, and what it cannot show.
+- [lab](lab.md): auditing a run that no one machine can hold.
