@@ -78,6 +78,8 @@ The rules are in `docs/site-log.md`. Three were not in the first design.
   guess. Now each node reports the age of its oldest request, and the leader asks afresh just as a slice falls due.
 - **A producer's progress** is the upper quartile of 16 of its batch's times. With the newest time, one record from the
   future would pass for a whole backlog; with the oldest, one late record would hold the seal.
+  That was not enough: an independent check sent a backlog of which 15% had stray times, four strays fell into one
+  sample, and the seal jumped over 17 batches of punctual records. Records from the future are now left out of a sample of 64.
 - **A failed node's hold** fixes a time to seal up to, rather than stopping seals. Otherwise a node that crashes every
   ten seconds would stop all final answers.
 

@@ -1,10 +1,11 @@
 package skycube.site.log.state;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import skycube.cube.Batch;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -37,6 +38,8 @@ public final class SealPolicy {
 
     /** Within one term, a shorter loss of the quorum counts as a node's failure: no producer has gone far in it. */
     private static final long BLIP_MILLIS = 5_000;
+
+    private static final int SAMPLE_SIZE = 64;
 
     private record Hold(long untilElapsed, long limit) {}
 
@@ -72,10 +75,15 @@ public final class SealPolicy {
 
     /** A named producer's batch was committed. */
     public void onBatch(String producer, Batch batch, Now now) {
-        long reached = Math.min(now.wall(), typicalTime(batch));
+        OptionalLong typical = typicalTime(batch, now.wall() + latenessMillis);
+        Progress known = producers.get(producer);
+        if (known != null && known.takesForStrays(typical.isEmpty(), now)) {
+            return;
+        }
+        long reached = Math.min(now.wall(), typical.orElse(now.wall()));
         boolean excused = !holds.isEmpty() || now.since(quorumSince) < QUORUM_HOLD_MILLIS;
         // A stranger that is far behind holds nothing, or a stream of new names could hold the seal for ever.
-        if (excused || producers.containsKey(producer) || now.wall() - reached <= latenessMillis + HOLD_MILLIS) {
+        if (excused || known != null || now.wall() - reached <= latenessMillis + HOLD_MILLIS) {
             producers.computeIfAbsent(producer, _ -> new Progress()).advance(reached, latenessMillis, excused, now);
         }
     }
@@ -117,12 +125,18 @@ public final class SealPolicy {
         reachableBefore = reachable;
     }
 
-    /** The upper quartile of a sample, which neither late records nor a few from the future can move far. */
-    private static long typicalTime(Batch batch) {
-        long[] sample = new long[Math.min(16, batch.size())];
-        Arrays.setAll(sample, i -> batch.times()[(int) ((long) i * batch.size() / sample.length)]);
-        Arrays.sort(sample);
-        return sample.length == 0 ? 0 : sample[3 * sample.length / 4];
+    /**
+     * The upper quartile of a sample, which late records cannot move far. Those from the future say nothing of a backlog
+     * and are left out, and if they are most of the batch it has no typical time.
+     */
+    private static OptionalLong typicalTime(Batch batch, long futureFrom) {
+        int size = Math.min(SAMPLE_SIZE, batch.size());
+        long[] sample = IntStream.range(0, size)
+                .mapToLong(i -> batch.times()[(int) ((long) i * batch.size() / size)])
+                .filter(time -> time < futureFrom)
+                .sorted()
+                .toArray();
+        return 2 * sample.length <= size ? OptionalLong.empty() : OptionalLong.of(sample[3 * sample.length / 4]);
     }
 
     /**
@@ -132,10 +146,20 @@ public final class SealPolicy {
     private static final class Progress {
         private static final long GAIN_MILLIS = 1_000;
 
+        private static final int STRAY_BATCHES = 3;
+
         private long reached;
+        private int futureBatches;
         private long leastLag;
         private long renewedAt;
         private long heardAt;
+
+        /** A few batches from the future may be strays amid a backlog. A run of them is a clock that is ahead. */
+        boolean takesForStrays(boolean isFromFuture, Now now) {
+            heardAt = now.elapsed();
+            futureBatches = isFromFuture ? Math.min(futureBatches, STRAY_BATCHES) + 1 : 0;
+            return isFromFuture && futureBatches <= STRAY_BATCHES;
+        }
 
         void advance(long time, long latenessMillis, boolean excused, Now now) {
             heardAt = now.elapsed();

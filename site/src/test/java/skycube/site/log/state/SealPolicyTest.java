@@ -128,6 +128,18 @@ class SealPolicyTest {
         assertThat(sealed).isEqualTo(START);
     }
 
+    @Test
+    void neitherManyStraysNorAStrayBatchPassForProgress() {
+        runTo(4_000, () -> send("p", elapsed));
+        runTo(14_000);
+        long[] times = new long[100];
+        Arrays.setAll(times, i -> START + (i < 40 ? 300_000 : 4_100));
+        policy.onBatch("p", new Batch(times.length, times, List.of()), now());
+        send("p", 300_000);
+        runTo(15_000);
+        assertThat(sealed).isEqualTo(START);
+    }
+
     private void send(String producer, long time) {
         policy.onBatch(producer, new Batch(1, new long[] {START + time}, List.of()), now());
     }
