@@ -78,12 +78,12 @@ final class Tape implements Records {
     }
 
     Booked batchAt(long at) {
-        long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long began = threadCpuNanos();
         long slice = at / POSITIONS_PER_SLICE;
         int index = (int) (slice % SLICES * BATCHES_PER_SLICE + at % POSITIONS_PER_SLICE - 1);
         Batch batch = BatchCodec.decode(Schema.CDN, batches.get(index).toArray(ValueLayout.JAVA_BYTE));
         Arrays.setAll(batch.times(), record -> batch.times()[record] + slice / SLICES * SLICES * Span.SLICE_MILLIS);
-        decodingNanos.add(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - began);
+        decodingNanos.add(threadCpuNanos() - began);
         return new Booked(at, START, batch);
     }
 
@@ -117,5 +117,9 @@ final class Tape implements Records {
     @Override
     public long keptFrom() {
         return 0;
+    }
+
+    static long threadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 }

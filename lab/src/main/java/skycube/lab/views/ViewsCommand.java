@@ -1,7 +1,6 @@
 package skycube.lab.views;
 
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,7 +138,7 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
                         .map(change)
                         .toList(),
                 Span.SLICE_MILLIS);
-        LongSupplier cpu = () -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - tape.decodingNanos();
+        LongSupplier cpu = () -> Tape.threadCpuNanos() - tape.decodingNanos();
         long best = Long.MAX_VALUE;
         for (int round = 0; round < 3; round++) {
             long began = cpu.getAsLong();
@@ -191,9 +190,9 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
             Look look = rig.cube().look(view, new Span(Tape.START, Tape.START + 60_000));
             long best = Long.MAX_VALUE;
             for (int round = 0; round < 5; round++) {
-                long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+                long began = Tape.threadCpuNanos();
                 look.split(ranges).join();
-                best = Math.min(best, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - began);
+                best = Math.min(best, Tape.threadCpuNanos() - began);
             }
             System.out.printf(
                     "  %s: %.1f CPU-ms a round, panes %d KB%n",
