@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import skycube.cube.Disk;
 
 /**
  * A node's folder, locked against a second process and labelled with its owner.
@@ -75,8 +76,8 @@ public final class DataFolder implements AutoCloseable {
         if (!found.matches() || !found.group().equals(label(found.group(1)))) {
             file.truncate(0).write(ByteBuffer.wrap(label(owner).getBytes(UTF_8)), 0);
             file.force(true);
-            syncFolder(path);
-            syncFolder(Objects.requireNonNullElse(path.getParent(), path));
+            Disk.sync(path);
+            Disk.sync(Objects.requireNonNullElse(path.getParent(), path));
         } else if (!found.group(1).equals(owner)) {
             throw new Failure("%s belongs to %s, not to %s; give each node a folder of its own"
                     .formatted(path, found.group(1), owner));
@@ -95,11 +96,5 @@ public final class DataFolder implements AutoCloseable {
         var checksum = new CRC32C();
         checksum.update(owner.getBytes(UTF_8));
         return "skycube 1 %s %08x\n".formatted(owner, checksum.getValue());
-    }
-
-    private static void syncFolder(Path folder) throws IOException {
-        try (var channel = FileChannel.open(folder)) {
-            channel.force(true);
-        }
     }
 }

@@ -1,22 +1,20 @@
 package skycube.app.ship;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.zip.CRC32C;
 import skycube.app.Failure;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
+import skycube.cube.Disk;
 
 /**
  * All that a shipper remembers, in one file that is replaced whole.
@@ -52,11 +50,7 @@ record Checkpoint(String producer, long sequence, byte[] body, SortedMap<String,
     }
 
     void save(Path folder) throws IOException {
-        Path draft = folder.resolve(FILE + ".draft");
-        Files.write(draft, encode());
-        force(draft);
-        Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
-        force(folder);
+        Disk.replace(folder.resolve(FILE), encode());
     }
 
     private byte[] encode() {
@@ -88,14 +82,6 @@ record Checkpoint(String producer, long sequence, byte[] body, SortedMap<String,
     }
 
     private static long checksum(byte[] content) {
-        var crc = new CRC32C();
-        crc.update(content);
-        return crc.getValue();
-    }
-
-    private static void force(Path path) throws IOException {
-        try (var channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
+        return Integer.toUnsignedLong(Disk.checksum(content, 0, content.length));
     }
 }

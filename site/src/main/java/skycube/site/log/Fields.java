@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import skycube.cube.Digest;
+import skycube.cube.Disk;
 import skycube.cube.Schema;
-import skycube.site.log.store.Disk;
 
 /**
  * Batches do not name their fields, so every node of a site, and every run on a folder, must have the same ones in the

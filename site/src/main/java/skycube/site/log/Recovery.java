@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
+import skycube.cube.Disk;
 import skycube.site.SiteLog.Health;
 import skycube.site.SiteLog.Role;
 import skycube.site.log.raft.EntryId;
@@ -19,7 +20,6 @@ import skycube.site.log.raft.Mark;
 import skycube.site.log.raft.Raft;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.store.Checkpoint;
-import skycube.site.log.store.Disk;
 import skycube.site.log.store.SegmentFolder;
 
 /**

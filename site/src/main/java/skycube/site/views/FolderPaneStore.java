@@ -3,12 +3,12 @@ package skycube.site.views;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import skycube.cube.Disk;
 
 /** Panes as the files of one folder, which holds nothing else. */
 public final class FolderPaneStore implements PaneStore {
@@ -56,7 +56,7 @@ public final class FolderPaneStore implements PaneStore {
                 }
                 Files.move(draft, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
                 if (durable) {
-                    syncFolder();
+                    Disk.sync(folder);
                 }
             }
 
@@ -81,11 +81,5 @@ public final class FolderPaneStore implements PaneStore {
     @Override
     public void delete(String name) throws IOException {
         Files.deleteIfExists(folder.resolve(name));
-    }
-
-    private void syncFolder() throws IOException {
-        try (var entries = FileChannel.open(folder)) {
-            entries.force(true);
-        }
     }
 }

@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.zip.CRC32C;
 import skycube.cube.CorruptException;
+import skycube.cube.Disk;
 import skycube.cube.Span;
 
 /**
@@ -123,9 +123,7 @@ final class PaneFormat {
     }
 
     private static int crc(byte[] bytes, int length) {
-        var crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return (int) crc.getValue();
+        return Disk.checksum(bytes, 0, length);
     }
 
     private static void expect(String what, long expected, long found) {

@@ -11,7 +11,7 @@ import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.site.log.store.Disk;
+import skycube.cube.Disk;
 
 /** Power cannot be cut in a test, so the flight recorder watches which files and folders a real node syncs, and when. */
 class FolderSyncTest {

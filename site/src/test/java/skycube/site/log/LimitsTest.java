@@ -17,9 +17,9 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import skycube.cube.Disk;
 import skycube.cube.Span;
 import skycube.site.log.raft.Tls;
-import skycube.site.log.store.Disk;
 
 /** Real processes run out of disk, memory and patience, and meet strangers. */
 @Execution(ExecutionMode.CONCURRENT)

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
-import skycube.site.log.store.Disk;
+import skycube.cube.Disk;
 
 /**
  * The highest {@link Mark} that a node has shown, kept where it outlives the process but not the machine: in shared

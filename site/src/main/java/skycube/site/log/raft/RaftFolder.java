@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
-import skycube.site.log.store.Disk;
+import skycube.cube.Disk;
 
 /**
  * Ratis's own files. Before each start they are cut down to what is sound: an unbroken run of entries that continues the

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
+import skycube.cube.Disk;
 import skycube.site.log.state.Archive;
 import skycube.site.log.state.LogState;
 

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
+import skycube.cube.Disk;
 import skycube.site.log.state.LogState;
 
 /** Keeps the newest checkpoint, and the segment files in step with it. One thread at a time makes the calls. */

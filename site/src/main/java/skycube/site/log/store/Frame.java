@@ -3,6 +3,7 @@ package skycube.site.log.store;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import skycube.cube.Booked;
+import skycube.cube.Disk;
 import skycube.cube.Span;
 import skycube.site.log.state.Footprint;
 

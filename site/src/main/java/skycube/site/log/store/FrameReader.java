@@ -6,6 +6,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Arrays;
 import skycube.cube.CorruptException;
+import skycube.cube.Disk;
 
 /** Walks over the frames in a stretch of a segment file. Any flaw is a {@link CorruptException} that names the place. */
 final class FrameReader implements Closeable {

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
+import skycube.cube.Disk;
 
 /**
  * Finds damaged segments and copies lacking ones from peers, a megabyte at a time. A copy is checked against the index

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import skycube.cube.Disk;
 
 /**
  * The folder of segment files, and which of them are under suspicion. A suspect has an empty file beside it, so that a

@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skycube.site.log.store.Disk;
+import skycube.cube.Disk;
 
 class GateTest {
     private static final EntryId LAST = new EntryId(4, 100);

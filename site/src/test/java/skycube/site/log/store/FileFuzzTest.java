@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.CorruptException;
+import skycube.cube.Disk;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.log.state.Commands;

@@ -23,6 +23,7 @@ import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
 import skycube.cube.Booked;
 import skycube.cube.CorruptException;
+import skycube.cube.Disk;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.Records;

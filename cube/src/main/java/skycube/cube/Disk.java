@@ -1,4 +1,4 @@
-package skycube.site.log.store;
+package skycube.cube;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
