@@ -95,7 +95,7 @@ final class Registrar {
         Plan.compile(parts.layout().schema(), sql);
         var once = new Definition(
                 parts.random().nextLong(),
-                Registry.LOOK_BACK,
+                Definition.LOOK_BACK,
                 sql,
                 new Series(span.length(), ONCE_MILLIS, span.start()),
                 Span.SLICE_MILLIS,

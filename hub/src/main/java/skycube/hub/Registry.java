@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -19,7 +20,7 @@ import skycube.wire.Definition;
  * can give, because they too must reach everyone: a look back while it lasts, and the write-off of a site.
  */
 final class Registry {
-    static final String LOOK_BACK = "~look-back";
+
     static final String WRITE_OFF = "~write-off ";
 
     private static final char TABLE = 'q';
@@ -54,8 +55,7 @@ final class Registry {
     }
 
     Stream<Definition> lookBacksBefore(long millis) {
-        return catalog.live().stream()
-                .filter(definition -> definition.name().equals(LOOK_BACK) && definition.createdAt() < millis);
+        return catalog.live().stream().filter(definition -> definition.isLookBack() && definition.createdAt() < millis);
     }
 
     /** By site. */
@@ -80,6 +80,11 @@ final class Registry {
                 .filter(definition -> !before.has(definition))
                 .<Store.Change>map(Registry::save)
                 .toList());
+        Set<Long> kept = catalog.all().stream().map(Definition::id).collect(Collectors.toSet());
+        store.write(before.all().stream()
+                .filter(old -> !kept.contains(old.id()))
+                .<Store.Change>map(old -> new Store.Delete(key(old)))
+                .toList());
         store.sync();
         name();
         return true;
@@ -98,7 +103,10 @@ final class Registry {
     private static Store.Put save(Definition definition) {
         var out = new ByteWriter();
         definition.write(out);
-        return new Store.Put(
-                new ByteWriter().oneByte(TABLE).fixed(definition.id()).toArray(), out.toArray());
+        return new Store.Put(key(definition), out.toArray());
+    }
+
+    private static byte[] key(Definition definition) {
+        return new ByteWriter().oneByte(TABLE).fixed(definition.id()).toArray();
     }
 }

@@ -1,18 +1,36 @@
 package skycube.wire;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Every definition ever heard of, tombstones included. Immutable; merging is commutative and idempotent. */
+/**
+ * Every definition ever heard of, tombstones included, except that only the newest look backs are kept: a script may
+ * make one a second for years. Immutable; merging is commutative and idempotent.
+ */
 public final class Catalog {
     public static final Catalog EMPTY = new Catalog(new TreeMap<>());
 
+    private static final int LOOK_BACKS_KEPT = 1_000;
+    private static final Comparator<Definition> BY_AGE =
+            Comparator.comparingLong(Definition::createdAt).thenComparingLong(Definition::id);
+
     private final SortedMap<Long, Definition> byId;
+    /** The oldest look back that is kept, once there are so many that older ones are not. */
+    private final @Nullable Definition horizon;
+
     private final long digest;
 
     private Catalog(SortedMap<Long, Definition> byId) {
+        List<Definition> lookBacks = byId.values().stream()
+                .filter(Definition::isLookBack)
+                .sorted(BY_AGE.reversed())
+                .toList();
+        lookBacks.stream().skip(LOOK_BACKS_KEPT).forEach(old -> byId.remove(old.id()));
+        this.horizon = lookBacks.size() < LOOK_BACKS_KEPT ? null : lookBacks.get(LOOK_BACKS_KEPT - 1);
         this.byId = byId;
         this.digest = byId.values().stream()
                 .mapToLong(definition -> definition.deleted() ? Long.rotateLeft(~definition.id(), 17) : definition.id())
@@ -38,7 +56,9 @@ public final class Catalog {
     /** Whether merging that definition would change nothing. */
     public boolean has(Definition definition) {
         Definition known = byId.get(definition.id());
-        return known != null && (known.deleted() || !definition.deleted());
+        return known == null
+                ? horizon != null && definition.isLookBack() && BY_AGE.compare(definition, horizon) < 0
+                : known.deleted() || !definition.deleted();
     }
 
     /** This very catalog, if none of them is news. */

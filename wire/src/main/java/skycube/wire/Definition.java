@@ -25,6 +25,13 @@ public record Definition(
         long createdAt,
         boolean deleted) {
 
+    /** The name of every look back: a query with one window, which lives only while someone waits for its answer. */
+    public static final String LOOK_BACK = "~look-back";
+
+    public boolean isLookBack() {
+        return name.equals(LOOK_BACK);
+    }
+
     public Definition tombstone() {
         return new Definition(id, name, "", windows, refreshMillis, bounded, owner, createdAt, true);
     }
