@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * make one a second for years. Immutable; merging is commutative and idempotent.
  */
 public final class Catalog {
-    public static final Catalog EMPTY = new Catalog(new TreeMap<>());
-
     private static final int LOOK_BACKS_KEPT = 1_000;
     private static final Comparator<Definition> BY_AGE =
             Comparator.comparingLong(Definition::createdAt).thenComparingLong(Definition::id);
+
+    public static final Catalog EMPTY = new Catalog(new TreeMap<>());
 
     private final SortedMap<Long, Definition> byId;
     /** The oldest look back that is kept, once there are so many that older ones are not. */
