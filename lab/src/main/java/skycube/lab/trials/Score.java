@@ -110,7 +110,7 @@ final class Score {
                 100 * Math.max(0, watch.widths.getMax()),
                 watch.caps.getAverage(),
                 Math.min(1, watch.recalls.getMin()),
-                (watch.caughtUpAt() - setup.measured().end()) / 1e3);
+                Math.max(0, watch.caughtUpAt() - setup.measured().end()) / 1e3);
     }
 
     /** What the first hub said of the first site's backlog after the last fault, and what then happened. */

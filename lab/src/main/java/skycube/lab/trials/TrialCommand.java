@@ -1,12 +1,15 @@
 package skycube.lab.trials;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,26 +94,33 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
             description = "Also prints what the status foretold of the backfill after the last fault.")
     private boolean showsForecasts;
 
+    @Option(names = "--at-once", description = "How many trials run side by side. Default: ${DEFAULT-VALUE}.")
+    private int atOnce = 1;
+
     @Option(names = "--out", paramLabel = "DIR", description = "A folder for each trial's seconds, as CSV.")
     private @Nullable Path out;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() {
         var findings = new Findings();
         List<Setup> setups = setups();
         System.out.println(Score.HEADER);
-        for (Setup setup : setups) {
-            Score score = new Trial(setup, findings).run();
-            System.out.println(score.row());
-            if (showsForecasts) {
-                print(score.forecasts());
-            }
-            if (out != null) {
+        setups.stream()
+                .gather(Gatherers.mapConcurrent(atOnce, setup -> report(setup, new Trial(setup, findings).run())))
+                .forEachOrdered(System.out::print);
+        return findings.print(System.out);
+    }
+
+    private String report(Setup setup, Score score) {
+        if (out != null) {
+            try {
                 score.writeSeconds(
                         Files.createDirectories(out).resolve(setup.name().replaceAll("\\W+", "-") + ".csv"));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
         }
-        return findings.print(System.out);
+        return score.row() + "\n" + (showsForecasts ? describe(score.forecasts()) : "");
     }
 
     private List<Setup> setups() {
@@ -173,17 +183,17 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
     }
 
     /** About ten of them, evenly spaced. */
-    private static void print(List<Score.Forecast> forecasts) {
-        for (int index = 0; index < forecasts.size(); index += 1 + forecasts.size() / 10) {
-            Score.Forecast forecast = forecasts.get(index);
-            System.out.printf(
-                    Locale.ROOT,
-                    "    after %3d s: backlog %,7d kB (really %,7d), final in %5.1f s (really %5.1f)%n",
-                    forecast.afterMillis() / 1_000,
-                    forecast.backlogBytes() / 1_000,
-                    forecast.actualBytes() / 1_000,
-                    forecast.millisToFinal() / 1e3,
-                    forecast.actualMillis() / 1e3);
-        }
+    private static String describe(List<Score.Forecast> forecasts) {
+        return IntStream.iterate(0, index -> index < forecasts.size(), index -> index + 1 + forecasts.size() / 10)
+                .mapToObj(forecasts::get)
+                .map(forecast -> String.format(
+                        Locale.ROOT,
+                        "    after %3d s: backlog %,7d kB (really %,7d), final in %5.1f s (really %5.1f)%n",
+                        forecast.afterMillis() / 1_000,
+                        forecast.backlogBytes() / 1_000,
+                        forecast.actualBytes() / 1_000,
+                        forecast.millisToFinal() / 1e3,
+                        forecast.actualMillis() / 1e3))
+                .collect(Collectors.joining());
     }
 }
