@@ -7,11 +7,11 @@ import socket
 import subprocess
 import time
 
-from links import Line, Way
+from links import Network
 from record import HOMES, HUBS, REGIONS, now
 from web import Web
 
-DELAYS = {"ams": 0.01, "lis": 0.04, "osa": 0.12}
+DELAYS = {"ams": 0.01, "lis": 0.04, "osa": 0.12, "east": 0.03, "west": 0.03}
 
 
 def nodes_of(site):
@@ -40,8 +40,9 @@ class Cluster:
         self.names = [*HUBS, *(node for site in REGIONS for node in nodes_of(site))]
         self.http = {name: next(self.free_ports) for name in self.names}
         self.inner = {name: next(self.free_ports) for name in self.names}
-        self.lines = {**{site: Line(DELAYS[site]) for site in REGIONS}, **{hub: Line(0.03) for hub in HUBS}}
-        self.ways = {}
+        self.ways = {(source, hub): (next(self.free_ports), self.inner[hub])
+                     for source in DELAYS for hub in HUBS if hub != source}
+        self.network = Network(DELAYS, self.ways)
         self.topology = self.draw_topology()
         self.write_topology()
         subprocess.run([launcher, "init", "--topology", folder / "topology.json"], check=True, capture_output=True)
@@ -61,10 +62,7 @@ class Cluster:
                           for site, region in REGIONS.items()]}
 
     def via(self, source):
-        ports = {hub: next(self.free_ports) for hub in HUBS if hub != source}
-        for hub, port in ports.items():
-            self.ways[source, hub] = Way(port, self.inner[hub], self.lines[source])
-        return {hub: f"127.0.0.1:{port}" for hub, port in ports.items()}
+        return {hub: f"127.0.0.1:{self.ways[source, hub][0]}" for hub in HUBS if hub != source}
 
     def data(self, name):
         return self.folder / "data" / name

@@ -95,10 +95,10 @@ class Faults:
     def severed(self, kind, place, ways, directions):
         with self.spell(kind, [place], f"cut {ways} {'+'.join(directions)}"):
             for way in ways:
-                self.cluster.ways[way].cut = set(directions)
+                self.cluster.network.cut(way, directions)
             yield
             for way in ways:
-                self.cluster.ways[way].cut = set()
+                self.cluster.network.cut(way, ())
 
     def cut(self, site):
         return self.severed("cut", site, [(site, hub) for hub in HUBS], ("up", "down"))
@@ -113,13 +113,11 @@ class Faults:
     def squeezed(self, *sites, share=0.1):
         with self.spell("tight" if share >= 0.1 else "starved", sites, f"squeeze to {share}"):
             for site in sites:
-                self.cluster.lines[site].bits = int(USUAL_BITS * share)
+                self.cluster.network.limit(site, int(USUAL_BITS * share))
             yield
             for site in sites:
-                self.cluster.lines[site].bits = USUAL_BITS
+                self.cluster.network.limit(site, USUAL_BITS)
 
     def reset(self, source):
         with self.spell("tight", [source if source not in HUBS else "hubs"], "reset"):
-            for (start, _), way in self.cluster.ways.items():
-                if start == source:
-                    way.reset()
+            self.cluster.network.reset(source)

@@ -1,6 +1,7 @@
 """TCP proxies that stand in for the wide-area links: rate, delay, silent cuts and resets."""
 
 import contextlib
+import multiprocessing
 import queue
 import socket
 import struct
@@ -8,6 +9,7 @@ import threading
 import time
 
 USUAL_BITS = 20_000_000
+CATCH_UP_SECONDS = 0.05  # what a proxy that woke late may make up for, so that a busy machine does not thin the link
 
 
 def spawn(work, *arguments):
@@ -27,7 +29,8 @@ class Line:
 
     def carry(self, direction, size):
         with self.lock:
-            done = self.free_at[direction] = max(self.free_at[direction], time.monotonic()) + size * 8 / self.bits
+            start = max(self.free_at[direction], time.monotonic() - CATCH_UP_SECONDS)
+            done = self.free_at[direction] = start + size * 8 / self.bits
         time.sleep(max(0, done - time.monotonic()))
 
 
@@ -94,3 +97,34 @@ class Way:
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             connection.shutdown(socket.SHUT_RD)
         connection.close()
+
+
+class Network:
+    """The ways, by (source, hub). They run in a process of their own, where no client parsing a page holds them up."""
+
+    def __init__(self, delays, ports):
+        """`ports` has each way's own port and its target."""
+        self.orders = multiprocessing.SimpleQueue()
+        multiprocessing.get_context("fork").Process(target=self.serve, args=(delays, ports), daemon=True).start()
+
+    def cut(self, way, directions):
+        self.orders.put(("cut", way, directions))
+
+    def limit(self, source, bits):
+        self.orders.put(("limit", source, bits))
+
+    def reset(self, source):
+        self.orders.put(("reset", source, None))
+
+    def serve(self, delays, ports):
+        lines = {source: Line(delay) for source, delay in delays.items()}
+        ways = {(source, hub): Way(*pair, lines[source]) for (source, hub), pair in ports.items()}
+        while True:
+            match self.orders.get():
+                case "cut", way, directions:
+                    ways[way].cut = set(directions)
+                case "limit", source, bits:
+                    lines[source].bits = bits
+                case "reset", source, _:
+                    for way in (way for (start, _), way in ways.items() if start == source):
+                        way.reset()
