@@ -44,9 +44,9 @@ def judge_receipt(batch, place, findings):
                    == (len(batch.records), len(batch.bad_lines), batch.bad_lines[:100]),
                    lambda: f"{place}: {len(batch.records)} good, bad {batch.bad_lines}: {receipt}")
     findings.check("booking", receipt["late"] == len(late), lambda: f"{place}: {len(late)} were late: {receipt}")
+    tries = [(each.node, each.sent - batch.made, each.got - batch.made, each.status) for each in batch.replies[-6:]]
     findings.check("punctual", max(late, default=0) < batch.made - PUNCTUAL_MILLIS,
-                   lambda: f"{place}, made {batch.made}: sealed before {receipt['sealed_before']}; tries "
-                           f"{[(r.node, r.sent - batch.made, r.got - batch.made, r.status) for r in batch.replies][-6:]}")
+                   lambda: f"{place}, made {batch.made}: sealed before {receipt['sealed_before']}; tries {tries}")
 
 
 def judge_order(record, site, entries, findings):
@@ -66,4 +66,5 @@ def judge_export(ledger, site, start, end, reply, findings):
                        for line in map(json.loads, reply.text.split("\n")[:-1]))
     saved = Counter(each for each in ledger.records(site) if start <= each[0] < end)
     for promise, surplus in (("nothing-lost", saved - exported), ("nothing-twice", exported - saved)):
-        findings.check(promise, not surplus, lambda: f"{place}: {surplus.total()} records, such as {next(iter(surplus))}")
+        findings.check(promise, not surplus,
+                       lambda: f"{place}: {surplus.total()} records, such as {next(iter(surplus))}")

@@ -65,7 +65,8 @@ def judge_deadlines(ledger, timeline, subject, reply, answer, check, note_worst)
         check("final-soon", wait <= FINAL, lambda: f"not final after {wait} ms: {answer['sites']}")
     has_had_room = min(reply.sent - timeline.free_since(reply, ["tight"]),
                        reply.sent - timeline.owed_since(query.sites, reply)) > FRESH
-    if has_had_room and reply.sent < end and query.live == "exact" and query.lists_every_group and not query.has_percentile:
+    is_live_exact = query.live == "exact" and query.lists_every_group and not query.has_percentile
+    if has_had_room and reply.sent < end and is_live_exact:
         check("live-exact", answer["exact"], lambda: f"degraded: {answer['sites']}")
 
 
@@ -83,7 +84,8 @@ def judge_refusal(timeline, subject, reading, refused_since, check):
         return f"{reply.status} for {reply.sent - refused_since} ms: {reply.text}"
 
     lacks_cursor = reply.status == 429 and "cursors" in reply.text and reading.pages[-1].status == 200
-    check("retry-after", reply.status in (0, 404) or (reply.status == 503 or lacks_cursor) and reply.retry_after, evidence)
+    check("retry-after", reply.status in (0, 404) or (reply.status == 503 or lacks_cursor) and reply.retry_after,
+          evidence)
     owed_since = max(timeline.owed_since(subject.query.sites, reply), subject.acknowledged)
     if reading.after:
         if reply.status == 503:

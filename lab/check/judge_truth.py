@@ -40,10 +40,12 @@ def judge_coverage(record, ledger, query, answer, check):
     if answer["is_from_hub"]:
         complete = {site for site, entry in sites.items() if entry["complete"]}
         owing, written_off = record.sites_owing(query, answer), set(answer.get("written_off", ()))
-        check("every-site-named", {*sites, *answer["missing"]} - written_off == owing and not complete & {*answer["missing"]},
+        check("every-site-named",
+              {*sites, *answer["missing"]} - written_off == owing and not complete & {*answer["missing"]},
               lambda: f"sites {sites}, missing {answer['missing']}")
         for site in written_off:
-            check("written-off", window["end"] > record.written_off.get(site, math.inf), lambda: f"{site} is written off")
+            check("written-off", window["end"] > record.written_off.get(site, math.inf),
+                  lambda: f"{site} is written off")
         is_ripe = answer["exact"] and complete >= owing
         # A window that had ended before the write-off waits for the other hub's word; judge_history times that.
         may_wait = bool(written_off) and window["end"] <= record.write_off_made
@@ -74,7 +76,8 @@ def judge_exact(query, answer, truth, check):
 def judge_degraded(query, answer, truth, empty, check):
     rows, by_key, belonging = answer["rows"], truth.groups, truth.belonging
     listed = {key_of(row, query.keys) for row in rows}
-    wrong = next((row for row in rows if not is_true_of(row, by_key.get(key_of(row, query.keys), empty), query.values)), None)
+    wrong = next((row for row in rows
+                  if not is_true_of(row, by_key.get(key_of(row, query.keys), empty), query.values)), None)
     check("bounds", not wrong, lambda: f"{wrong}, truth {by_key.get(key_of(wrong, query.keys))}; {answer['sites']}")
     wrong = next((row for row in rows if not row.get("_maybe") and key_of(row, query.keys) not in belonging), None)
     check("maybe", not wrong and answer["row_count"] <= 2 * (query.limit or math.inf),

@@ -9,7 +9,8 @@ from fractions import Fraction
 
 from record import REGIONS
 
-COLUMNS = "booked, position, site, region, domain, parent_domain, path, section, status, status_class, bytes, latency_us"
+COLUMNS = ("booked, position, site, region, domain, parent_domain, path, section, status, status_class, bytes, "
+           "latency_us")
 
 
 class PercentileDisc:

@@ -11,9 +11,11 @@ from queries import QUERIES
 from record import now
 
 NDJSON = {"Content-Type": "application/x-ndjson"}
-REFUSED_SQL = ("SELECT * FROM requests", "SELECT count(*) FROM other", "SELECT bytes, count(*) FROM requests GROUP BY bytes",
+REFUSED_SQL = ("SELECT * FROM requests", "SELECT count(*) FROM other",
+               "SELECT bytes, count(*) FROM requests GROUP BY bytes",
                "SELECT count(DISTINCT domain) FROM requests", "SELECT domain, count(*) FROM requests", "", "'",
-               "SELECT count(*) FROM requests WHERE status = 'x'", "SELECT count(*) FROM requests WHERE bytes < latency_us",
+               "SELECT count(*) FROM requests WHERE status = 'x'",
+               "SELECT count(*) FROM requests WHERE bytes < latency_us",
                "SELECT count(*) FROM requests GROUP BY domain, path, status, site, region",
                "SELECT " + "(" * 5000 + "count(*)" + ")" * 5000 + " FROM requests")
 REFUSED_TIMES = ({"window": "7s"}, {"window": "25h"}, {"window": "0s"}, {"window": "10m", "slide": "5s"},
@@ -38,7 +40,8 @@ def tokens(world, expect):
         expect("tokens", 200, node, "GET", "/metrics", token=None)
     attempts = [("ams-1", "POST", "/v1/records", "operator"), ("ams-1", "GET", "/v1/records?from=0&to=5000", "ingest"),
                 ("ams-1", "POST", "/v1/sql", "ingest"), ("east", "GET", "/v1/queries", "ingest"),
-                ("west", "DELETE", "/v1/queries/total", "ingest"), ("west", "GET", "/v1/queries/total/stream", "ingest")]
+                ("west", "DELETE", "/v1/queries/total", "ingest"),
+                ("west", "GET", "/v1/queries/total/stream", "ingest")]
     for node, method, path, wrong in attempts:
         for token in (None, "forged", wrong):
             status = world.web.call(node, method, path, token=token).status

@@ -255,7 +255,8 @@ def newcomers(world):
         for number in range(2):
             victim = world.cluster.ranked(site)[place]
             with world.faults.paused(victim):
-                world.produce(site, f"new-{number}", flat, 20, first_node=victim, patience_seconds=9, pause_millis=17_000)
+                world.produce(site, f"new-{number}", flat, 20, first_node=victim, patience_seconds=9,
+                              pause_millis=17_000)
                 sleep(12)
             sleep(6)
 
@@ -289,7 +290,7 @@ def years(world):
 
 
 def outage(world):
-    """A site is cut off for the full 30 minutes, loses nodes and a disk meanwhile, and returns on a tenth of its link."""
+    """A site is cut off for 30 minutes, loses nodes and disks meanwhile, and returns on a tenth of its link."""
     world.begin(skewed(1.0), [], rate=100)
     faults = world.faults
     for name in ("top-bytes", "domains-bounded", "percentiles", "bottom"):
@@ -302,7 +303,8 @@ def outage(world):
                 sleep(480)
                 with faults.killed(world.cluster.ranked("osa")[0], disk=disk), faults.killed("east", disk=disk):
                     sleep(5)
-            world.register("during", replace(QUERIES["top-by-site"], window=120, slide=60), "west", since=world.record.began)
+            world.register("during", replace(QUERIES["top-by-site"], window=120, slide=60), "west",
+                           since=world.record.began)
             sleep((back - now()) / 1000)
         sleep(45)
 

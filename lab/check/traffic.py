@@ -8,7 +8,8 @@ from datetime import datetime, timedelta, timezone
 FIELDS = ("ts", "domain", "path", "status", "bytes", "latency_us")
 STATUSES = (200,) * 12 + (206, 301, 304, 404, 404, 429, 499, 500, 503, 599)
 HOSTILE = ("", ".", "..", "a.", ".a.b", "a..b", "/", "//", "/a//b", "nodots", "o'brien.ie", 'q"uote.x.y', "back\\slash",
-           "%", "_", "100%_a", "tab\there", "line\nbreak", "data: x\n\n", "nul\0byte", " ", "null", "É.é.fr", "e\u0301.fr",
+           "%", "_", "100%_a", "tab\there", "line\nbreak", "data: x\n\n", "nul\0byte", " ", "null", "É.é.fr",
+           "e\u0301.fr",
            "\uffee.x.jp", "\U0001f600.x.jp", "\ud7ff.x", "\u2028", "\x7f", "<script>", "'; DROP TABLE requests; --",
            "A.B.C", "a.b.c", "/é/ü", "/\U0001f600/x", "long" * 200)
 DAY = 86_400_000

@@ -71,10 +71,11 @@ class Court:
                 refused_since.pop(reading.client, None)
                 seen.append((reading, self.hear_answer(subject, reading, check, findings)))
             elif reading.client == "sql":
-                is_excused = reply.status in (0, 429, 503) or reply.status == 422 and self.is_too_costly(subject, reading)
-                check("looking-back", is_excused, lambda: f"{reply.status} {reply.text}")
+                excused = (0, 429, 503, 422) if self.is_too_costly(subject, reading) else (0, 429, 503)
+                check("looking-back", reply.status in excused, lambda: f"{reply.status} {reply.text}")
             else:
-                judge_refusal(self.timeline, subject, reading, refused_since.setdefault(reading.client, reply.sent), check)
+                judge_refusal(self.timeline, subject, reading, refused_since.setdefault(reading.client, reply.sent),
+                              check)
         return seen
 
     def is_too_costly(self, subject, reading):
@@ -93,7 +94,8 @@ class Court:
             if is_usefulness_owed(self.timeline, subject, reply, answer):
                 judge_usefulness(subject.query, answer, truth, check)
         if reading.client == "sql" and self.timeline.free_since(reply) == self.record.began:
-            check("looking-back", not answer["missing"] or not answer["is_from_hub"], lambda: f"lacks {answer['missing']}")
+            check("looking-back", not answer["missing"] or not answer["is_from_hub"],
+                  lambda: f"lacks {answer['missing']}")
         return answer
 
     @staticmethod
