@@ -39,10 +39,10 @@ public final class Backlog {
     private long loadedBytes;
     private long linkRate;
     private long frameAt;
-    /** While there was a backlog, lately: what came, and what the link could have carried. */
+    /** While there was a backlog, lately: what came, and in how long. */
     private double carriedBytes;
 
-    private double possibleBytes;
+    private double busySeconds;
     /** The present run of past windows. */
     private long runBeganAt;
 
@@ -68,7 +68,7 @@ public final class Backlog {
         double kept = StrictMath.exp(-1.0 * millis / MEMORY_MILLIS);
         boolean wasBusy = loadedBytes > 0 && millis < MEMORY_MILLIS;
         carriedBytes = kept * carriedBytes + (wasBusy ? bytes : 0);
-        possibleBytes = kept * possibleBytes + (wasBusy ? linkRate * millis / 1e3 : 0);
+        busySeconds = kept * busySeconds + (wasBusy ? millis / 1e3 : 0);
         loadedBytes = 1_000 * progress.backlogKilobytes();
         linkRate = 1_000 * progress.kilobytesPerSecond();
         frameAt = now.elapsed();
@@ -92,8 +92,9 @@ public final class Backlog {
 
     /** The longer of what the bytes and the windows take: either end's work may be slower than the link. */
     long millis(Debt debt, Now now) {
-        double use = Math.min(1, (carriedBytes + linkRate + 1) / (possibleBytes + linkRate + 1));
-        long forBytes = Math.round(1_000 * bytes(debt) / Math.max(1, use * linkRate));
+        // The site's estimate of the rate swings after a change, so it counts for only one second of what has come.
+        double bytesPerSecond = (carriedBytes + linkRate) / (busySeconds + 1);
+        long forBytes = Math.round(1_000 * bytes(debt) / Math.max(1, bytesPerSecond));
         long forWindows =
                 now.since(runLastAt) < MEMORY_MILLIS ? debt.unsent.size() * now.since(runBeganAt) / runWindows : 0;
         return Math.max(forBytes, forWindows) + (debt.windows > 0 ? LAST_ROUNDS_MILLIS : 0);
