@@ -129,7 +129,9 @@ public final class Hub implements Endpoint {
     public record Status(
             Optional<String> waitingFor, boolean peerReachable, int queries, int views, List<SiteStatus> sites) {}
 
-    /** How long a starting hub waits for the other hub and the sites, before it goes on with those that it has heard. */
+    /**
+     * How long a starting hub waits for the other hub and the sites, before it goes on with those that it has heard.
+     */
     private static final long CATCH_UP_MILLIS = 8_000;
 
     private final Parts parts;
@@ -268,7 +270,9 @@ public final class Hub implements Endpoint {
         return registrar.writeOff(site, from, now);
     }
 
-    /** A disk may be old without showing it, so every start waits for the others' catalogs and the sites' first frames. */
+    /**
+     * A disk may be old without showing it, so every start waits for the others' catalogs and the sites' first frames.
+     */
     private Optional<String> catchUp() {
         boolean patient = now.since(startedAt) < CATCH_UP_MILLIS;
         if (parts.layout().hubs().size() > 1

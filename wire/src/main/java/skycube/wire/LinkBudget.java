@@ -17,7 +17,9 @@ public final class LinkBudget implements LinkControl {
     /** The thinnest usual link, 20 Mbit/s, less a margin. */
     private static final double FIRST_RATE = 2_000_000;
 
-    /** Coding and applying a frame take time too, so a sample may fall this far short without the link being at fault. */
+    /**
+     * Coding and applying a frame take time too, so a sample may fall this far short without the link being at fault.
+     */
     private static final double SLACK = 0.75;
 
     private static final double LEAST_RATE = 4_000;
@@ -73,8 +75,8 @@ public final class LinkBudget implements LinkControl {
     }
 
     /**
-     * The oldest message on a live connection is still not acknowledged. A hub that paused for this long would have been
-     * hung up on, so the link is slow, and waiting for the proof would queue a minute of frames behind it.
+     * The oldest message on a live connection is still not acknowledged. A hub that paused for this long would have
+     * been hung up on, so the link is slow, and waiting for the proof would queue a minute of frames behind it.
      */
     @Override
     public void onWaiting(Flight flight, Now now) {

@@ -19,7 +19,9 @@ import skycube.wire.Message.Ask;
 final class Question {
     /** Sites' frames come close together, and one evaluation can serve several. */
     private static final long LEAST_GAP_MILLIS = 250;
-    /** An evaluation is followed by a rest this many times as long, so that a costly query cannot crowd out the others. */
+    /**
+     * An evaluation is followed by a rest this many times as long, so that a costly query cannot crowd out the others.
+     */
     private static final int REST_FACTOR = 4;
 
     private static final int TRICKLE_FACTOR = 100;
@@ -185,7 +187,9 @@ final class Question {
         return reader.reply;
     }
 
-    /** Where this hub has the coverage but not the frames behind a revision, only exact totals are sure not to regress. */
+    /**
+     * Where this hub has the coverage but not the frames behind a revision, only exact totals are sure not to regress.
+     */
     void sharpenFor(Revision after, Now now) {
         if (shown != null
                 && shown.revision().covers(after.without(shown.answer().writtenOff()))

@@ -24,7 +24,9 @@ import skycube.sql.Result;
 public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Limit> limit) {
     /** A listing promises every group with this share of the records. */
     static final double LISTED_SHARE = 0.0002;
-    /** Groups are watched from half of that on, and sites withhold less than the other half, so none can slip between. */
+    /**
+     * Groups are watched from half of that on, and sites withhold less than the other half, so none can slip between.
+     */
     private static final double WATCHED_SHARE = LISTED_SHARE / 2;
 
     static final float WITHHELD_SHARE = (float) (0.9 * WATCHED_SHARE);
@@ -78,9 +80,9 @@ public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Lim
     }
 
     /**
-     * Of the measures that can rule a group out by themselves, the one that lets the most groups be withheld. Caps right
-     * at the limit would make every known group a candidate, so they are kept to the gap between the last row shown and
-     * the one twice as far down, which leaves about as many candidates as rows.
+     * Of the measures that can rule a group out by themselves, the one that lets the most groups be withheld. Caps
+     * right at the limit would make every known group a candidate, so they are kept to the gap between the last row
+     * shown and the one twice as far down, which leaves about as many candidates as rows.
      */
     private static Optional<Limit> limitOf(Plan plan, Groups groups, Result result, int[] leaders) {
         Limit best = null;

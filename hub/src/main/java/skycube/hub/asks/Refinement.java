@@ -65,7 +65,9 @@ public final class Refinement {
         return refinement.asks(id);
     }
 
-    /** While some sites have yet to seal. Steering no longer reaches those that have, so their candidates are asked for. */
+    /**
+     * While some sites have yet to seal. Steering no longer reaches those that have, so their candidates are asked for.
+     */
     public static Map<String, Ask> namesOnly(BoardId id, Plan plan, Evidence evidence, Focus focus) {
         var refinement = new Refinement(plan, evidence, focus);
         if (focus.candidates().length <= focus.watch().length) {
@@ -128,7 +130,9 @@ public final class Refinement {
                 .allMatch(caps -> caps == null || caps[limit.measure()] <= 0);
     }
 
-    /** @param ifPressed only of sites that will be long in sending all, so that the large groups need not wait for that */
+    /**
+     * @param ifPressed only of sites that will be long in sending all, so that the large groups need not wait for that
+     */
     private void name(int[] rows, boolean ifPressed) {
         for (int row : rows) {
             for (Witness witness : evidence.witnesses(row)) {

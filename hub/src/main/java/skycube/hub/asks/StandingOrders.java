@@ -16,7 +16,9 @@ import skycube.wire.Sieve;
 
 /** The wishes of all plans that share one view and window length at one site, and what that site has been told. */
 final class StandingOrders {
-    /** A group that falls out of focus tends to come back, and naming it again costs as much as several reports of it. */
+    /**
+     * A group that falls out of focus tends to come back, and naming it again costs as much as several reports of it.
+     */
     private static final long WATCH_MILLIS = 25_000;
 
     private static final long SIEVE_MILLIS = 600_000;

@@ -7,7 +7,8 @@ import skycube.lab.sim.world.Timeline;
  *
  * @param target the number of a site or a hub, as its kind needs
  * @param from like {@code to}, a wall time
- * @param amount bytes a second for a starved link, records a second for a flood, milliseconds for a clock or an old disk
+ * @param amount bytes a second for a starved link, records a second for a flood, milliseconds for a clock or an old
+ *     disk
  */
 public record Fault(Kind kind, int target, long from, long to, int amount) {
     /** What a fault acts on. Two faults never act on the same thing at once. */

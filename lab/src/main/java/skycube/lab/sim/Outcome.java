@@ -10,7 +10,8 @@ import skycube.lab.sim.world.Timeline;
  *
  * @param violation the first broken promise, which ended it at {@code endedAt}
  * @param digest equal for two runs in which the same messages were sent and the same answers read, at the same times
- * @param backfillMillis from the mending of the last fault until every window that had ended by then was final at both hubs
+ * @param backfillMillis from the mending of the last fault until every window that had ended by then was final at both
+ *     hubs
  * @param uplinkBytes by site
  */
 public record Outcome(

@@ -69,7 +69,9 @@ final class Roamer {
         requests++;
     }
 
-    /** It asks once a second, starting a second from {@link #askingSince}, and this runs a second after it last asked. */
+    /**
+     * It asks once a second, starting a second from {@link #askingSince}, and this runs a second after it last asked.
+     */
     private void requireAnswerInTime(Span asked) {
         long now = watched.now();
         long since = now - AFTER_MILLIS - 2_000;

@@ -18,7 +18,9 @@ import skycube.lab.traffic.Query;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 
-/** Follows every query at both hubs: how fresh and how tight the answers are, whether they are right, and when final. */
+/**
+ * Follows every query at both hubs: how fresh and how tight the answers are, whether they are right, and when final.
+ */
 final class Watch {
     private static final long PROMISED_MILLIS = 15_000;
     /** Every final answer is recounted, and of each plan's others one this often. */

@@ -14,8 +14,8 @@ import skycube.site.log.raft.Raft;
 import skycube.site.log.store.CheckpointFile;
 
 /**
- * Runs Ratis over the replica, and starts it anew whenever the ground under it must change: for a peer's checkpoint, for
- * the operator's override, and after the disk was full. Any other failure to write or apply stops the node, since a
+ * Runs Ratis over the replica, and starts it anew whenever the ground under it must change: for a peer's checkpoint,
+ * for the operator's override, and after the disk was full. Any other failure to write or apply stops the node, since a
  * failed fsync cannot be tried again.
  */
 final class Engine implements Raft.User {

@@ -26,7 +26,8 @@ final class Intake {
     }
 
     /**
-     * Completes with the encoded outcome. A batch counts until its route has let go of it, even if its sender has long been told to try again.
+     * Completes with the encoded outcome. A batch counts until its route has let go of it, even if its sender has long
+     * been told to try again.
      */
     CompletableFuture<byte[]> admit(byte[] command, Function<byte[], CompletableFuture<byte[]>> route) {
         long weight = command.length + OVERHEAD_BYTES;

@@ -7,8 +7,9 @@ final class Cadence {
     /** Leaves half of the promised 15 s for a failover. */
     private static final long LONGEST_MILLIS = 7_500;
     /**
-     * Just before a slice ends, at all sites together. A report that spans a window's end needs a block for each side, and
-     * two halves cost far more than a whole and a sliver. The price is that a seal waits some seconds for its report.
+     * Just before a slice ends, at all sites together. A report that spans a window's end needs a block for each side,
+     * and two halves cost far more than a whole and a sliver. The price is that a seal waits some seconds for its
+     * report.
      */
     private static final long PHASE_MILLIS = 4_850;
 

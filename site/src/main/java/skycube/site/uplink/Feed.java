@@ -182,7 +182,9 @@ final class Feed {
         fairBytes = fairShare(2 * bytesPerSecond);
     }
 
-    /** The most that any one refresh may take so that all fit the budget: what is cheaper than that gives up nothing. */
+    /**
+     * The most that any one refresh may take so that all fit the budget: what is cheaper than that gives up nothing.
+     */
     private long fairShare(long budget) {
         long[] wanted = due.stream().mapToLong(Channel::wantedBytes).sorted().toArray();
         long left = budget;

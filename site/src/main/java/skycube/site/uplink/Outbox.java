@@ -224,7 +224,9 @@ final class Outbox {
         return rows;
     }
 
-    /** Each name is counted by its own length: a flood's long names must not ration the short ones that readers watch. */
+    /**
+     * Each name is counted by its own length: a flood's long names must not ration the short ones that readers watch.
+     */
     private List<Name> takeNames(int maxCells) {
         if (changed) {
             askedGroups.addAll(wish.watched());

@@ -13,8 +13,8 @@ import skycube.wire.Report.Coarse;
 import skycube.wire.Report.Withheld;
 
 /**
- * Bounds on a window's withheld totals, from one pass over them. Taking groups out keeps the caps true, if not tight, and
- * the totals are kept exact as they go, so a backlog of millions need not be passed over for each frame.
+ * Bounds on a window's withheld totals, from one pass over them. Taking groups out keeps the caps true, if not tight,
+ * and the totals are kept exact as they go, so a backlog of millions need not be passed over for each frame.
  */
 final class Survey {
     /** Enough to name a flood's victims. */

@@ -112,7 +112,10 @@ final class Windows {
         }
     }
 
-    /** Gives up all that relies on an unbroken run of increments. Sealed windows do not, so their asks still get replies. */
+    /**
+     * Gives up all that relies on an unbroken run of increments. Sealed windows do not, so their asks still get
+     * replies.
+     */
     void unfollow() {
         followed.clear();
         List.copyOf(outboxes.values()).stream()

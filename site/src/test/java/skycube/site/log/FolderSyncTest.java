@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Disk;
 
-/** Power cannot be cut in a test, so the flight recorder watches which files and folders a real node syncs, and when. */
+/**
+ * Power cannot be cut in a test, so the flight recorder watches which files and folders a real node syncs, and when.
+ */
 class FolderSyncTest {
     @TempDir
     Path folder;

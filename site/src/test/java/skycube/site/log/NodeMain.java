@@ -85,7 +85,9 @@ final class NodeMain implements SiteLog.Listener {
         Runtime.getRuntime().halt(0);
     }
 
-    /** The same for the same arguments. Each record bears the batch's number, and a path of that many random letters. */
+    /**
+     * The same for the same arguments. Each record bears the batch's number, and a path of that many random letters.
+     */
     static Batch batch(long number, long time, int records, int pathLetters) {
         var random = new SplittableRandom(number);
         var builder = new BatchBuilder(Schema.CDN);
@@ -152,7 +154,9 @@ final class NodeMain implements SiteLog.Listener {
         };
     }
 
-    /** A nameless batch, punctual when it arrives, that takes this long to parse. Returns how many records were late. */
+    /**
+     * A nameless batch, punctual when it arrives, that takes this long to parse. Returns how many records were late.
+     */
     private String appendSlowly(long millis) {
         try (var _ = log.expect()) {
             var submission =

@@ -1,8 +1,8 @@
 package skycube.wire.codec;
 
 /**
- * Predicts each key's count of records as its <em>rate</em> times the {@link Exposure} that it has had since it was last
- * accounted for.
+ * Predicts each key's count of records as its <em>rate</em> times the {@link Exposure} that it has had since it was
+ * last accounted for.
  *
  * <p>A rate is kept by a Kalman filter. Its weight is the exposure that it rests on, and wears off by the
  * <em>drift</em>, so busy keys follow their latest counts while rare ones average over long. The drift is learned too:

@@ -43,8 +43,8 @@ final class Feeder extends GrpcLogAppender {
     }
 
     /**
-     * A follower whose checkpoint ends just before this log begins cannot be fed, as the term there is gone, yet it would
-     * reply for ever that it needs no newer one. So it is told that the log begins one entry later.
+     * A follower whose checkpoint ends just before this log begins cannot be fed, as the term there is gone, yet it
+     * would reply for ever that it needs no newer one. So it is told that the log begins one entry later.
      */
     @Override
     public @Nullable TermIndex shouldNotifyToInstallSnapshot() {

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * one looks just like a current one. So a node trusts no disk. It takes no part until it has a <i>floor</i>, a mark at
  * least as high as any that it ever showed to others, and then acts as if it still had that term and that log.
  *
- * <p>The floor comes from the {@link Hint}, if the machine stayed up. Otherwise it is the highest mark of all three nodes:
- * each vote went to a node that has its term, and each acknowledged entry came from a node that has it or a better one.
+ * <p>The floor comes from the {@link Hint}, if the machine stayed up. Otherwise it is the highest mark of all three
+ * nodes: each vote went to a node that has its term, and each acknowledged entry came from a node that has it or a
+ * better one.
  *
  * <p>Safe for any thread.
  */

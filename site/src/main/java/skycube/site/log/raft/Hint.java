@@ -24,8 +24,8 @@ import skycube.cube.Disk;
 
 /**
  * The highest {@link Mark} that a node has shown, kept where it outlives the process but not the machine: in shared
- * memory. Losing it costs only time. It counts only beside a data folder that the same run has stamped, so a folder that
- * has been in use elsewhere since, or belongs to a new site at the same path, is not misled by it.
+ * memory. Losing it costs only time. It counts only beside a data folder that the same run has stamped, so a folder
+ * that has been in use elsewhere since, or belongs to a new site at the same path, is not misled by it.
  *
  * <pre>
  * version:1 run:8 term:8 lastTerm:8 lastIndex:8 folder checksum:8      the stamp in the data folder is run:8

@@ -28,8 +28,8 @@ import skycube.cube.CorruptException;
 import skycube.cube.Disk;
 
 /**
- * Ratis's own files. Before each start they are cut down to what is sound: an unbroken run of entries that continues the
- * checkpoint. Dropping entries is safe only because the {@link Gate} never relies on the disk.
+ * Ratis's own files. Before each start they are cut down to what is sound: an unbroken run of entries that continues
+ * the checkpoint. Dropping entries is safe only because the {@link Gate} never relies on the disk.
  */
 final class RaftFolder {
     private static final Logger LOG = LoggerFactory.getLogger(RaftFolder.class);

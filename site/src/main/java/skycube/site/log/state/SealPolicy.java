@@ -63,7 +63,9 @@ public final class SealPolicy {
         return ageMillis < HOLD_MILLIS;
     }
 
-    /** Whether the clock alone makes a slice due at about this moment, so that fresh news of the nodes is worth having. */
+    /**
+     * Whether the clock alone makes a slice due at about this moment, so that fresh news of the nodes is worth having.
+     */
     public static boolean isSliceFallingDue(long latenessMillis, Now now) {
         return Math.floorMod(now.wall() - latenessMillis - MARGIN_MILLIS, Span.SLICE_MILLIS) < MARGIN_MILLIS;
     }
@@ -126,8 +128,8 @@ public final class SealPolicy {
     }
 
     /**
-     * The upper quartile of a sample, which late records cannot move far. Those from the future say nothing of a backlog
-     * and are left out, and if they are most of the batch it has no typical time.
+     * The upper quartile of a sample, which late records cannot move far. Those from the future say nothing of a
+     * backlog and are left out, and if they are most of the batch it has no typical time.
      */
     private static OptionalLong typicalTime(Batch batch, long futureFrom) {
         int size = Math.min(SAMPLE_SIZE, batch.size());

@@ -10,8 +10,8 @@ import skycube.site.log.state.Archive;
 import skycube.site.log.state.LogState;
 
 /**
- * The state after a Raft entry, which makes the log up to there needless. The records themselves stay in their segments,
- * so it is small however large the cube is.
+ * The state after a Raft entry, which makes the log up to there needless. The records themselves stay in their
+ * segments, so it is small however large the cube is.
  *
  * <pre>
  * "SKYCHK" 0 1 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it

@@ -65,7 +65,9 @@ public final class CheckpointFile {
         folder.sweep(draft.chores.position(), draft.chores.kept());
     }
 
-    /** Adopts a peer's checkpoint, for the next {@link #load}. Segments that differ, or are not synced, turn suspect. */
+    /**
+     * Adopts a peer's checkpoint, for the next {@link #load}. Segments that differ, or are not synced, turn suspect.
+     */
     public void install(byte[] bytes) throws IOException {
         List<Segment.Content> wanted = Checkpoint.decode(bytes, store).records().contents();
         Set<Segment.Content> held = Set.copyOf(store.contents());

@@ -8,7 +8,9 @@ import java.util.Arrays;
 import skycube.cube.CorruptException;
 import skycube.cube.Disk;
 
-/** Walks over the frames in a stretch of a segment file. Any flaw is a {@link CorruptException} that names the place. */
+/**
+ * Walks over the frames in a stretch of a segment file. Any flaw is a {@link CorruptException} that names the place.
+ */
 final class FrameReader implements Closeable {
     private final Path path;
     private final RandomAccessFile file;

@@ -45,7 +45,9 @@ public final class SegmentFolder {
         return folder.resolve("pulled");
     }
 
-    /** Suspects what was suspect before, what is missing or short, and the newest, which a crash is likeliest to harm. */
+    /**
+     * Suspects what was suspect before, what is missing or short, and the newest, which a crash is likeliest to harm.
+     */
     synchronized void inspect(List<Segment.Content> contents) throws IOException {
         Disk.makeFolder(folder);
         suspects.clear();
