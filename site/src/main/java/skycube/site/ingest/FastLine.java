@@ -16,11 +16,16 @@ final class FastLine {
     /** No number that is in range has more, and this many cannot overflow. */
     private static final int MAX_DIGITS = 18;
 
+    private static final int LEADS = 32;
+
     private final Field[] fields;
     private final FieldNames names;
     private final Unescaper nameBuffer = new Unescaper();
     /** A slot for each field, and then one for the time. */
     private final Slot[] slots;
+
+    /** By a member's place in its line. */
+    private final Lead[] leads = Stream.generate(Lead::new).limit(LEADS).toArray(Lead[]::new);
 
     private final Slot time;
     private long lineCount;
@@ -58,8 +63,9 @@ final class FastLine {
         if (bytes[at] != '{') {
             return BAD;
         }
+        int member = 0;
         do {
-            at = readMember(bytes, Json.skipSpace(bytes, at + 1));
+            at = readMember(bytes, Json.skipSpace(bytes, at + 1), leads[member++ & (LEADS - 1)]);
             if (at == BAD) {
                 return BAD;
             }
@@ -76,7 +82,13 @@ final class FastLine {
         return at;
     }
 
-    private int readMember(byte[] bytes, int quote) {
+    private int readMember(byte[] bytes, int quote, Lead usual) {
+        return usual.isAt(bytes, quote)
+                ? readOrSkipValue(bytes, Json.skipSpace(bytes, quote + usual.length()), usual.index())
+                : readUnusualMember(bytes, quote, usual);
+    }
+
+    private int readUnusualMember(byte[] bytes, int quote, Lead usual) {
         if (bytes[quote] != '"') {
             return BAD;
         }
@@ -93,6 +105,11 @@ final class FastLine {
         if (at == BAD) {
             return BAD;
         }
+        usual.remember(bytes, quote, at, index);
+        return readOrSkipValue(bytes, at, index);
+    }
+
+    private int readOrSkipValue(byte[] bytes, int at, int index) {
         return index == FieldNames.UNKNOWN ? Json.skipValue(bytes, at, 1) : readValue(bytes, at, index);
     }
 
