@@ -26,11 +26,27 @@ public record Batch(int size, long[] times, List<Values> columns) {
         }
     }
 
+    /** About what its arrays take, with every column unpacked. */
+    public long memoryBytes() {
+        return textBytes() + (long) Long.BYTES * size * (1 + columns.size());
+    }
+
     public long[] integers(Column.Field field) {
         return ((Integers) columns.get(field.index())).values();
     }
 
     public Texts texts(Column.Field field) {
         return (Texts) columns.get(field.index());
+    }
+
+    private long textBytes() {
+        if (columns instanceof PackedColumns packed) {
+            return packed.textBytes();
+        }
+        long bytes = 0;
+        for (Values column : columns) {
+            bytes += column instanceof Texts texts ? texts.bytes().length : 0;
+        }
+        return bytes;
     }
 }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import skycube.cube.PackedColumns.Packed;
 
 /**
  * A batch as bytes, for the log and for the disk. One node encodes a batch and three decode it, so decoding is what is
@@ -33,6 +34,7 @@ public final class BatchCodec {
     private static final int MAX_RECORDS = 1 << 24;
     private static final int MAX_TEXT_BYTES = 1 << 28;
     private static final int ZSTD_LEVEL = 1;
+    private static final int USUAL_RECORD_BYTES = 24;
 
     private BatchCodec() {}
 
@@ -40,7 +42,8 @@ public final class BatchCodec {
         if (batch.size() > MAX_RECORDS) {
             throw new IllegalArgumentException("a batch holds at most 2^24 records, not " + batch.size());
         }
-        var out = new ByteWriter().oneByte(MAGIC).oneByte(VERSION);
+        var out =
+                new ByteWriter(USUAL_RECORD_BYTES * batch.size()).oneByte(MAGIC).oneByte(VERSION);
         out.varint(batch.size()).varint(batch.columns().size());
         Packing.write(batch.times(), batch.size(), out);
         for (Batch.Values column : batch.columns()) {
@@ -56,6 +59,15 @@ public final class BatchCodec {
 
     /** @throws CorruptException if the bytes are damaged, or were written for a schema with other types of fields */
     public static Batch decode(Schema schema, byte[] bytes) {
+        Batch batch = decodeOnDemand(schema, bytes);
+        return new Batch(batch.size(), batch.times(), List.copyOf(batch.columns()));
+    }
+
+    /**
+     * Checks the checksum and the layout now, but unpacks a column, and checks its values, only when it is first asked
+     * for. A node whose views leave a column out never pays for it. The bytes must not change afterwards.
+     */
+    public static Batch decodeOnDemand(Schema schema, byte[] bytes) {
         var in = new ByteReader(bytes);
         expect("magic", MAGIC, in.oneByte());
         expect("version", VERSION, in.oneByte());
@@ -65,16 +77,15 @@ public final class BatchCodec {
             throw new CorruptException("a batch of " + bytes.length + " bytes has no room for its checksum");
         }
         expect("checksum", ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES), checksum(bytes));
-        long[] times = readNumbers(size, in, Long.MIN_VALUE, Long.MAX_VALUE);
-        var columns = new ArrayList<Batch.Values>();
+        long[] times = unpack(Packing.read(size, in, bytes), size, Long.MIN_VALUE, Long.MAX_VALUE);
+        var columns = new ArrayList<Packed>();
         for (Column.Field field : schema.fields()) {
             boolean isText = field.type() == Column.Type.TEXT;
             expect("type of " + field.name(), isText ? TEXTS : INTEGERS, in.oneByte());
-            columns.add(
-                    isText ? readTexts(size, in) : new Batch.Integers(readNumbers(size, in, 0, Column.MAX_INTEGER)));
+            columns.add(isText ? readTexts(size, in, bytes) : readIntegers(size, in, bytes));
         }
         expect("bytes after the last field", Integer.BYTES, in.remaining());
-        return new Batch(size, times, List.copyOf(columns));
+        return new Batch(size, times, new PackedColumns(columns));
     }
 
     private static void writeTexts(Batch.Texts texts, int size, ByteWriter out) {
@@ -94,8 +105,28 @@ public final class BatchCodec {
         out.varint(used).raw(frame, 0, used);
     }
 
-    private static long[] readNumbers(int count, ByteReader in, long least, long most) {
-        Packing packed = Packing.read(count, in);
+    private static Packed readIntegers(int size, ByteReader in, byte[] bytes) {
+        Packing values = Packing.read(size, in, bytes);
+        return new Packed(0, () -> new Batch.Integers(unpack(values, size, 0, Column.MAX_INTEGER)));
+    }
+
+    private static Packed readTexts(int size, ByteReader in, byte[] bytes) {
+        int entries = in.below(MAX_RECORDS + 1);
+        int[] offsets = unpackOffsets(Packing.read(entries, in, bytes), entries);
+        int length = offsets[entries];
+        Packing codes = Packing.read(size, in, bytes);
+        int frameLength = in.count();
+        int frame = in.skip(frameLength);
+        return new Packed(
+                length,
+                () -> new Batch.Texts(
+                        entries,
+                        decompress(bytes, frame, frameLength, length),
+                        offsets,
+                        unpackCodes(codes, size, entries)));
+    }
+
+    private static long[] unpack(Packing packed, int count, long least, long most) {
         long[] values = new long[count];
         for (int i = 0; i < count; i++) {
             values[i] = within(packed.get(i), least, most);
@@ -103,26 +134,27 @@ public final class BatchCodec {
         return values;
     }
 
-    private static Batch.Texts readTexts(int size, ByteReader in) {
-        int entries = in.below(MAX_RECORDS + 1);
-        Packing lengths = Packing.read(entries, in);
+    private static int[] unpackOffsets(Packing lengths, int entries) {
         int[] offsets = new int[entries + 1];
         for (int entry = 0, end = 0; entry < entries; entry++) {
             end += (int) within(lengths.get(entry), 0, MAX_TEXT_BYTES - end);
             offsets[entry + 1] = end;
         }
-        Packing packed = Packing.read(size, in);
+        return offsets;
+    }
+
+    private static int[] unpackCodes(Packing packed, int size, int entries) {
         int[] codes = new int[size];
         for (int record = 0; record < size; record++) {
             codes[record] = (int) within(packed.get(record), 0, entries - 1);
         }
-        return new Batch.Texts(entries, decompress(in.bytes(), offsets[entries]), offsets, codes);
+        return codes;
     }
 
-    private static byte[] decompress(byte[] frame, int length) {
+    private static byte[] decompress(byte[] bytes, int frame, int frameLength, int length) {
         byte[] text = new byte[length];
         try {
-            expect("length of text", length, Zstd.decompressByteArray(text, 0, length, frame, 0, frame.length));
+            expect("length of text", length, Zstd.decompressByteArray(text, 0, length, bytes, frame, frameLength));
         } catch (ZstdException e) {
             throw new CorruptException("a batch's text does not decompress: " + e.getMessage(), e);
         }

@@ -8,8 +8,16 @@ import java.util.function.Consumer;
 
 /** A growing buffer of varints and byte strings, which {@link ByteReader} reads back. */
 public final class ByteWriter {
-    private byte[] bytes = new byte[64];
+    private byte[] bytes;
     private int size;
+
+    public ByteWriter() {
+        this(64);
+    }
+
+    public ByteWriter(int expectedBytes) {
+        bytes = new byte[expectedBytes];
+    }
 
     public int size() {
         return size;

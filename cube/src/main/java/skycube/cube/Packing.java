@@ -23,12 +23,14 @@ final class Packing {
     private final int width;
     private final long mask;
     private final byte[] bits;
+    private final int from;
 
-    private Packing(long least, int width, byte[] bits) {
+    private Packing(long least, int width, byte[] bits, int from) {
         this.least = least;
         this.width = width;
         this.mask = width == 64 ? -1 : (1L << width) - 1;
         this.bits = bits;
+        this.from = from;
     }
 
     static void write(long[] values, int count, ByteWriter out) {
@@ -43,19 +45,23 @@ final class Packing {
         out.signed(least).oneByte(width).raw(pack(values, count, least, width), 0, byteCount(count, width));
     }
 
-    static Packing read(int count, ByteReader in) {
+    /** @param source what {@code in} reads, which is not copied unless it ends within a word of these numbers */
+    static Packing read(int count, ByteReader in, byte[] source) {
         long least = in.signed();
         int width = in.oneByte();
         if (width > MAX_UNALIGNED_WIDTH && width != 64) {
             throw new CorruptException("expected a width of up to 56 bits or of 64, found " + width);
         }
         int length = byteCount(count, width);
-        return new Packing(least, width, Arrays.copyOf(in.raw(length), length + Long.BYTES));
+        int from = in.skip(length);
+        return in.remaining() >= Long.BYTES
+                ? new Packing(least, width, source, from)
+                : new Packing(least, width, Arrays.copyOfRange(source, from, from + length + Long.BYTES), 0);
     }
 
     long get(int index) {
         long bit = (long) index * width;
-        return least + ((long) WORDS.get(bits, (int) (bit >>> 3)) >>> (bit & 7) & mask);
+        return least + ((long) WORDS.get(bits, from + (int) (bit >>> 3)) >>> (bit & 7) & mask);
     }
 
     private static byte[] pack(long[] values, int count, long least, int width) {

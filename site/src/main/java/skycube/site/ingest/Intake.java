@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.Batch;
 import skycube.cube.Schema;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
@@ -108,16 +107,9 @@ public final class Intake {
     private Parsed parse(InputStream lines, long nowMillis) throws IOException {
         NdjsonReader reader = Objects.requireNonNullElseGet(idleReaders.poll(), () -> new NdjsonReader(schema));
         Parsed parsed = reader.read(lines, nowMillis);
-        if (bytesOf(parsed.batch()) <= MAX_RETAINED_BYTES) {
+        if (parsed.batch().memoryBytes() <= MAX_RETAINED_BYTES) {
             idleReaders.offer(reader);
         }
         return parsed;
-    }
-
-    private static long bytesOf(Batch batch) {
-        long text = batch.columns().stream()
-                .mapToLong(column -> column instanceof Batch.Texts texts ? texts.bytes().length : 0)
-                .sum();
-        return text + (long) Long.BYTES * batch.size() * (1 + batch.columns().size());
     }
 }

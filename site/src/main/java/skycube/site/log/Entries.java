@@ -23,6 +23,7 @@ final class Entries {
     static final int PIECE_BYTES = Raft.MAX_ENTRY_BYTES - 64;
 
     private static final int VERSION = 1;
+    private static final int MAX_LENGTH_BYTES = 10;
 
     private final List<byte[]> pieces = new ArrayList<>();
     private long parcelId;
@@ -41,7 +42,8 @@ final class Entries {
     }
 
     static byte[] join(List<byte[]> items) {
-        var out = new ByteWriter();
+        var out = new ByteWriter(
+                items.stream().mapToInt(item -> item.length + MAX_LENGTH_BYTES).sum() + MAX_LENGTH_BYTES);
         return out.list(items, out::bytes).toArray();
     }
 

@@ -9,7 +9,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import skycube.cube.Batch;
 import skycube.cube.Booked;
 import skycube.cube.Demand;
 import skycube.cube.Partial;
@@ -105,7 +104,7 @@ public final class SiteCube implements Cube, SiteLog.Listener {
 
     @Override
     public void onBatch(Booked batch) {
-        inbox.put(() -> live.add(batch), memoryBytes(batch.batch()));
+        inbox.put(() -> live.add(batch), 256 + batch.batch().memoryBytes());
     }
 
     @Override
@@ -212,13 +211,5 @@ public final class SiteCube implements Cube, SiteLog.Listener {
     private BoundView bind(View view) {
         KeptViews.Kept known = kept.byView().get(view);
         return known != null ? known.bound() : BoundView.of(view, parts.place);
-    }
-
-    private static long memoryBytes(Batch batch) {
-        long bytes = 256 + 8L * batch.size() * (1 + batch.columns().size());
-        for (Batch.Values column : batch.columns()) {
-            bytes += column instanceof Batch.Texts texts ? texts.bytes().length : 0;
-        }
-        return bytes;
     }
 }

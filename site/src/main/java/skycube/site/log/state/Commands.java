@@ -57,6 +57,6 @@ public final class Commands {
         int rejectedCount = Outcomes.number(in);
         byte[] encoded = in.bytes();
         return new Command.Save(
-                new Submission(sender, BatchCodec.decode(schema, encoded), rejected, rejectedCount), encoded);
+                new Submission(sender, BatchCodec.decodeOnDemand(schema, encoded), rejected, rejectedCount), encoded);
     }
 }

@@ -1,0 +1,38 @@
+package skycube.cube;
+
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A decoded batch's columns, each unpacked when it is first asked for. Safe for any thread. */
+final class PackedColumns extends AbstractList<Batch.Values> {
+    /** @param textBytes the length of its entries once unpacked, or 0 for integers */
+    record Packed(int textBytes, Supplier<Batch.Values> unpack) {}
+
+    private final List<Supplier<Batch.Values>> columns = new ArrayList<>();
+    private long textBytes;
+
+    PackedColumns(List<Packed> packed) {
+        for (Packed column : packed) {
+            columns.add(column.unpack());
+            textBytes += column.textBytes();
+        }
+    }
+
+    long textBytes() {
+        return textBytes;
+    }
+
+    @Override
+    public synchronized Batch.Values get(int index) {
+        Batch.Values values = columns.get(index).get();
+        columns.set(index, () -> values);
+        return values;
+    }
+
+    @Override
+    public int size() {
+        return columns.size();
+    }
+}
