@@ -8,20 +8,35 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's queue of commands, merged into few entries. Its users bound what they put in. */
 final class Proposer {
-    /** Entries are this far apart unless they are full: see {@code journal/site-log.md} for the trade-off. */
+    /** Entries are at least this far apart unless they are full: see {@code journal/site-log.md} for the trade-off. */
     static final long PACE_MILLIS = Long.getLong("skycube.log.paceMillis", 40);
 
-    private static final int FULL_BYTES = 512 << 10;
+    /**
+     * The more commands shared the last entry, the longer the wait for the next: a lone producer would only be slowed by
+     * it, while many save the most. The longest still leaves slack to one that sends ten batches a second.
+     */
+    private static final long PACE_MILLIS_PER_COMMAND = PACE_MILLIS / 2;
 
-    private record Proposal(byte[] command, CompletableFuture<byte[]> outcome) {}
+    private static final long MAX_PACE_MILLIS = PACE_MILLIS * 7 / 4;
+
+    /** What a command adds to a parcel besides its bytes, at most. */
+    private static final int FRAMING_BYTES = 8;
+
+    private record Proposal(byte[] command, CompletableFuture<byte[]> outcome) {
+        int bytes() {
+            return command.length + FRAMING_BYTES;
+        }
+    }
 
     private final LinkedBlockingQueue<Proposal> queue = new LinkedBlockingQueue<>();
     private final Function<byte[], CompletableFuture<byte[]>> raft;
     private long parcelId = new SecureRandom().nextLong();
     private long dueNanos = System.nanoTime();
+    private @Nullable Proposal leftOver;
 
     Proposer(Function<byte[], CompletableFuture<byte[]>> raft) {
         this.raft = raft;
@@ -37,7 +52,8 @@ final class Proposer {
     /** Waits for commands, and proposes one parcel. One thread calls it. */
     void turn() throws InterruptedException {
         List<Proposal> parcel = gather();
-        dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PACE_MILLIS);
+        long paceMillis = Math.clamp(parcel.size() * PACE_MILLIS_PER_COMMAND, PACE_MILLIS, MAX_PACE_MILLIS);
+        dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(paceMillis);
         List<byte[]> entries =
                 Entries.pack(++parcelId, parcel.stream().map(Proposal::command).toList());
         List<CompletableFuture<byte[]>> replies = entries.stream().map(raft).toList();
@@ -54,15 +70,17 @@ final class Proposer {
         });
     }
 
+    /** A parcel ends before it would need a second entry, unless one command alone does. */
     private List<Proposal> gather() throws InterruptedException {
         var parcel = new ArrayList<Proposal>();
         int bytes = 0;
-        Proposal next = queue.take();
-        while (next != null) {
+        Proposal next = leftOver != null ? leftOver : queue.take();
+        while (next != null && (parcel.isEmpty() || bytes + next.bytes() <= Entries.PIECE_BYTES)) {
             parcel.add(next);
-            bytes += next.command().length;
-            next = bytes >= FULL_BYTES ? null : queue.poll(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            bytes += next.bytes();
+            next = bytes > Entries.PIECE_BYTES ? null : queue.poll(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
+        leftOver = next;
         return parcel;
     }
 }
