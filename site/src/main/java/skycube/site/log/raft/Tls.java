@@ -15,12 +15,19 @@ import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSsl;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 
 /** Mutual TLS 1.3 between a site's nodes. Certificates name nodes, so the address that was dialled is not checked. */
 public final class Tls {
     private static final String PROTOCOL = "TLSv1.3";
+
+    /** Netty's BoringSSL is fast from the first byte, where the JDK's ciphers are slow until they have been compiled. */
+    private static final SslProvider PROVIDER = OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+
+    /** A fixed window, since gRPC would otherwise measure the link with a ping after every message. */
+    private static final int WINDOW_BYTES = 4 << 20;
 
     /** gRPC logs through java.util.logging, which forgets the level of a logger that nobody holds. */
     private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
@@ -37,13 +44,14 @@ public final class Tls {
     /** It connects when it is first used. */
     public ManagedChannel channel(String host, int port) {
         try {
-            var context = GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.JDK)
+            var context = GrpcSslContexts.configure(SslContextBuilder.forClient(), PROVIDER)
                     .protocols(PROTOCOL)
                     .keyManager(keys)
                     .trustManager(trust);
             return NettyChannelBuilder.forAddress(host, port)
                     .proxyDetector(_ -> null)
                     .sslContext(context.build())
+                    .flowControlWindow(WINDOW_BYTES)
                     .disableRetry()
                     .directExecutor()
                     .build();
@@ -57,7 +65,7 @@ public final class Tls {
                 .setKeyManager(keys)
                 .setTrustManager(trust)
                 .setMutualTls(true)
-                .setSslProvider(SslProvider.JDK)
+                .setSslProvider(PROVIDER)
                 .setProtocols(PROTOCOL)
                 .build();
     }
