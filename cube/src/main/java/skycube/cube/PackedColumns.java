@@ -5,9 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** A decoded batch's columns, each unpacked when it is first asked for. Safe for any thread. */
+/** A batch's columns, each unpacked or joined when it is first asked for. Safe for any thread. */
 final class PackedColumns extends AbstractList<Batch.Values> {
-    /** @param textBytes the length of its entries once unpacked, or 0 for integers */
+    /** @param textBytes the length of its entries once unpacked, or 0 for integers and where it is not known */
     record Packed(int textBytes, Supplier<Batch.Values> unpack) {}
 
     private final List<Supplier<Batch.Values>> columns = new ArrayList<>();

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Batch;
 import skycube.cube.Booked;
+import skycube.cube.Gathering;
 import skycube.cube.Column;
 import skycube.cube.Filter;
 import skycube.cube.Keys;
@@ -17,10 +19,16 @@ import skycube.cube.View;
 /**
  * Totals batches for a fixed list of views, slice by slice. It allocates nothing for a record but room in a tally. Only
  * one thread at a time may use it.
+ *
+ * <p>Batches wait, and are totalled several as one. A view's table has left the cache by the next batch, and the more
+ * records are taken together, the more of them share one test of a text and one lookup of a group.
  */
 public final class Aggregator {
     /** Every time that a record can have. */
     public static final Span ALL_TIME = new Span(0, Span.sliceOf(Long.MAX_VALUE / 2));
+
+    private static final int GATHERED_RECORDS = Integer.getInteger("gather", 32_000);
+    private static final long GATHERED_BYTES = 128L * GATHERED_RECORDS;
 
     /** @param byView by the view's place in the list; null where it has no record */
     public record Tallies(long slice, @Nullable Tally[] byView) {}
@@ -28,6 +36,7 @@ public final class Aggregator {
     /** Views with one filter and the same group columns. They have the same groups, so they share the lookups. */
     private record Family(Filter filter, CodedColumn[] keys, int[] views) {}
 
+    private final Gathering gathering = new Gathering();
     private final Columns columns = new Columns();
     private final Grouper grouper = new Grouper();
     private final Selection left = new Selection();
@@ -38,7 +47,7 @@ public final class Aggregator {
     private final Router router;
     private final CompiledView[] views;
     private final long sliceMillis;
-    private long[] times = {};
+    private Span gatheredSpan = ALL_TIME;
     private long memoryBytes;
 
     /**
@@ -55,35 +64,27 @@ public final class Aggregator {
                 .toArray(CompiledView[]::new);
     }
 
-    /** What the tallies hold. */
+    /** What the tallies and the waiting batches hold. */
     public long memoryBytes() {
-        return memoryBytes;
+        return memoryBytes + gathering.memoryBytes();
     }
 
     /** The starts of the slices that have had records since they were last drained. */
     public List<Long> slices() {
-        return List.copyOf(slices.keySet());
+totalGathered();
+return List.copyOf(slices.keySet());
     }
 
     /** Adds those of the batch's records that are booked in the span. */
     public void add(Booked booked, Span span) {
-        book(booked);
-        left.keepBetween(times, span.start(), span.end() - 1);
-        if (left.size > 0) {
-            columns.turnTo(booked.batch());
-            router.prepare();
-        }
-        while (left.size > 0) {
-            long slice = times[left.records[0]] / sliceMillis * sliceMillis;
-            inSlice.copyOf(left).keepBetween(times, slice, slice + sliceMillis - 1);
-            left.remove(inSlice);
-            Tallies tallies = slices.computeIfAbsent(slice, _ -> new Tallies(slice, new Tally[views.length]));
-            router.route(inSlice, (family, selection) -> add(families.get(family), selection, tallies.byView));
-        }
-    }
+if (!span.equals(gatheredSpan)) { totalGathered(); gatheredSpan = span; }
+gathering.add(booked);
+if (gathering.size() >= GATHERED_RECORDS || gathering.memoryBytes() >= GATHERED_BYTES) { totalGathered(); }
+}
 
     /** Gives up the slices that start before that time and have had records since they were last drained, in order. */
     public List<Tallies> drainBefore(long millis) {
+totalGathered();
         SortedMap<Long, Tallies> early = slices.headMap(millis);
         List<Tallies> drained = List.copyOf(early.values());
         early.clear();
@@ -99,13 +100,23 @@ public final class Aggregator {
         return drainBefore(Long.MAX_VALUE);
     }
 
-    private void book(Booked booked) {
-        int size = booked.batch().size();
-        times = times.length >= size ? times : new long[size];
-        for (int record = 0; record < size; record++) {
-            times[record] = booked.time(record);
+private void totalGathered() { if (gathering.size() > 0) { total(gathering.take(), gatheredSpan); } }
+
+private void total(Batch batch, Span span) {
+        long[] times = batch.times();
+left.selectAll(batch.size());
+        left.keepBetween(times, span.start(), span.end() - 1);
+        if (left.size > 0) {
+            columns.turnTo(batch);
+            router.prepare();
         }
-        left.selectAll(size);
+        while (left.size > 0) {
+            long slice = times[left.records[0]] / sliceMillis * sliceMillis;
+            inSlice.copyOf(left).keepBetween(times, slice, slice + sliceMillis - 1);
+            left.remove(inSlice);
+            Tallies tallies = slices.computeIfAbsent(slice, _ -> new Tallies(slice, new Tally[views.length]));
+            router.route(inSlice, (family, selection) -> add(families.get(family), selection, tallies.byView));
+        }
     }
 
     private void add(Family family, Selection selection, @Nullable Tally[] tallies) {

@@ -1,0 +1,100 @@
+package skycube.cube;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import skycube.cube.PackedColumns.Packed;
+
+/** Collects batches of one schema and joins them into one. For one thread at a time. */
+public final class Gathering {
+    /** The objects around a batch's arrays, which are most of a small one. */
+    private static final long BATCH_OVERHEAD_BYTES = 512;
+
+    private final Map<Integer, TextDictionary> dictionaries = new HashMap<>();
+    private final List<Booked> batches = new ArrayList<>();
+    private int size;
+    private long memoryBytes;
+
+    /** In records. */
+    public int size() {
+        return size;
+    }
+
+    public long memoryBytes() {
+        return memoryBytes;
+    }
+
+    public void add(Booked booked) {
+        if (booked.batch().size() > 0) {
+            batches.add(booked);
+            size += booked.batch().size();
+            memoryBytes += BATCH_OVERHEAD_BYTES + booked.batch().memoryBytes();
+        }
+    }
+
+    /**
+     * Gives up the records, of which there must be some, in their order and with the times at which they are booked. A
+     * column is joined only when it is asked for, which is a use of this gathering too.
+     */
+    public Batch take() {
+        List<Batch> parts = batches.stream().map(Booked::batch).toList();
+        var joined = new Batch(size, bookedTimes(), parts.size() == 1 ? parts.getFirst().columns() : join(parts, size));
+        batches.clear();
+        size = 0;
+        memoryBytes = 0;
+        return joined;
+    }
+
+    private long[] bookedTimes() {
+        long[] times = new long[size];
+        int at = 0;
+        for (Booked booked : batches) {
+            for (int record = 0; record < booked.batch().size(); record++) {
+                times[at++] = booked.time(record);
+            }
+        }
+        return times;
+    }
+
+    private List<Batch.Values> join(List<Batch> parts, int records) {
+        return new PackedColumns(IntStream.range(0, parts.getFirst().columns().size())
+                .mapToObj(column -> new Packed(0, () -> switch (parts.getFirst().columns().get(column)) {
+                    case Batch.Integers _ -> joinIntegers(parts, column, new long[records]);
+                    case Batch.Texts _ -> joinTexts(parts, column, new int[records]);
+                }))
+                .toList());
+    }
+
+    private static Batch.Values joinIntegers(List<Batch> parts, int column, long[] values) {
+        int at = 0;
+        for (Batch part : parts) {
+            System.arraycopy(((Batch.Integers) part.columns().get(column)).values(), 0, values, at, part.size());
+            at += part.size();
+        }
+        return new Batch.Integers(values);
+    }
+
+    private Batch.Values joinTexts(List<Batch> parts, int column, int[] codes) {
+        TextDictionary dictionary = dictionaries.computeIfAbsent(column, _ -> new TextDictionary());
+        dictionary.clear();
+        int at = 0;
+        for (Batch part : parts) {
+            var texts = (Batch.Texts) part.columns().get(column);
+            int[] renumbered = renumber(texts, dictionary);
+            for (int record = 0; record < part.size(); record++) {
+                codes[at++] = renumbered[texts.codes()[record]];
+            }
+        }
+        return dictionary.toTexts(codes);
+    }
+
+    private static int[] renumber(Batch.Texts texts, TextDictionary dictionary) {
+        int[] entries = new int[texts.entries()];
+        for (int entry = 0; entry < entries.length; entry++) {
+            entries[entry] = dictionary.entryOf(texts.bytes(), texts.offsets()[entry], texts.offsets()[entry + 1]);
+        }
+        return entries;
+    }
+}
