@@ -40,7 +40,8 @@ public final class Gathering {
      */
     public Batch take() {
         List<Batch> parts = batches.stream().map(Booked::batch).toList();
-        var joined = new Batch(size, bookedTimes(), parts.size() == 1 ? parts.getFirst().columns() : join(parts, size));
+        var joined = new Batch(
+                size, bookedTimes(), parts.size() == 1 ? parts.getFirst().columns() : join(parts, size));
         batches.clear();
         size = 0;
         memoryBytes = 0;
@@ -60,10 +61,11 @@ public final class Gathering {
 
     private List<Batch.Values> join(List<Batch> parts, int records) {
         return new PackedColumns(IntStream.range(0, parts.getFirst().columns().size())
-                .mapToObj(column -> new Packed(0, () -> switch (parts.getFirst().columns().get(column)) {
-                    case Batch.Integers _ -> joinIntegers(parts, column, new long[records]);
-                    case Batch.Texts _ -> joinTexts(parts, column, new int[records]);
-                }))
+                .mapToObj(column ->
+                        new Packed(0, () -> switch (parts.getFirst().columns().get(column)) {
+                            case Batch.Integers _ -> joinIntegers(parts, column, new long[records]);
+                            case Batch.Texts _ -> joinTexts(parts, column, new int[records]);
+                        }))
                 .toList());
     }
 

@@ -9,9 +9,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.Booked;
-import skycube.cube.Gathering;
 import skycube.cube.Column;
 import skycube.cube.Filter;
+import skycube.cube.Gathering;
 import skycube.cube.Keys;
 import skycube.cube.Span;
 import skycube.cube.View;
@@ -27,8 +27,8 @@ public final class Aggregator {
     /** Every time that a record can have. */
     public static final Span ALL_TIME = new Span(0, Span.sliceOf(Long.MAX_VALUE / 2));
 
-    private static final int GATHERED_RECORDS = Integer.getInteger("gather", 32_000);
-    private static final long GATHERED_BYTES = 128L * GATHERED_RECORDS;
+    /** About 100,000 usual records. More would gain little, and make a drain wait longer. */
+    public static final long MAX_GATHERED_BYTES = 8 << 20;
 
     /** @param byView by the view's place in the list; null where it has no record */
     public record Tallies(long slice, @Nullable Tally[] byView) {}
@@ -47,14 +47,21 @@ public final class Aggregator {
     private final Router router;
     private final CompiledView[] views;
     private final long sliceMillis;
+    private final long gatheredBytes;
     private Span gatheredSpan = ALL_TIME;
     private long memoryBytes;
+
+    public Aggregator(List<View> views, long sliceMillis) {
+        this(views, sliceMillis, MAX_GATHERED_BYTES);
+    }
 
     /**
      * @param views bound by {@link Binding}
      * @param sliceMillis how much time shares a tally: a slice or a multiple of it
+     * @param gatheredBytes how much of the batches may wait; totalling them takes about as much again
      */
-    public Aggregator(List<View> views, long sliceMillis) {
+    public Aggregator(List<View> views, long sliceMillis, long gatheredBytes) {
+        this.gatheredBytes = gatheredBytes;
         this.sliceMillis = sliceMillis;
         var conditions = new Conditions(columns);
         this.families = families(views);
@@ -71,20 +78,25 @@ public final class Aggregator {
 
     /** The starts of the slices that have had records since they were last drained. */
     public List<Long> slices() {
-totalGathered();
-return List.copyOf(slices.keySet());
+        totalGathered();
+        return List.copyOf(slices.keySet());
     }
 
     /** Adds those of the batch's records that are booked in the span. */
     public void add(Booked booked, Span span) {
-if (!span.equals(gatheredSpan)) { totalGathered(); gatheredSpan = span; }
-gathering.add(booked);
-if (gathering.size() >= GATHERED_RECORDS || gathering.memoryBytes() >= GATHERED_BYTES) { totalGathered(); }
-}
+        if (!span.equals(gatheredSpan)) {
+            totalGathered();
+            gatheredSpan = span;
+        }
+        gathering.add(booked);
+        if (gathering.memoryBytes() >= gatheredBytes) {
+            totalGathered();
+        }
+    }
 
     /** Gives up the slices that start before that time and have had records since they were last drained, in order. */
     public List<Tallies> drainBefore(long millis) {
-totalGathered();
+        totalGathered();
         SortedMap<Long, Tallies> early = slices.headMap(millis);
         List<Tallies> drained = List.copyOf(early.values());
         early.clear();
@@ -100,11 +112,15 @@ totalGathered();
         return drainBefore(Long.MAX_VALUE);
     }
 
-private void totalGathered() { if (gathering.size() > 0) { total(gathering.take(), gatheredSpan); } }
+    private void totalGathered() {
+        if (gathering.size() > 0) {
+            total(gathering.take(), gatheredSpan);
+        }
+    }
 
-private void total(Batch batch, Span span) {
+    private void total(Batch batch, Span span) {
         long[] times = batch.times();
-left.selectAll(batch.size());
+        left.selectAll(batch.size());
         left.keepBetween(times, span.start(), span.end() - 1);
         if (left.size > 0) {
             columns.turnTo(batch);

@@ -1,6 +1,7 @@
 package skycube.site.views;
 
 import java.time.Duration;
+import skycube.cube.aggregate.Aggregator;
 
 /**
  * What a cube may use.
@@ -39,6 +40,11 @@ public record CubeSettings(long memoryBytes, int threads, Duration rollUpDelay, 
     /** For batches that wait their turn. Beyond it, the log's thread has to help. */
     long queueBytes() {
         return memoryBytes / 8;
+    }
+
+    /** For batches that wait to be totalled together, live or in one scan. */
+    long gatheredBytes() {
+        return Math.min(Aggregator.MAX_GATHERED_BYTES, memoryBytes / 64);
     }
 
     /** For the tallies of the newest records. Beyond it, they are coded early. */

@@ -165,7 +165,8 @@ final class LiveTotals {
         feeds = wanted.stream()
                 .map(view -> ready.getOrDefault(view.id(), new Feed(serials.getAsLong(), view, sealedBefore)))
                 .toList();
-        aggregator = new Aggregator(wanted.stream().map(BoundView::view).toList(), Span.SLICE_MILLIS);
+        aggregator = new Aggregator(
+                wanted.stream().map(BoundView::view).toList(), Span.SLICE_MILLIS, settings.gatheredBytes());
         Predicate<Feed> isOld = feed -> ready.containsKey(feed.view().id());
         List<Feed> fresh = feeds.stream().filter(isOld.negate()).toList();
         ready = byView(feeds.stream().filter(isOld));

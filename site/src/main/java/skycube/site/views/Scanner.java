@@ -25,11 +25,13 @@ final class Scanner {
 
     private final Supplier<Records> records;
     private final long scratchBytes;
+    private final long gatheredBytes;
     private final LongAdder scannedMillis = new LongAdder();
 
     Scanner(Supplier<Records> records, CubeSettings settings) {
         this.records = records;
         this.scratchBytes = settings.scratchBytes();
+        this.gatheredBytes = settings.gatheredBytes();
     }
 
     long scannedMillis() {
@@ -38,7 +40,8 @@ final class Scanner {
 
     /** @throws ExpiredException if records may have been missing, in which case what was handed over is worthless */
     void tallies(Scan scan, List<BoundView> views, Consumer<Tallies> reader) {
-        var aggregator = new Aggregator(views.stream().map(BoundView::view).toList(), Grain.MINUTE.millis);
+        var aggregator =
+                new Aggregator(views.stream().map(BoundView::view).toList(), Grain.MINUTE.millis, gatheredBytes);
         requireKept(scan.span);
         records.get().scan(scan.span, scan.throughPosition, batch -> {
             requireWanted(scan.isAbandoned);
