@@ -74,6 +74,15 @@ public final class LinkBudget implements LinkControl {
         }
     }
 
+    @Override
+    public void onDeliveredLate(Flight flight, Now now) {
+        if (now.since(flight.sentAt()) <= roundTripMillis + QUEUE_MILLIS) {
+            onDelivered(flight, now);
+        } else {
+            inFlight -= flight.bytes();
+        }
+    }
+
     /**
      * The oldest message on a live connection is still not acknowledged. A hub that paused for this long would have
      * been hung up on, so the link is slow, and waiting for the proof would queue a minute of frames behind it.

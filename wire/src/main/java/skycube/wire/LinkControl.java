@@ -20,6 +20,11 @@ public interface LinkControl {
 
     void onDelivered(Flight flight, Now now);
 
+    /** As {@link #onDelivered}, but the far end kept it waiting, so the link is at least as fast as it seems. */
+    default void onDeliveredLate(Flight flight, Now now) {
+        onDelivered(flight, now);
+    }
+
     /** Is told again and again of the oldest message on each live connection. */
     void onWaiting(Flight flight, Now now);
 

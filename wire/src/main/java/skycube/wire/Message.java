@@ -58,8 +58,13 @@ public sealed interface Message {
      * The hub has all frames before {@code next} on its disk.
      *
      * @param gap whether it has since been sent a later one, so that some were lost on the way
+     * @param busy whether the frame had to wait at the hub, so that its delay says little about the link
      */
-    record Ack(Chain chain, long next, boolean gap) implements ToSite {}
+    record Ack(Chain chain, long next, boolean gap, boolean busy) implements ToSite {
+        public Ack(Chain chain, long next, boolean gap) {
+            this(chain, next, gap, false);
+        }
+    }
 
     /** The hub cannot follow that chain, and needs a new one. */
     record Lost(Chain chain) implements ToSite {}

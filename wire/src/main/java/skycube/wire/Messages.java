@@ -52,8 +52,8 @@ public final class Messages {
             case Stored(long messages) -> out.oneByte(3).varint(messages);
             case Facts facts -> write(facts, begin(4, facts.chain(), out));
             case Gone(long view, Span window) -> write(view, window, out.oneByte(5));
-            case Ack(Chain chain, long next, boolean gap) ->
-                begin(6, chain, out).varint(next).flag(gap);
+            case Ack(Chain chain, long next, boolean gap, boolean busy) ->
+                begin(6, chain, out).varint(next).flag(gap).flag(busy);
             case Lost(Chain chain) -> begin(7, chain, out);
             case Orders orders -> pack(begin(8, orders.chain(), out), body -> OrderFormat.write(orders, body));
             case Outlook(boolean relays, long neededFrom) ->
@@ -76,7 +76,7 @@ public final class Messages {
             case 3 -> new Stored(in.varint());
             case 4 -> readFacts(in);
             case 5 -> new Gone(in.fixed(), Plain.readSpan(in));
-            case 6 -> new Ack(Chain.read(in), in.varint(), in.flag());
+            case 6 -> new Ack(Chain.read(in), in.varint(), in.flag(), in.flag());
             case 7 -> new Lost(Chain.read(in));
             case 8 -> OrderFormat.read(Chain.read(in), unpack(in));
             case 9 -> new Outlook(in.flag(), in.signed());

@@ -3,7 +3,6 @@ package skycube.hub.answers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -161,7 +160,7 @@ public final class Answers implements Links.Listener {
                             + definition.windows().slide() + " ms"));
         }
         Question question = query.topic().questions().get(window);
-        Optional<Hub.Lookup> known = question != null ? Optional.empty() : lookUp(query, window, revision);
+        Optional<Hub.Lookup> known = question != null ? Optional.empty() : lookUp(query, window, revision, now.wall());
         return known.map(CompletableFuture::completedFuture)
                 .orElseGet(() -> requireNonNull(query.open(window)).read(revision, now));
     }
@@ -188,7 +187,7 @@ public final class Answers implements Links.Listener {
     }
 
     /** For a window that is no question: empty if it should be one. */
-    private Optional<Hub.Lookup> lookUp(Query query, Span window, @Nullable Revision after) {
+    private Optional<Hub.Lookup> lookUp(Query query, Span window, @Nullable Revision after, long wall) {
         if (window.end() <= time - parts.finalsMillis()) {
             return Optional.of(new Hub.Expired("final answers are kept for " + parts.finalsMillis() + " ms"));
         }
@@ -198,7 +197,7 @@ public final class Answers implements Links.Listener {
                 .or(() -> {
                     if (window.start() > time) {
                         return Optional.of(
-                                after == null
+                                after == null && window.start() > wall
                                         ? new Hub.NotFound("that window has not begun")
                                         : new Hub.NotYet("that window has not begun here"));
                     }
@@ -240,10 +239,7 @@ public final class Answers implements Links.Listener {
             }
             chaser.chase(topic, time, now);
         }
-        // Live windows go first, whatever the backlog.
-        due.sort(Comparator.comparingLong(
-                question -> -Math.min(time, question.window().end())));
-        evaluator.evaluate(due, now);
+        evaluator.evaluate(due, time, now);
     }
 
     /** An open window that nobody reads is still evaluated if the sites withhold from it or could, to steer them. */

@@ -89,7 +89,9 @@ final class Evaluation {
                 .filter(Objects::nonNull)
                 .toList();
         cells = keys.size() * (rollups.isPresent() ? 4L : 2L)
-                + sheets.stream().mapToLong(Sheet::cells).sum() / 4;
+                + sheets.stream()
+                        .mapToLong(sheet -> sheet.cells() / (sheet.caps() == null ? 4 : 1))
+                        .sum();
         pressed = roll.witnesses.stream().anyMatch(Witness::isPressed);
     }
 

@@ -3,10 +3,13 @@ package skycube.hub.answers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.Answer;
@@ -23,6 +26,14 @@ final class Evaluator {
     /** Gathering holds up the hub's thread, and each result holds memory until it is taken. */
     private static final int EVALUATIONS_AT_ONCE = 256;
 
+    private static final long YIELD_MILLIS = 1_000;
+    /** A window counts as live until this long after its end. The others have a smaller share of each turn. */
+    private static final long LIVE_MILLIS = 15_000;
+
+    private static final long LIVE_WORK_MILLIS = 300;
+    private static final long OLD_WORK_MILLIS = 100;
+    private static final long CHEAP_MILLIS = 3;
+
     private final Layout layout;
     private final Ledger ledger;
     private final Links links;
@@ -30,6 +41,7 @@ final class Evaluator {
     private final Finals finals;
     private Map<String, WriteOff> writeOffs = Map.of();
     private int evaluating;
+    private long beganAt = Now.LONG_AGO;
 
     Evaluator(Layout layout, Ledger ledger, Links links, Crew crew, Finals finals) {
         this.layout = layout;
@@ -46,10 +58,40 @@ final class Evaluator {
         return isNews;
     }
 
-    /** Begins on as many as there is room for, from the first. The rest stay due. */
-    void evaluate(List<Question> due, Now now) {
+    /** Begins on as many as there is time for. The rest stay due. */
+    void evaluate(List<Question> due, long time, Now now) {
+        // Frames that are waiting would make these answers stale at once, and their sites are waiting for the hub.
+        if (due.isEmpty() || (links.hasFrames() && now.since(beganAt) < YIELD_MILLIS)) {
+            return;
+        }
+        beganAt = now.elapsed();
+        List<Question> chosen = Stream.concat(
+                        share(due, question -> question.window().end() > time - LIVE_MILLIS, LIVE_WORK_MILLIS),
+                        share(due, question -> question.window().end() <= time - LIVE_MILLIS, OLD_WORK_MILLIS))
+                .limit(EVALUATIONS_AT_ONCE - evaluating)
+                .toList();
+        begin(chosen, now);
+    }
+
+    /** Those that have waited longest, up to that much work. Cheap ones hardly count, so costly ones do not hold them up. */
+    private static Stream<Question> share(List<Question> due, Predicate<Question> kind, long workMillis) {
+        var chosen = new ArrayList<Question>();
+        long left = workMillis;
+        for (Question question : due.stream()
+                .filter(kind)
+                .sorted(Comparator.comparingLong(Question::evaluatedAt))
+                .toList()) {
+            if (left > 0 || question.workMillis() <= CHEAP_MILLIS) {
+                chosen.add(question);
+                left -= question.workMillis() <= CHEAP_MILLIS ? 0 : question.workMillis();
+            }
+        }
+        return chosen.stream();
+    }
+
+    private void begin(List<Question> questions, Now now) {
         var gatherings = new ArrayList<Supplier<Evaluation>>();
-        for (Question question : due.subList(0, Math.min(due.size(), EVALUATIONS_AT_ONCE - evaluating))) {
+        for (Question question : questions) {
             Board found = ledger.board(question.board());
             Board board = found != null && found.shape().equals(question.topic().shape()) ? found : null;
             Evaluation.Roll roll = callRoll(question, board, now);

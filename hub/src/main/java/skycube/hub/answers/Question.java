@@ -77,6 +77,8 @@ final class Question {
     private long restsUntil = Now.LONG_AGO;
     private long sharpensUntil = Now.LONG_AGO;
     private long copyAt = Now.LONG_AGO;
+    private long workMillis;
+    private long evaluatedAt = Now.LONG_AGO;
     private int copies;
     private int denials;
     private boolean writtenOff;
@@ -134,6 +136,15 @@ final class Question {
         return !evaluating && ((stale && now.elapsed() >= restsUntil) || (trickled && now.elapsed() >= tricklesUntil));
     }
 
+    /** What its last evaluation took, roughly. */
+    long workMillis() {
+        return workMillis;
+    }
+
+    long evaluatedAt() {
+        return evaluatedAt;
+    }
+
     boolean hasReaders() {
         return !readers.isEmpty();
     }
@@ -151,6 +162,8 @@ final class Question {
     /** @param workMillis about how long it took */
     void onEvaluated(Shown result, Blur blur, long workMillis, Now now) {
         evaluating = false;
+        this.workMillis = workMillis;
+        evaluatedAt = now.elapsed();
         restsUntil = now.elapsed() + Math.clamp(REST_FACTOR * workMillis, LEAST_GAP_MILLIS, LONGEST_GAP_MILLIS);
         tricklesUntil = now.elapsed() + Math.clamp(TRICKLE_FACTOR * workMillis, LEAST_GAP_MILLIS, FORGET_MILLIS / 2);
         heldSince = held == null ? now.elapsed() : heldSince;

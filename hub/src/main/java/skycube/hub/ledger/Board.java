@@ -56,6 +56,12 @@ public final class Board {
         return sheets.get(site);
     }
 
+    boolean isPressed() {
+        return sheets.values().stream()
+                .map(Sheet::withheld)
+                .anyMatch(withheld -> withheld != null && withheld.pressed());
+    }
+
     boolean withholds() {
         return sheets.values().stream().anyMatch(sheet -> sheet.caps() != null);
     }

@@ -122,7 +122,7 @@ public final class Ledger {
                 .forEach(changes::addAll);
         store.write(changes);
         store.sync();
-        return news;
+        return news.stream().map(this::inLightOfOthers).toList();
     }
 
     /**
@@ -149,6 +149,16 @@ public final class Ledger {
         if (!changes.isEmpty()) {
             store.write(changes);
         }
+    }
+
+    /** That one site has finished a window changes little while another is still pressed for room. */
+    private News inLightOfOthers(News news) {
+        boolean unfinished = news.unfinished()
+                || (!news.named().isEmpty()
+                        && news.named().stream()
+                                .map(window -> shelf.find(new BoardId(news.view(), window)))
+                                .allMatch(board -> board != null && board.isPressed()));
+        return new News(news.site(), news.view(), news.named(), unfinished, news.grownFrom());
     }
 
     private void prune(long view, long neededFrom, List<Store.Change> changes) {

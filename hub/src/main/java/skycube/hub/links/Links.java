@@ -52,6 +52,11 @@ public final class Links {
     /** So that a burst of frames does not keep the hub from its readers. */
     private static final int FRAMES_AT_ONCE = 16;
 
+    /** With more sites' frames than this at once, those that come in the next while wait for them and their answers. */
+    private static final int CROWD = 4;
+
+    private static final long CROWD_MILLIS = 2_500;
+
     /** What the rest of the hub hears from the links. */
     public interface Listener {
         void onGone(String site, BoardId board);
@@ -87,6 +92,7 @@ public final class Links {
     private final Map<Connection, Caller> callers = new LinkedHashMap<>();
 
     private final Deque<SiteLine> withFrames = new ArrayDeque<>();
+    private long crowdedAt = Now.LONG_AGO;
 
     public Links(Hub.Parts parts, Ledger ledger, Crew crew, Now now) {
         this.parts = parts;
@@ -166,11 +172,18 @@ public final class Links {
         List<SiteLine> turn = Stream.generate(withFrames::poll)
                 .limit(Math.min(FRAMES_AT_ONCE, withFrames.size()))
                 .toList();
-        List<Ledger.Arrival> arrivals = crew.map(turn, line -> line.decode(now)).stream()
+        crowdedAt = turn.size() > CROWD ? now.elapsed() : crowdedAt;
+        boolean isBusy = now.since(crowdedAt) < CROWD_MILLIS;
+        List<Ledger.Arrival> arrivals = crew.map(turn, line -> line.decode(isBusy, now)).stream()
                 .flatMap(Optional::stream)
                 .toList();
         turn.stream().filter(SiteLine::hasFrames).forEach(withFrames::add);
         return arrivals.isEmpty() ? List.of() : ledger.commit(arrivals);
+    }
+
+    /** Whether frames are still waiting their turn. */
+    public boolean hasFrames() {
+        return !withFrames.isEmpty();
     }
 
     /** What the other ends have sent that has not been confirmed to them as stored. */

@@ -174,7 +174,7 @@ public final class SiteLine {
     }
 
     /** Decodes the next frame. Different sites' lines may do so at the same time. */
-    Optional<Ledger.Arrival> decode(Now now) {
+    Optional<Ledger.Arrival> decode(boolean isBusy, Now now) {
         Facts facts = inbox.remove();
         try {
             Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()));
@@ -182,7 +182,7 @@ public final class SiteLine {
             progress = facts.progress();
             backlog.onFrame(progress, facts.frame().length, now);
             appliedAt = now.elapsed();
-            replies.add(new Ack(chain, ++applied, false));
+            replies.add(new Ack(chain, ++applied, false, isBusy));
             return Optional.of(new Ledger.Arrival(site.name(), chain, facts.number(), progress, frame));
         } catch (CorruptException e) {
             LOG.warn(

@@ -18,6 +18,9 @@ import skycube.wire.Session;
 final class HubLine {
     private static final long PULSE_MILLIS = 5_500;
 
+    /** All sites' frames reach a hub together. Only a longer wait than that explains means that less should be sent. */
+    private static final long BUSY_MILLIS = 3_000;
+
     private record Sent(Chain chain, long number, LinkControl.Flight flight) {}
 
     private final String hub;
@@ -91,13 +94,18 @@ final class HubLine {
     }
 
     /** The hub has answered for that chain's frames before {@code next}, and so for all that were sent before them. */
-    void onDelivered(Chain chain, long next, Now now) {
+    void onDelivered(Chain chain, long next, boolean wasBusy, Now now) {
         for (Sent sent = inFlight.peek(); sent != null; sent = inFlight.peek()) {
             int age = sent.chain().compareTo(chain);
             if (age > 0 || (age == 0 && sent.number() >= next)) {
                 return;
             }
-            budget.onDelivered(inFlight.remove().flight(), now);
+            LinkControl.Flight flight = inFlight.remove().flight();
+            if (wasBusy && now.since(flight.sentAt()) < BUSY_MILLIS) {
+                budget.onDeliveredLate(flight, now);
+            } else {
+                budget.onDelivered(flight, now);
+            }
         }
     }
 
