@@ -70,8 +70,8 @@ link's rate. It was wrong both ways:
   and a minute's average is nothing after an outage.
 - After a flood it said 3,203 kB when nothing was left, since the flood had raised the average.
 
-`Backlog` now prices each unsent window at what that view's past windows have cost, divides by the share of the link that
-backfill has lately got, and takes the pace of the windows instead if that is slower, as it is when the cube is the limit.
+`Backlog` now prices each unsent window at what that view's past windows have cost, divides by the rate at which
+backfill has lately come, and takes the pace of the windows instead if that is slower, as it is when the cube is the limit.
 
 ```
 bin/skycube trial --sites 1 --mbit 2 --case 's0:flood@0+180 s0:cut@30+150' --forecasts
@@ -88,7 +88,10 @@ bin/skycube trial --sites 1 --mbit 2 --minutes 31 --queries 40 --case s0:cut@60+
 | | 7 s | 290 | 181 | 14 | 6 |
 | | 11 s | 7 | 6 | 5 | 2 |
 
-The allowance for the last rounds of asks was 4 s in these runs, and is now 3 s. The forecast is within a factor of two while
+In these runs the allowance for the last rounds of asks was 4 s, and is now 3 s; and the rate was a share of the site's own
+estimate. That swings after a change, and once foretold 1,331 s for 109 s, so the hub now goes by what it has seen.
+`TrialTest` holds the present version to a factor of two in a small flood during a cut.
+In the table the forecast is within a factor of two while
 more than ten seconds are left, and some seconds long after that. It has two blind spots. It knows nothing until the site
 has loaded a first past window, as the first row shows. And it takes a view's unsent windows to be like those that came,
 so it is too hopeful about an outage that had a flood only in its older part.
