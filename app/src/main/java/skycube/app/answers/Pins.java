@@ -50,7 +50,9 @@ final class Pins {
     }
 
     static long rowBytes(Answer answer) {
-        return BYTES_PER_VALUE * answer.rows().count() * answer.columns().size();
+        return answer.rows().isInMemory()
+                ? BYTES_PER_VALUE * answer.rows().count() * answer.columns().size()
+                : 0;
     }
 
     /** Holds the answer from now on, or for longer. Empty if there is no room. */

@@ -78,7 +78,10 @@ final class Evaluation {
         this.roll = roll;
         plan = question.topic().plan();
         evidence = new Evidence(plan, keys, roll.witnesses);
-        rollups = Rollups.of(schema, plan, question.topic().rolledUp(), keys, roll.witnesses);
+        // A ranking or a filter does not show the tail, so it has no use for the tail's totals.
+        rollups = plan.listsAll()
+                ? Rollups.of(schema, plan, question.topic().rolledUp(), keys, roll.witnesses)
+                : Optional.empty();
         coverage = roll.witnesses.stream().map(this::coverageOf).toList();
         revision = Revision.of(question.window(), roll.witnesses);
         records = roll.witnesses.stream()
@@ -193,7 +196,9 @@ final class Evaluation {
         if (witness.slowed()) {
             degradedBy.add(Degradation.TIME);
         }
-        if (witness.caps() != null && Rollups.coarseOf(witness).isPresent()) {
+        if (witness.caps() != null
+                && rollups.isPresent()
+                && Rollups.coarseOf(witness).isPresent()) {
             degradedBy.add(Degradation.DIMENSIONS);
         }
         if (witness.caps() != null

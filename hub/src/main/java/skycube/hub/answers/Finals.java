@@ -137,6 +137,11 @@ final class Finals {
         }
 
         @Override
+        public boolean isInMemory() {
+            return false;
+        }
+
+        @Override
         public List<Row> page(int offset, int limit) {
             var page = new ArrayList<Row>();
             for (int next = offset; next < count && page.size() < limit; next = offset + page.size()) {

@@ -6,8 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
@@ -29,6 +29,9 @@ import skycube.sql.Plan;
  */
 public final class Evidence {
     private static final Place NOWHERE = new Place("", "");
+
+    /** Thousands of sites' totals below this add up without overflow. */
+    private static final long SAFE_TOTAL = 1L << 50;
 
     private final Plan plan;
     private final Keys boardKeys;
@@ -123,7 +126,7 @@ public final class Evidence {
                 panel.stream().map(Witness::sheet).filter(Objects::nonNull).toList();
         long[][] known =
                 Intervals.empty(shape, shape.width() + plan.percentiles().size(), boardKeys.size());
-        sheets.forEach(sheet -> add(sheet.groups(), sheet.groups()::known, shape, known));
+        sheets.forEach(sheet -> add(sheet.groups(), shape, known));
         long[][] furthest =
                 sheets.stream().allMatch(sheet -> sheet.caps() == null) ? known : furthest(sheets, shape, known.length);
         Intervals intervals = Intervals.between(place, shape, known, furthest);
@@ -133,30 +136,50 @@ public final class Evidence {
 
     private long[][] furthest(List<Sheet> sheets, Shape shape, int slots) {
         long[][] furthest = Intervals.empty(shape, slots, boardKeys.size());
-        for (Sheet sheet : sheets) {
-            add(sheet.groups(), sheet::furthest, shape, furthest);
-            long[] caps = sheet.caps();
-            if (caps != null) {
-                var named = new BitSet();
-                IntStream.range(0, sheet.groups().size())
-                        .forEach(row -> named.set((int) sheet.groups().number(row)));
-                Intervals.widen(furthest, shape, caps, named);
+        for (int measure = 0; measure < shape.width(); measure++) {
+            int which = measure;
+            Fold fold = shape.folds().get(measure);
+            if (fold.isAdditive() && sheets.stream().allMatch(sheet -> sheet.total(which) < SAFE_TOTAL)) {
+                addUp(sheets, measure, furthest[measure]);
+            } else {
+                sheets.forEach(sheet -> mergeIn(sheet, which, fold, furthest[which]));
             }
         }
         return furthest;
     }
 
-    private interface Cell {
-        long get(int row, int measure);
+    /** Gives every row all the caps, less those of the sheets that have it: one pass, however many sites withhold. */
+    private static void addUp(List<Sheet> sheets, int measure, long[] column) {
+        ToLongFunction<Sheet> capOf = sheet -> sheet.caps() instanceof long[] caps ? caps[measure] : 0;
+        Arrays.fill(column, sheets.stream().mapToLong(capOf).sum());
+        for (Sheet sheet : sheets) {
+            long cap = capOf.applyAsLong(sheet);
+            Tally groups = sheet.groups();
+            for (int row = 0; row < groups.size(); row++) {
+                column[(int) groups.number(row)] += sheet.furthest(row, measure) - cap;
+            }
+        }
     }
 
-    private static void add(Tally tally, Cell cell, Shape shape, long[][] totals) {
+    private static void mergeIn(Sheet sheet, int measure, Fold fold, long[] column) {
+        var named = new BitSet();
+        for (int row = 0; row < sheet.groups().size(); row++) {
+            int group = (int) sheet.groups().number(row);
+            column[group] = fold.merge(column[group], sheet.furthest(row, measure));
+            named.set(group);
+        }
+        if (sheet.caps() instanceof long[] caps) {
+            Intervals.widen(column, fold, caps[measure], named);
+        }
+    }
+
+    private static void add(Tally tally, Shape shape, long[][] totals) {
         for (int measure = 0; measure < shape.width(); measure++) {
             Fold fold = shape.folds().get(measure);
             long[] column = totals[measure];
             for (int row = 0; row < tally.size(); row++) {
                 int group = (int) tally.number(row);
-                column[group] = fold.merge(column[group], cell.get(row, measure));
+                column[group] = fold.merge(column[group], tally.known(row, measure));
             }
         }
     }

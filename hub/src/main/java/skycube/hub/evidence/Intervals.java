@@ -41,11 +41,13 @@ record Intervals(Place place, long[][] low, long[][] high) {
     /** Merges the caps into every row but the exempt ones. */
     static void widen(long[][] totals, Shape shape, long[] caps, BitSet exempt) {
         for (int measure = 0; measure < shape.width(); measure++) {
-            Fold fold = shape.folds().get(measure);
-            long[] column = totals[measure];
-            for (int row = exempt.nextClearBit(0); row < column.length; row = exempt.nextClearBit(row + 1)) {
-                column[row] = fold.merge(column[row], caps[measure]);
-            }
+            widen(totals[measure], shape.folds().get(measure), caps[measure], exempt);
+        }
+    }
+
+    static void widen(long[] column, Fold fold, long cap, BitSet exempt) {
+        for (int row = exempt.nextClearBit(0); row < column.length; row = exempt.nextClearBit(row + 1)) {
+            column[row] = fold.merge(column[row], cap);
         }
     }
 }
