@@ -35,6 +35,9 @@ public final class Recorder implements AutoCloseable {
     private static final int SAMPLE_ROWS = 2_000;
     private static final int TIMED_PAGE_ROWS = 1_000;
     private static final long TIMED_PAGE_PAUSE_MILLIS = 200;
+    /** A hub sends a heartbeat every few seconds. */
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
+
     private static final long RECONNECT_MILLIS = 250;
 
     private final List<Api> hubs;
@@ -138,7 +141,7 @@ public final class Recorder implements AutoCloseable {
                 String path =
                         "/v1/queries/%s/stream?limit=%d&from=%d".formatted(query.name(), PAGE_ROWS, oldestOpenMillis);
                 try (var lines =
-                        new BufferedReader(new InputStreamReader(hubs.get(hub).open(path), UTF_8))) {
+                        new BufferedReader(new InputStreamReader(hubs.get(hub).follow(path, LONGEST_SILENCE), UTF_8))) {
                     for (String line; (line = lines.readLine()) != null; ) {
                         if (line.startsWith("data:")) {
                             onAnswer(System.currentTimeMillis(), Api.JSON.readTree(line.substring("data:".length())));

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URLConnection;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -70,6 +71,16 @@ public record Api(String name, URI address, String token) {
             }
         }
         return response.body();
+    }
+
+    /** An endless body, given up once it falls silent: a machine that has lost its power does not close its connections. */
+    public InputStream follow(String path, Duration longestSilence) throws IOException {
+        URLConnection connection = address.resolve(path).toURL().openConnection();
+        connection.setRequestProperty("Authorization", "Bearer " + token);
+        connection.setRequestProperty("Accept", "text/event-stream");
+        connection.setConnectTimeout((int) longestSilence.toMillis());
+        connection.setReadTimeout((int) longestSilence.toMillis());
+        return connection.getInputStream();
     }
 
     /** What {@code /health} says the node is, or nothing while it cannot serve. */
