@@ -27,8 +27,8 @@ public final class Aggregator {
     /** Every time that a record can have. */
     public static final Span ALL_TIME = new Span(0, Span.sliceOf(Long.MAX_VALUE / 2));
 
-    /** About 100,000 usual records. More would gain little, and make a drain wait longer. */
-    public static final long MAX_GATHERED_BYTES = 8 << 20;
+    /** About 35,000 usual records. More would cost the collector what they save here. */
+    public static final long MAX_GATHERED_BYTES = 3 << 20;
 
     /** @param byView by the view's place in the list; null where it has no record */
     public record Tallies(long slice, @Nullable Tally[] byView) {}

@@ -1,0 +1,45 @@
+package skycube.cube;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class GatheringTest {
+    private static final Column.Field DOMAIN = Schema.CDN.fields().getFirst();
+    private static final Column.Field STATUS = Schema.CDN.fields().get(2);
+
+    private final Gathering gathering = new Gathering();
+
+    @Test
+    void joinedBatchesKeepTheirOrderShareADictionaryAndCarryTheirBookedTimes() {
+        gathering.add(new Booked(1, 0, batch(1_000, 200, "a", "b")));
+        gathering.add(new Booked(2, 0, batch(2_000, 300)));
+        gathering.add(new Booked(3, 5_000, batch(3_000, 404, "c", "a")));
+
+        Batch joined = gathering.take();
+
+        assertThat(joined.times()).containsExactly(1_000, 1_000, 5_000, 5_000);
+        assertThat(joined.integers(STATUS)).containsExactly(200, 200, 404, 404);
+        assertThat(IntStream.range(0, 4).mapToObj(joined.texts(DOMAIN)::text)).containsExactly("a", "b", "c", "a");
+        assertThat(joined.texts(DOMAIN).entries()).isEqualTo(3);
+        assertThat(gathering.memoryBytes()).isZero();
+    }
+
+    @Test
+    void aBatchThatIsStillPackedKnowsItsSize() {
+        Batch batch = batch(1_000, 200, "a.example", "b.example");
+
+        assertThat(BatchCodec.decodeOnDemand(Schema.CDN, BatchCodec.encode(batch))
+                        .memoryBytes())
+                .isEqualTo(batch.memoryBytes());
+    }
+
+    private static Batch batch(long time, int status, String... domains) {
+        var builder = new BatchBuilder(Schema.CDN);
+        for (String domain : domains) {
+            builder.add(time, domain, "/", status, 512, 9);
+        }
+        return builder.build();
+    }
+}
