@@ -58,7 +58,7 @@ compiler 0.41. At 2,000 records/s the compiler still had 0.32 and the log 0.27. 
 not per record, and a short run mostly measures warm-up. Keeping Ratis, Jetty, Jackson and TLS from the optimising
 compiler was tried, and lost: 16.6 against 16.3 CPU-s per million, and 0.31 against 0.24 cores for the log once warm.
 
-Not tried: forwarding batches over one stream instead of a call each, and native TLS.
+[site-cpu](site-cpu.md) goes on from here.
 
 ## Records stay in the bytes they travelled in
 
