@@ -89,7 +89,7 @@ final class Copier {
             ask(key, now);
             return Optional.empty();
         }
-        finals.putPart(key.plan, key.window, 0, copy.heading);
+        finals.putCopiedHeading(key.plan, key.window, copy.heading);
         copies.remove(key);
         return Optional.of(copy.question);
     }

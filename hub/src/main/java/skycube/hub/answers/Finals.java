@@ -55,6 +55,12 @@ final class Finals {
         store.write(List.of(new Store.Put(key(plan, window, part), bytes)));
     }
 
+    /** Completes an answer that was copied. The ledger could not make it again, so it must outlast a crash. */
+    void putCopiedHeading(long plan, Span window, byte[] heading) {
+        putPart(plan, window, 0, heading);
+        store.sync();
+    }
+
     /** How many parts follow that heading. */
     static int partsAfter(byte[] heading) {
         return Math.ceilDiv(new ByteReader(heading).below(Integer.MAX_VALUE), ROWS_IN_PART);
@@ -78,6 +84,10 @@ final class Finals {
                 answer.window(),
                 0,
                 heading.list(answer.writtenOff(), heading::text).toArray());
+        // After a crash the ledger gives any other answer again at once, but this one would wait for the other hub.
+        if (!answer.writtenOff().isEmpty()) {
+            store.sync();
+        }
     }
 
     /** Its rows are read when they are asked for. */
