@@ -99,7 +99,7 @@ public final class Board {
         int knownKeys = keys.size();
         var body = new ByteWriter().oneByte(0);
         update.chain().write(body);
-        body.varint(update.frame()).flag(update.advances()).flag(update.status() != null);
+        body.varint(update.frame()).flag(voidsCaps(update)).flag(update.status() != null);
         if (update.status() != null) {
             Plain.write(update.status(), body);
         }
@@ -107,6 +107,29 @@ public final class Board {
         byte[] bytes = body.toArray();
         replayBody(update.site(), new ByteReader(bytes));
         return entry(update.site(), knownKeys, bytes);
+    }
+
+    /**
+     * A start over with the very same records voids nothing, wherever in the log it is. Going by the position alone,
+     * two hubs with the same frames would differ if only one had heard the old chain say that nothing was new.
+     */
+    private boolean voidsCaps(Update update) {
+        Sheet sheet = sheets.get(update.site());
+        boolean isRepeat = sheet != null
+                && update.status() instanceof Status status
+                && status.fresh()
+                && sheet.total(0) == recordsIn(update.blocks(), status);
+        return update.advances() && !isRepeat;
+    }
+
+    private static long recordsIn(List<Partial> blocks, Status status) {
+        long records = status.withheld() == null ? 0 : status.withheld().totals()[0];
+        for (Partial block : blocks) {
+            for (int row = 0; row < block.groups().size(); row++) {
+                records += block.groups().get(row, 0);
+            }
+        }
+        return records;
     }
 
     private List<Store.Change> rewrite() {

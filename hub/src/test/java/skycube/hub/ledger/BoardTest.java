@@ -66,6 +66,23 @@ final class BoardTest {
     }
 
     @Test
+    void startingOverWithTheSameRecordsKeepsTheBoundsEvenFurtherOnInTheLog() {
+        report(OLD, true, true, 0, Map.of("a", 100L, "b", 4L, "c", 6L));
+        report(NEW, true, true, 6, 10, Map.of("a", 100L));
+
+        assertThat(board.sheet("fra").caps()).isNull();
+        assertThat(furthest("b")).isEqualTo(4);
+    }
+
+    @Test
+    void startingOverWithOneMoreRecordVoidsTheBounds() {
+        report(OLD, true, true, 0, Map.of("a", 100L, "b", 4L, "c", 6L));
+        report(NEW, true, true, 6, 10, Map.of("a", 101L));
+
+        assertThat(board.sheet("fra").caps()).containsExactly(6);
+    }
+
+    @Test
     void incrementsOfAChainWhoseBeginningWasMissedAreIgnored() {
         report(OLD, true, true, 5, Map.of("a", 100L));
         report(NEW, false, true, 0, Map.of("a", 3L));
@@ -92,9 +109,13 @@ final class BoardTest {
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {
+        report(chain, fresh, advances, cap, 10 * cap, counts);
+    }
+
+    private void report(Chain chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
         Partial block = Partial.empty(SHAPE);
         counts.forEach((key, count) -> block.groups().set(block.groups().row(new Key().text(key)), 0, count));
-        Withheld withheld = cap == 0 ? null : new Withheld(new long[] {cap}, new long[] {10 * cap}, false, null);
+        Withheld withheld = cap == 0 ? null : new Withheld(new long[] {cap}, new long[] {held}, false, null);
         var status = new Status(ID.window(), fresh, Status.OPEN, 0, withheld, List.of());
         store().write(board.apply(List.of(new Update("fra", chain, 0, advances, status, List.of(block)))));
     }
