@@ -171,7 +171,7 @@ final class Question {
             advancedAt = now.elapsed();
         }
         holdMillis = blur == Blur.BEHIND_A_BACKLOG ? LONGEST_HOLD_MILLIS : HOLD_MILLIS;
-        held = result;
+        held = latest().map(result::remembering).orElse(result);
         if (blur == Blur.NONE) {
             release(now);
         }

@@ -20,8 +20,11 @@ import skycube.hub.ledger.Witness;
  * @param sites empty for a final answer, which only the final answer can follow
  */
 record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites) {
-    /** @param whole whether the site withheld nothing; not written, since only a hub's own revision needs it */
-    record Knowledge(long through, boolean whole, List<Source> sources) {}
+    /**
+     * @param wholeAt the last position at which the site is known to have withheld nothing, or -1; not written, since
+     *     only a hub's own revision needs it
+     */
+    record Knowledge(long through, long wholeAt, List<Source> sources) {}
 
     static Revision of(Span window, List<Witness> witnesses) {
         var sites = new TreeMap<String, Knowledge>();
@@ -30,7 +33,9 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
             sites.put(
                     witness.site(),
                     new Knowledge(
-                            witness.through(), witness.caps() == null, sheet == null ? List.of() : sheet.sources()));
+                            witness.through(),
+                            witness.caps() == null ? witness.through() : -1,
+                            sheet == null ? List.of() : sheet.sources()));
         }
         return new Revision(window.start(), false, sites);
     }
@@ -45,7 +50,7 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
             var in = new ByteReader(Base64.getUrlDecoder().decode(text));
             var revision = new Revision(in.signed() * Span.SLICE_MILLIS, in.flag(), new TreeMap<>());
             for (int left = in.count(); left > 0; left--) {
-                revision.sites.put(in.text(), new Knowledge(in.varint(), false, in.list(() -> Source.read(in))));
+                revision.sites.put(in.text(), new Knowledge(in.varint(), -1, in.list(() -> Source.read(in))));
             }
             if (in.remaining() > 0) {
                 throw new CorruptException("it goes on after its end");
@@ -73,6 +78,14 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
         return new Revision(start, isFinal, rest);
     }
 
+    /** Lower bounds never fall at one hub, so a site that was once whole there need not be whole still. */
+    Revision remembering(Revision earlier) {
+        var merged = new TreeMap<>(sites);
+        earlier.sites.forEach((site, old) -> merged.computeIfPresent(
+                site, (_, mine) -> new Knowledge(mine.through, Math.max(mine.wholeAt, old.wholeAt), mine.sources)));
+        return new Revision(start, isFinal, merged);
+    }
+
     boolean covers(Revision other) {
         return !other.isFinal
                 && other.sites.entrySet().stream().allMatch(site -> through(site.getKey()) >= site.getValue().through);
@@ -95,7 +108,7 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
                 || (isLater && rowsExact)
                 || other.sites.entrySet().stream().allMatch(site -> {
                     Knowledge mine = requireNonNull(sites.get(site.getKey()));
-                    return (isLater && mine.whole)
+                    return (isLater && mine.wholeAt >= site.getValue().through)
                             || site.getValue().sources.stream()
                                     .allMatch(theirs ->
                                             mine.sources.stream().anyMatch(source -> source.includes(theirs)));

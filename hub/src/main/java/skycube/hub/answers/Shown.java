@@ -13,6 +13,10 @@ record Shown(Answer answer, Revision revision, boolean rowsExact) {
         return new Shown(answer, Revision.ofFinal(answer.window()), true);
     }
 
+    Shown remembering(Shown earlier) {
+        return new Shown(answer, revision.remembering(earlier.revision), rowsExact);
+    }
+
     boolean follows(@Nullable Revision after) {
         return after == null || revision.follows(after.without(answer.writtenOff()), answer.exact(), rowsExact);
     }

@@ -1,0 +1,42 @@
+package skycube.hub.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import skycube.hub.answers.Revision.Knowledge;
+import skycube.hub.ledger.Source;
+import skycube.wire.Chain;
+
+final class RevisionTest {
+    private static final Chain MISSED = new Chain(1, 0);
+    private static final Chain HEARD = new Chain(2, 0);
+
+    private final Revision theirs = revision(MISSED, 10, false, false);
+
+    @Test
+    void sitesThatWereWholeInTurnMakeUpForMissedFrames() {
+        Revision first = revision(HEARD, 11, true, false);
+        Revision second = revision(HEARD, 12, false, true);
+
+        assertThat(second.follows(theirs, false, false)).isFalse();
+        assertThat(second.remembering(first).follows(theirs, false, false)).isTrue();
+    }
+
+    @Test
+    void aSiteThatWasWholeOnlyBeforeTheOtherRevisionDoesNot() {
+        Revision first = revision(HEARD, 9, true, false);
+        Revision second = revision(HEARD, 12, false, true);
+
+        assertThat(second.remembering(first).follows(theirs, false, false)).isFalse();
+    }
+
+    private static Revision revision(Chain chain, long through, boolean amsIsWhole, boolean fraIsWhole) {
+        List<Source> sources = List.of(new Source(chain, 0, through));
+        var ams = new Knowledge(through, amsIsWhole ? through : -1, sources);
+        var fra = new Knowledge(through, fraIsWhole ? through : -1, sources);
+        return new Revision(0, false, new TreeMap<>(Map.of("ams", ams, "fra", fra)));
+    }
+}
