@@ -148,7 +148,9 @@ final class Outbox {
                 .filter(sieve -> !askedSieves.contains(sieve))
                 .toList());
         askedGroups.addAll(ask.groups());
-        asked |= !news.isEmpty() || (leftOver == null && ask.ranges().isEmpty());
+        // A sieve that is no news may still have rows to pass: the last few count as wanted, but wait to be asked for.
+        boolean isForSplits = !ask.ranges().isEmpty() && ask.sieves().isEmpty();
+        asked |= !news.isEmpty() || (leftOver == null && !isForSplits);
         usedAt = now.elapsed();
     }
 
