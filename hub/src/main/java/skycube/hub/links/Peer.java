@@ -24,7 +24,10 @@ public final class Peer {
 
     private static final long REST_MILLIS = 5_000;
 
-    private record Sent(long upToBytes, LinkControl.Flight flight) {}
+    /** A trickle of frames never fills a queue that was sized for a faster link, however far it falls behind. */
+    private static final long OVERDUE_MILLIS = 5_000;
+
+    private record Sent(long at, long upToBytes, LinkControl.Flight flight) {}
 
     private final @Nullable Dialing dialing;
     private final LinkBudget budget = new LinkBudget();
@@ -66,7 +69,7 @@ public final class Peer {
         session.send(message, now);
         sentBytes += bytes;
         if (bytes > 0) {
-            inFlight.add(new Sent(sentBytes, budget.onSent(bytes, now)));
+            inFlight.add(new Sent(now.elapsed(), sentBytes, budget.onSent(bytes, now)));
         }
     }
 
@@ -124,6 +127,9 @@ public final class Peer {
             use(dialing.session());
         } else if (session != null && session.silentMillis(now) > Dialing.HUB_SILENCE_MILLIS) {
             hangUp(now);
+        }
+        if (!inFlight.isEmpty() && now.since(inFlight.element().at) > OVERDUE_MILLIS) {
+            overflowedAt = now.elapsed();
         }
         if (session != null && receivedBytes > confirmedBytes) {
             confirmedBytes = receivedBytes;
