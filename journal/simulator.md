@@ -45,6 +45,19 @@ same group failed twice.
 
 None of the eleven made a row or a bound wrong; one misstated `late`, and the rest cost time or precision.
 
+### Ten thousand seeds
+
+`skycube simulate --seeds 1..10000` on commit 0a90906 broke a promise on ten seeds, for five reasons. Each seed passes on
+that commit with the cures below. Later commits change what a seed does, so each cause has a direct test instead.
+
+| seeds | symptom | cause and cure |
+| --- | --- | --- |
+| 1680, 6110, 9684 | a final answer was open again after a crash | A final copied from the other hub was shown before it was synced, and this hub's ledger could not make it again. Sync first. |
+| 3244, 4012, 7256, 9624 | bounds widened on a change of hub, at equal coverage | A new chain voided the old caps if it began further on in the log. A hub that had missed the old chain's last "nothing new" voided them, the other did not, and their revisions named the same frames. Now the count of records decides. |
+| 3541 | `after` went unanswered for 15 s | It needed all sites to withhold nothing at one moment, and sites short of memory kept starting over in turn. Once each is enough, since lower bounds stay. |
+| 3067 | a look back was not final in 10 s | A site with few groups left took an ask for all of them as no news if it also asked for splits. Each time, the other hub's ask mended it 4 s later. |
+| 2903 | over 15 s stale behind a starved relay | A trickle never filled a queue sized by the old rate. A frame that is 5 s overdue now turns the sites to both hubs. |
+
 ## Planted bugs
 
 `PlantedBugsTest` takes seeds in order, passing over those that lack the fault that the bug needs, until the promise
