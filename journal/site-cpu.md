@@ -53,7 +53,7 @@ These had a pair of their own:
 | large pages and a young space of 160 MB; 90 s, CPU-s per million | 5.12 | 5.80 |
 | page faults in that pair's first 30 s | 7,000 | 422,000 |
 | Ratis, Jetty, Jackson and parts of the JDK kept from C2; 90 s, CPU-s per million | 4.43 | 4.91 |
-| batches gathered, 3 MB; 400 queries, the cube's CPU-s in 110 s | 76.5 | 92.9 |
+| batches gathered, 3 MB, and a small heap; 400 queries, the cube's CPU-s in 110 s | 76.5 | 92.9 |
 
 [site-log](site-log.md) found that keeping libraries from C2 lost; its list included TLS, whose ciphers are fast only
 there. Excluded code is still profiled until it is hot enough for C2, so the launcher makes that come five times sooner.
@@ -75,8 +75,15 @@ Touching the heap's pages at the start would have moved some seconds out of the 
 
 ## What is left
 
-With 400 queries the site still takes about 7 CPU-seconds per million once warm. Nearly half is the three cubes, most of
-that in finding a group's row, and one view by domain and path has a row for nearly every record. Only
+With 400 queries, over 240 s; the shipped mix, which gathers and leaves the heap to G1, was not run:
+
+| | CPU-s per million | receipt p99, ms | largest node, MB |
+| --- | ---: | ---: | ---: |
+| gathering, with `-Xms128m -XX:MaxNewSize=150m` | 7.69 | 382 | 1,574 |
+| neither | 8.34 | 678 | 2,584 |
+
+So the small heap, which lost with 3 queries, may well win with 400. Nearly half of the time is the three cubes,
+most of that in finding a group's row, and one view by domain and path has a row for nearly every record. Only
 [followers](followers.md) that leave such views to the leader would change that much, at the price of a slower takeover.
 
 Not tried: one stream for forwarded batches, fewer hand-offs inside gRPC and Ratis, an ahead-of-time cache, and tables
