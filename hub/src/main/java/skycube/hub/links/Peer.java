@@ -22,6 +22,9 @@ public final class Peer {
     /** What may wait on the link, in time at its present rate. All sites' frames come within the same moment. */
     private static final long QUEUE_MILLIS = 1_500;
 
+    /** A busy hub looks like a slow link, and a frame that is dropped for that crosses its site's thin link twice. */
+    private static final long LEAST_ROOM_BYTES = 750_000;
+
     private static final long REST_MILLIS = 5_000;
 
     /** A trickle of frames never fills a queue that was sized for a faster link, however far it falls behind. */
@@ -49,7 +52,8 @@ public final class Peer {
     }
 
     private boolean hasRoom() {
-        return session != null && sentBytes - takenBytes < budget.bytesPerSecond() * QUEUE_MILLIS / 1_000;
+        return session != null
+                && sentBytes - takenBytes < Math.max(LEAST_ROOM_BYTES, budget.bytesPerSecond() * QUEUE_MILLIS / 1_000);
     }
 
     /** Whether there is room for what can wait, without crowding out the sites' frames. */
