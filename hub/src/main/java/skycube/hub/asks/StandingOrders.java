@@ -25,6 +25,8 @@ final class StandingOrders {
     /** Orders can be lost on the way, so now and then they are all given anew. */
     private static final long RENEW_MILLIS = 600_000;
 
+    private static final long REMIND_MILLIS = 3_000;
+
     private record Basis(List<Sieve> sieves, long records, long at) {}
 
     private final long view;
@@ -34,6 +36,7 @@ final class StandingOrders {
     private final List<Name> untold = new ArrayList<>();
     private List<Sieve> toldSieves = List.of();
     private long renewedAt = Now.LONG_AGO;
+    private long toldAt = Now.LONG_AGO;
 
     StandingOrders(long view, long length) {
         this.view = view;
@@ -52,6 +55,10 @@ final class StandingOrders {
         // The first moments of a window say little about the rest of it.
         if (basis == null || wish.records() >= basis.records / 3 || now.since(basis.at) > WATCH_MILLIS) {
             byPlan.put(wish.plan(), new Basis(wish.sieves(), wish.records(), now.elapsed()));
+        }
+        // A group that was named a while ago and is still not current: that order was lost.
+        if (now.since(toldAt) > REMIND_MILLIS) {
+            wish.inexact().stream().filter(wantedAt::containsKey).forEach(untold::add);
         }
         for (Name group : wish.watch()) {
             if (wantedAt.put(group, now.elapsed()) == null) {
@@ -84,6 +91,7 @@ final class StandingOrders {
         List<Name> watch =
                 (anew ? wantedAt.keySet() : untold).stream().distinct().sorted().toList();
         untold.clear();
+        toldAt = now.elapsed();
         return Optional.of(new Steer(
                 view,
                 length,

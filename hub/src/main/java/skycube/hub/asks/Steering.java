@@ -1,6 +1,7 @@
 package skycube.hub.asks;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,9 @@ import skycube.cube.Fold;
 import skycube.cube.Name;
 import skycube.hub.evidence.Evidence;
 import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.Sheet;
 import skycube.hub.ledger.Witness;
+import skycube.sql.Groups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 import skycube.wire.Sieve;
@@ -19,10 +22,19 @@ public final class Steering {
     /**
      * @param sieves empty leaves it to the site
      * @param records how many the wish was drawn from, which says how far to trust its sieves
+     * @param inexact those of the watched groups that the site has not kept current
      * @param withholds whether the site withholds anything now
      */
     public record Wish(
-            long plan, BoardId board, List<Sieve> sieves, long records, List<Name> watch, boolean withholds) {}
+            long plan,
+            BoardId board,
+            List<Sieve> sieves,
+            long records,
+            List<Name> watch,
+            List<Name> inexact,
+            boolean withholds) {}
+
+    private static final int MOST_REMINDERS = 100;
 
     private Steering() {}
 
@@ -34,6 +46,7 @@ public final class Steering {
             names.computeIfAbsent(evidence.witnesses(row).getFirst().site(), _ -> new ArrayList<>())
                     .add(evidence.name(row));
         }
+        Map<String, List<Name>> inexact = inexactOf(evidence, focus);
         for (List<Witness> panel : evidence.panels()) {
             List<Sieve> sieves = sievesFor(plan, panel, result, focus);
             long records =
@@ -43,13 +56,40 @@ public final class Steering {
                     .filter(witness -> !witness.isComplete())
                     .forEach(witness -> wishes.put(
                             witness.site(),
-                            new Wish(plan.fingerprint(), id, sieves, records, watch, witness.caps() != null)));
+                            new Wish(
+                                    plan.fingerprint(),
+                                    id,
+                                    sieves,
+                                    records,
+                                    watch,
+                                    inexact.getOrDefault(witness.site(), List.of()),
+                                    witness.caps() != null)));
         }
         return wishes;
     }
 
     public static long totalOf(Witness witness, int measure) {
         return witness.sheet() == null ? 0 : Math.max(0, witness.sheet().total(measure));
+    }
+
+    /** A site that is pressed is left out: it has its orders, and no room for them. */
+    private static Map<String, List<Name>> inexactOf(Evidence evidence, Focus focus) {
+        var bySite = new HashMap<String, List<Name>>();
+        Groups groups = evidence.groups();
+        Arrays.stream(focus.watch())
+                .filter(row -> groups.low()[0][row] < groups.high()[0][row])
+                .limit(MOST_REMINDERS)
+                .forEach(row -> {
+                    for (Witness witness : evidence.witnesses(row)) {
+                        if (!witness.isPressed()
+                                && witness.sheet() instanceof Sheet sheet
+                                && !sheet.isExact(evidence.boardRow(row))) {
+                            bySite.computeIfAbsent(witness.site(), _ -> new ArrayList<>())
+                                    .add(evidence.name(row));
+                        }
+                    }
+                });
+        return bySite;
     }
 
     private static List<Sieve> sievesFor(Plan plan, List<Witness> panel, Result result, Focus focus) {
