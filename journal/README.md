@@ -39,3 +39,5 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 **Judging it**
 - [simulator](simulator.md): the bugs that it found, those planted to test it, and what it cannot show.
 - [lab](lab.md): auditing a run that no one machine can hold.
+- [baseline](baseline.md): the first commit that kept every promise, and its figures.
+- [sixty-sites](sixty-sites.md): what broke at six, twenty and sixty sites, and the collapse that fed itself.
