@@ -62,8 +62,12 @@ final class Replica {
         var outcomes = new ArrayList<byte[]>();
         for (byte[] bytes : entries.add(entry)) {
             Command command = Commands.decode(schema, bytes);
-            outcomes.add(applying.apply(command).map(Outcomes::encode).orElse(new byte[0]));
-            if (command instanceof Command.Save save && save.submission().sender() instanceof SiteLog.Sender sender) {
+            var outcome = applying.apply(command);
+            outcomes.add(outcome.map(Outcomes::encode).orElse(new byte[0]));
+            // A batch that is refused says nothing of how far its producer has got.
+            if (outcome.filter(SiteLog.Receipt.class::isInstance).isPresent()
+                    && command instanceof Command.Save save
+                    && save.submission().sender() instanceof SiteLog.Sender sender) {
                 onNamedBatch.accept(sender.producer(), save.submission().batch());
             }
         }
