@@ -67,6 +67,14 @@ In all five the top 100 was complete, with bounds under 0.01% wide.
   Backfill that ends a tenth sooner is not worth that. The 89% in the table is partly luck: for a while the estimate sat at
   319 kB/s, inside the slack that it allows a sample, and that too keeps two frames in flight.
 
+## Beside the baseline, on real processes
+
+One site at full rate under 400 queries, with its link at a tenth from second 60 to 150 and a flood from 75 to 135. Each
+version had a virtual machine of 8 cores. [docs/performance.md](../docs/performance.md) has the figures. The baseline stayed
+fresh as well, so on this mix the gain is in bytes and in the time to final, not in freshness.
+
+![Capacity, bytes sent, freshness and bound width, now and at the baseline](squeeze-baseline.svg)
+
 ## Not measured
 
 Packet loss and TCP's own reaction to it; the fine ladder on the wobble; other

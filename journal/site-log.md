@@ -99,3 +99,6 @@ waited for the leader. A producer would have sent that batch again for ever, so 
 
 `aFailedWriteToTheRaftLogIsWaitedOutOnlyIfTheDiskIsFull` failed because zstd unpacks its native library at the first
 batch, and a full disk then stopped the node. The library is now loaded at the start.
+
+The independent check's `leaders` found three punctual batches booked late. Seals wait for a producer that is behind, and a
+batch that was refused with 409 had counted as that producer catching up. Only a batch that gets a receipt counts now.
