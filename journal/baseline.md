@@ -25,3 +25,20 @@ On an 8-core machine, which is too small for it, `steady` gave 3,660 kB and 8.11
 
 To time a checkout against it: `git worktree add ../baseline baseline`, then `bin/skycube bench --project ../baseline`
 and `bin/skycube bench` in turn. [docs/performance.md](../docs/performance.md) has the results.
+
+## Timed alternately
+
+On a quiet machine of 32 cores, three runs each and a new seed for every run, with the workloads cut to 120 s. So short a
+run still pays for names that cross only once, which is why its bytes are above those of a full run. No run had a violation.
+
+| | baseline | later |
+| --- | ---: | ---: |
+| `steady`, against 5acbecd: kB | 3,531; 3,680; 3,413 | 359; 349; 366 |
+| CPU-s per million records | 8.0; 9.0; 8.6 | 4.4; 4.9; 4.9 |
+| freshness p99, s | 5.4; 5.4; 5.4 | 5.7; 5.7; 5.6 |
+| `operators`, against 562f054: kB | 9,011; 9,485; 8,594 | 662; 635; 607 |
+| CPU-s per million records | 17.1; 15.8; 16.5 | 12.2; 11.1; 12.4 |
+| receipts p99, ms | 395; 174; 175 | 110; 109; 122 |
+
+Bytes fell to a tenth and a fourteenth, at the price of a quarter of a second in `steady`. We had aimed at 3.5 and 6
+CPU-seconds, and missed both.
