@@ -1,13 +1,11 @@
 package skycube.app.site;
 
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import skycube.cube.Demand;
 import skycube.cube.Place;
@@ -24,8 +22,6 @@ import skycube.wire.Definition;
  * left to do.
  */
 final class CompiledCatalog implements CatalogKeeper {
-    private static final Duration PAUSE = Duration.ofMillis(50);
-
     private final SiteLog log;
     private final Schema schema;
     private final Place place;
@@ -39,15 +35,6 @@ final class CompiledCatalog implements CatalogKeeper {
         this.schema = schema;
         this.place = place;
         this.keepViews = keepViews;
-    }
-
-    void start() {
-        Thread.ofPlatform().name("catalog").daemon().start(() -> {
-            while (true) {
-                refresh();
-                LockSupport.parkNanos(PAUSE.toNanos());
-            }
-        });
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import skycube.app.Clock;
 import skycube.app.Halt;
@@ -41,6 +42,8 @@ final class SiteNode {
     /** Of the heap, the cube takes a quarter, requests a quarter, and the uplink and cursors an eighth each. */
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+    private static final Duration PAUSE = Duration.ofMillis(50);
+
     private final Node node;
     private final Schema schema;
     private final LinkLoop loop = new LinkLoop();
@@ -70,7 +73,10 @@ final class SiteNode {
         hubsNeedFrom = () -> Math.max(0, uplink.neededFrom());
         intake = new Intake(schema, log::clockMillis, log::append, HEAP_BYTES / 4);
         loop.start(uplink);
-        catalog.start();
+        repeat("catalog", () -> {
+            catalog.refresh();
+            cube.follow(log.leadersPanes());
+        });
     }
 
     Routes routes() {
@@ -86,6 +92,15 @@ final class SiteNode {
                 .add("GET", "/v1/records", Access.OPERATOR, export::export)
                 .add("POST", "/v1/sql", Access.OPERATOR, sql::answer)
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
+    }
+
+    private static void repeat(String name, Runnable turn) {
+        Thread.ofPlatform().name(name).daemon().start(() -> {
+            while (true) {
+                turn.run();
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        });
     }
 
     /** @throws Problem if the node cannot serve */
@@ -132,6 +147,7 @@ final class SiteNode {
                 Duration.ofMillis(node.topology().retention().recordsMillis()),
                 () -> Math.min(hubsNeedFrom.getAsLong(), cube.neededFrom()),
                 progress,
+                cube,
                 Halt::because);
     }
 

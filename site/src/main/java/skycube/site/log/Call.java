@@ -26,7 +26,10 @@ enum Call {
     /** An offset, for a chunk of the checkpoint. */
     CHECKPOINT(_ -> Duration.ofSeconds(5)),
     /** A segment's name and an offset, for a chunk of it. */
-    SEGMENT(_ -> Duration.ofSeconds(10));
+    SEGMENT(_ -> Duration.ofSeconds(10)),
+
+    /** A slice, the number of one of its pane files and an offset, for a chunk of that. */
+    PANE(_ -> Duration.ofSeconds(2));
 
     private static final String SERVICE = "skycube.log.v1";
 

@@ -8,6 +8,7 @@ import java.util.function.LongSupplier;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 import skycube.cube.Schema;
+import skycube.site.PaneSource;
 import skycube.site.SiteLog;
 
 /**
@@ -21,6 +22,7 @@ import skycube.site.SiteLog;
  * @param retention how long records are kept at least
  * @param neededFrom the oldest time that a standing query still needs, from which on nothing expires: {@code
  *     Long.MAX_VALUE} if none needs any, 0 while that is not known. Asked at the leader only, from any thread.
+ * @param panes this node's, for the others to copy
  * @param onFatal told once, from any thread, that the node cannot go on safely; it should end the process
  */
 public record LogConfig(
@@ -34,6 +36,7 @@ public record LogConfig(
         Duration retention,
         LongSupplier neededFrom,
         SiteLog.Listener listener,
+        PaneSource panes,
         Consumer<Throwable> onFatal) {
     public static final Duration DEFAULT_LATENESS = Duration.ofSeconds(2);
 

@@ -14,13 +14,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
+import skycube.site.PaneSource;
 import skycube.site.log.raft.Tls;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteClock;
 import skycube.site.log.store.Mender;
 
 /** One of the other two nodes, as this one sees it. One thread polls; any may make the other calls. */
-final class Peer implements Mender.Source {
+final class Peer implements Mender.Source, PaneSource {
     /** How often a node is asked for its status, and how long a silence then makes it unreachable. */
     enum Attention {
         /** While this node is waiting for what it may hear. */
@@ -146,6 +147,11 @@ final class Peer implements Mender.Source {
     @Override
     public byte[] read(long segment, long offset) throws IOException {
         return ask(Call.SEGMENT, new ByteWriter().varint(segment).varint(offset));
+    }
+
+    @Override
+    public byte[] readPane(long slice, int file, long offset) throws IOException {
+        return ask(Call.PANE, new ByteWriter().varint(slice).varint(file).varint(offset));
     }
 
     void close() {

@@ -14,6 +14,7 @@ import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
 import skycube.cube.Disk;
 import skycube.cube.Now;
+import skycube.site.PaneSource;
 import skycube.site.Records;
 import skycube.site.SiteLog;
 import skycube.site.log.Peer.Attention;
@@ -179,6 +180,11 @@ public final class ReplicatedLog implements SiteLog {
         return store;
     }
 
+    /** Those of the leader, while that is another node and this one has caught up with it. */
+    public Optional<PaneSource> leadersPanes() {
+        return recovery.caughtUp().flatMap(recovery::leader).map(PaneSource.class::cast);
+    }
+
     public Figures figures() {
         Replica.Summary summary = replica.summary();
         return new Figures(
@@ -266,6 +272,9 @@ public final class ReplicatedLog implements SiteLog {
             case SEGMENT ->
                 CompletableFuture.completedFuture(
                         Disk.read(segments.file(in.varint()), in.varint(), Mender.CHUNK_BYTES));
+            case PANE ->
+                CompletableFuture.completedFuture(
+                        config.panes().readPane(in.varint(), in.below(Integer.MAX_VALUE), in.varint()));
         };
     }
 

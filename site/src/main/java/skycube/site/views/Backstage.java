@@ -80,6 +80,11 @@ final class Backstage implements LiveTotals.Helpers {
     }
 
     @Override
+    public void copyPane(long slice) {
+        panes.noteMissed(slice);
+    }
+
+    @Override
     public void tidy(Snapshot snapshot) {
         upkeep.forEach(job -> job.accept(snapshot));
     }

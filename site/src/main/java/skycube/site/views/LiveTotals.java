@@ -20,6 +20,9 @@ import skycube.cube.aggregate.Aggregator.Tallies;
  * <p>Batches go into the aggregator's tallies. A cut, a seal or a lack of memory turns those into layers. A sealed
  * slice's layers are handed over to be written, and held until they are. New views are totalled live at once, while the
  * records that they missed are scanned beside; views that come during such a catch-up wait, and share the next.
+ *
+ * <p>A follower <em>rests</em>: it totals no view, and only notes which slices have records. On waking, all its views
+ * are new. It rests only while that catch-up would be short.
  */
 final class LiveTotals {
     /** Slow work, done elsewhere. Each job reports back, through the inbox, whether or not it succeeded. */
@@ -31,8 +34,14 @@ final class LiveTotals {
 
         void writePane(long slice, Snapshot snapshot, Runnable done);
 
+        /** Gets the pane of a slice that was sealed during a rest. It does not report back. */
+        void copyPane(long slice);
+
         void tidy(Snapshot snapshot);
     }
+
+    /** Two are open while seals are on time, and a third if some clocks are a little ahead. */
+    private static final int MOST_OPEN_SLICES_AT_REST = 3;
 
     private final CubeSettings settings;
     private final Helpers helpers;
@@ -41,6 +50,9 @@ final class LiveTotals {
     private final TreeMap<Long, HeldSlice> slices = new TreeMap<>();
     private List<BoundView> wanted = List.of();
     private boolean isWantedChanged;
+    private boolean isFollowing;
+    private boolean mayRest;
+    private boolean isResting;
     private List<Feed> feeds = List.of();
     private Map<Long, Feed> ready = Map.of();
     private Aggregator aggregator = new Aggregator(List.of(), Span.SLICE_MILLIS);
@@ -68,15 +80,29 @@ final class LiveTotals {
         advance();
     }
 
+    void follow(boolean hasLeader) {
+        if (isFollowing != hasLeader) {
+            isFollowing = hasLeader;
+            considerResting();
+            advance();
+        }
+        helpers.tidy(outline());
+    }
+
     void add(Booked batch) {
         position = batch.position();
         aggregator.add(batch, Aggregator.ALL_TIME);
         if (aggregator.memoryBytes() > settings.tallyBytes()) {
             drainBefore(Long.MAX_VALUE);
         }
+        if (isResting) {
+            considerResting();
+            advance();
+        }
     }
 
     void seal(long sealPosition, long before) {
+        considerResting(); // Just before a seal the most are open, so a rest that begins now is likely to last.
         position = sealPosition;
         sealedBefore = before;
         drainBefore(before);
@@ -109,6 +135,10 @@ final class LiveTotals {
     /** Without a drain, it is complete for sealed slices only. */
     private Snapshot snapshot() {
         return new Snapshot(position, sealedBefore, ready, new TreeMap<>(slices));
+    }
+
+    private void considerResting() {
+        mayRest = isFollowing && outline().slices().tailMap(sealedBefore).size() <= MOST_OPEN_SLICES_AT_REST;
     }
 
     private void drainBefore(long millis) {
@@ -152,21 +182,27 @@ final class LiveTotals {
                 List.copyOf(slices.subMap(handedOverBefore, sealedBefore).keySet());
         handedOverBefore = sealedBefore;
         for (long slice : sealed) {
-            helpers.writePane(slice, snapshot(), () -> onWritten(slice));
+            if (isResting) {
+                slices.remove(slice);
+                helpers.copyPane(slice);
+            } else {
+                helpers.writePane(slice, snapshot(), () -> onWritten(slice));
+            }
         }
-        if (isWantedChanged) {
+        if (isWantedChanged || isResting != mayRest) {
             isWantedChanged = false;
-            changeFeeds();
+            isResting = mayRest;
+            changeFeeds(isResting ? List.of() : wanted);
         }
     }
 
-    private void changeFeeds() {
+    private void changeFeeds(List<BoundView> views) {
         drainBefore(Long.MAX_VALUE);
-        feeds = wanted.stream()
+        feeds = views.stream()
                 .map(view -> ready.getOrDefault(view.id(), new Feed(serials.getAsLong(), view, sealedBefore)))
                 .toList();
         aggregator = new Aggregator(
-                wanted.stream().map(BoundView::view).toList(), Span.SLICE_MILLIS, settings.gatheredBytes());
+                views.stream().map(BoundView::view).toList(), Span.SLICE_MILLIS, settings.gatheredBytes());
         Predicate<Feed> isOld = feed -> ready.containsKey(feed.view().id());
         List<Feed> fresh = feeds.stream().filter(isOld.negate()).toList();
         ready = byView(feeds.stream().filter(isOld));

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Chunk;
+import skycube.site.PaneSource;
 import skycube.site.Records;
 import skycube.site.views.PaneFormat.Directory;
 import skycube.site.views.PaneFormat.Extent;
@@ -100,7 +101,7 @@ final class Panes {
 
     /** Writes a pane that is whole for those views. If that fails, or the filling throws, nothing is left of it. */
     void write(Span span, List<BoundView> views, long sealedBefore, Consumer<PaneWriter> filling) {
-        String name = family + "-" + span.start() + "-" + span.length() + "-" + nextSerial.getAndIncrement() + ".pane";
+        String name = newName(span);
         try (PaneStore.Draft draft = store.create(name)) {
             var writer = new PaneWriter(draft);
             filling.accept(writer);
@@ -112,8 +113,54 @@ final class Panes {
         }
     }
 
+    /** See {@link PaneSource#readPane}. */
+    byte[] readChunk(Span span, int file, long offset) throws IOException {
+        List<Pane> files = filesOf(span);
+        if (file >= files.size()) {
+            return new byte[0];
+        }
+        Pane pane = files.get(file);
+        return store.read(pane.name, offset, Math.clamp(pane.bytes - offset, 0, PaneSource.CHUNK_BYTES));
+    }
+
+    /** Copies another node's files of a slice, and tells whether any came. Like all, they are checked when read. */
+    boolean copy(Span slice, PaneSource source, long sealedBefore) {
+        int copied = 0;
+        try {
+            while (copyFile(slice, copied, source, sealedBefore)) {
+                copied++;
+            }
+        } catch (IOException e) {
+            LOG.debug("Cannot copy the pane of {}: {}", slice, e.toString());
+        }
+        return copied > 0;
+    }
+
     void deleteIf(Predicate<Pane> isExpired) {
         all().stream().filter(isExpired).filter(this::forget).forEach(this::delete);
+    }
+
+    private boolean copyFile(Span slice, int file, PaneSource source, long sealedBefore) throws IOException {
+        byte[] chunk = source.readPane(slice.start(), file, 0);
+        if (chunk.length == 0) {
+            return false;
+        }
+        String name = newName(slice);
+        try (PaneStore.Draft draft = store.create(name)) {
+            long bytes = 0;
+            for (; chunk.length == PaneSource.CHUNK_BYTES; chunk = source.readPane(slice.start(), file, bytes)) {
+                draft.append(chunk);
+                bytes += chunk.length;
+            }
+            draft.append(chunk);
+            draft.publish(isDurable);
+            add(new Pane(name, slice, bytes + chunk.length, sealedBefore));
+        }
+        return true;
+    }
+
+    private String newName(Span span) {
+        return family + "-" + span.start() + "-" + span.length() + "-" + nextSerial.getAndIncrement() + ".pane";
     }
 
     private void adopt(String name, long bytes) {

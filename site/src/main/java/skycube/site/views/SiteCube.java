@@ -1,7 +1,9 @@
 package skycube.site.views;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,14 +22,16 @@ import skycube.cube.Split;
 import skycube.cube.View;
 import skycube.cube.aggregate.Aggregator;
 import skycube.site.Cube;
+import skycube.site.PaneSource;
 import skycube.site.Records;
 import skycube.site.SiteLog;
 
 /**
- * A node's {@link Cube}, fed by its log. Followers keep it too, so that any node can take over at once. {@link #keep},
- * {@link #keepFor}, * {@link #look}, {@link #neededFrom} and {@link #stats} are safe for any thread.
+ * A node's {@link Cube}, fed by its log. Followers keep it too, mostly by copying the leader's panes, so that any node
+ * can take over in seconds. {@link #keep}, {@link #keepFor}, {@link #follow}, {@link #look}, {@link #neededFrom} and
+ * {@link #stats} are safe for any thread.
  */
-public final class SiteCube implements Cube, SiteLog.Listener {
+public final class SiteCube implements Cube, SiteLog.Listener, PaneSource {
     /**
      * @param records asked for only after the first {@link #onReset}, so that the log can be made after its listener
      * @param executor must start each task without waiting for another, as a cached thread pool does, or else run all
@@ -64,6 +68,7 @@ public final class SiteCube implements Cube, SiteLog.Listener {
     private final Look.Desk desk;
     private final AtomicLong feedSerials = new AtomicLong();
     private volatile KeptViews kept = KeptViews.NONE;
+    private volatile Optional<PaneSource> leader = Optional.empty();
 
     // Only the inbox's turn touches these two.
     private final Increments increments;
@@ -76,7 +81,7 @@ public final class SiteCube implements Cube, SiteLog.Listener {
     public SiteCube(Parts parts) {
         this.parts = parts;
         scanner = new Scanner(parts.records, parts.settings);
-        panes = new ViewPanes(parts, scanner, () -> kept);
+        panes = new ViewPanes(parts, scanner, () -> kept, () -> leader);
         standing = new StandingRollUp(parts, scanner);
         backstage = new Backstage(parts, scanner, panes, standing);
         inbox = backstage.inbox();
@@ -98,6 +103,7 @@ public final class SiteCube implements Cube, SiteLog.Listener {
         inbox.post(() -> {
             live.abandon();
             live = new LiveTotals(start, parts.settings, backstage, increments, feedSerials::getAndIncrement);
+            live.follow(leader.isPresent());
             live.keep(kept.distinct());
         });
     }
@@ -126,6 +132,23 @@ public final class SiteCube implements Cube, SiteLog.Listener {
                         .filter(demand -> demand.windows().length() > SHORT_WINDOW_MILLIS)
                         .map(Demand::view)
                         .collect(Collectors.toSet()));
+    }
+
+    /**
+     * Tells the cube which other node leads, if any. Call it several times a second, since that is also when a pane that
+     * the leader had not yet written is asked for again.
+     */
+    public synchronized void follow(Optional<PaneSource> present) {
+        boolean isChange = leader.isPresent() != present.isPresent();
+        leader = present;
+        if (isChange || panes.hasMissed()) {
+            inbox.post(() -> live.follow(leader.isPresent()));
+        }
+    }
+
+    @Override
+    public byte[] readPane(long slice, int file, long offset) throws IOException {
+        return panes.files().readChunk(Grain.SLICE.around(slice), file, offset);
     }
 
     /** The first cut waits for all that the log has told, so that a new leader never reports less than the old one. */

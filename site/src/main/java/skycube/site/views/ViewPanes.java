@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.Span;
+import skycube.site.PaneSource;
 import skycube.site.Records;
 
 /**
@@ -24,10 +25,14 @@ final class ViewPanes {
     /** An old span's pane was computed again because somebody is about to read it. */
     private static final Duration LEAST_LIFE = Duration.ofMinutes(10);
 
+    /** A slice's pane is waited for until this much more has been sealed. */
+    private static final long PATIENCE_MILLIS = 2 * Span.SLICE_MILLIS;
+
     private final Panes panes;
     private final Scanner scanner;
     private final Supplier<Records> records;
     private final Supplier<KeptViews> kept;
+    private final Supplier<Optional<PaneSource>> leader;
     private final long scratchBytes;
 
     /** Whoever computes a slice holds its lock, so that others wait for the result instead of scanning too. */
@@ -39,14 +44,15 @@ final class ViewPanes {
 
     private final NavigableSet<Span> staleHours = new ConcurrentSkipListSet<>();
 
-    /** Slices that were sealed while this node was away. */
+    /** Slices that were sealed while this node was away, or at rest. */
     private final NavigableSet<Long> missed = new ConcurrentSkipListSet<>();
 
-    ViewPanes(SiteCube.Parts parts, Scanner scanner, Supplier<KeptViews> kept) {
+    ViewPanes(SiteCube.Parts parts, Scanner scanner, Supplier<KeptViews> kept, Supplier<Optional<PaneSource>> leader) {
         this.panes = new Panes(parts, "views", false);
         this.scanner = scanner;
         this.records = parts.records();
         this.kept = kept;
+        this.leader = leader;
         this.scratchBytes = parts.settings().scratchBytes();
     }
 
@@ -110,13 +116,27 @@ final class ViewPanes {
         }
     }
 
-    /** Computes the missed slices, newest first, so that they need not be when this node has just become the leader. */
+    void noteMissed(long slice) {
+        if (!kept.get().distinct().isEmpty()) {
+            missed.add(slice);
+        }
+    }
+
+    boolean hasMissed() {
+        return !missed.isEmpty() && !kept.get().distinct().isEmpty();
+    }
+
+    /**
+     * Gets the missed slices, newest first, so that they are there when this node has just become the leader. What the
+     * leader does not have in good time is computed.
+     */
     void makeUpForAbsence(Snapshot snapshot) {
         for (long slice : missed.headSet(snapshot.sealedBefore(), false).reversed()) {
-            if (!kept.get().distinct().isEmpty()
+            Span span = Grain.SLICE.around(slice);
+            if (hasMissed()
+                    && !awaitsCopy(span, snapshot)
                     && missed.remove(slice)
                     && slice >= records.get().keptFrom()) {
-                Span span = Grain.SLICE.around(slice);
                 synchronized (lockOf(slice)) {
                     compute(span, lacking(kept.get().distinct(), span), snapshot);
                 }
@@ -165,6 +185,19 @@ final class ViewPanes {
                 snapshot,
                 writer -> views.forEach(
                         view -> writer.addMerged(view, requireNonNull(sources.get(view.id())), scratchBytes)));
+    }
+
+    /** Tries to copy the slice from the leader, and tells whether to try again later. */
+    private boolean awaitsCopy(Span slice, Snapshot snapshot) {
+        Optional<PaneSource> source = leader.get();
+        if (source.isEmpty() || panes.hasFile(slice)) {
+            return false;
+        }
+        if (panes.copy(slice, source.get(), snapshot.sealedBefore())) {
+            staleMinutes.add(Grain.MINUTE.around(slice.start()));
+            return false;
+        }
+        return snapshot.sealedBefore() < slice.end() + PATIENCE_MILLIS;
     }
 
     private void compute(Span slice, List<BoundView> views, Snapshot snapshot) {

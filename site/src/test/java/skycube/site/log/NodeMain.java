@@ -58,6 +58,7 @@ final class NodeMain implements SiteLog.Listener {
                 Duration.ofSeconds(Long.getLong("retention", 86_400)),
                 () -> neededFrom,
                 this,
+                (_, _, _) -> new byte[0],
                 NodeMain::halt);
         Path fullSign = site.resolve("full" + number);
         log = ReplicatedLog.open(

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -57,6 +58,27 @@ class RandomHistoryTest {
     }
 
     @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void soTheyDoAtANodeThatFollowsAndLeadsByTurns(long seed) {
+        var random = new SplittableRandom(seed);
+        var rig = new Rig(Rig.rollingUp().withLimits(random.nextBoolean() ? 400_000 : 1 << 28, 2));
+        var history = new History(rig, random);
+        history.reaches = List.of(4_000L, 9_000L, 14_000L, 16_000L);
+        SiteCube other = rig.otherNode();
+        boolean follows = true;
+        for (int step = 0; step < STEPS; step++) {
+            follows ^= random.nextInt(20) == 0;
+            rig.cube.follow(follows ? Optional.of(other) : Optional.empty());
+            if (random.nextInt(5) == 0) {
+                other.keep(history.kept);
+                rig.runOthersTasks();
+            }
+            history.step(true);
+        }
+        history.finish();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void soTheyDoOnRealThreadsAndFiles(long seed, @TempDir Path folder) throws IOException {
         var threads = Executors.newCachedThreadPool();
@@ -85,6 +107,7 @@ class RandomHistoryTest {
         private final Draws draws;
         private final List<View> views;
         private final List<Runnable> checks = new ArrayList<>();
+        private List<Long> reaches = List.of(4_000L, 12_000L, 12_000L, 600_000L);
         private Set<View> kept = Set.of();
         private Cube.Cut cut;
         private Set<Long> continuous = Set.of();
@@ -139,7 +162,7 @@ class RandomHistoryTest {
         }
 
         private Batch batch() {
-            long reach = draws.pick(List.of(4_000L, 12_000L, 12_000L, 600_000L));
+            long reach = draws.pick(reaches);
             return draws.batch(random.nextInt(30), () -> rig.sealedBefore + random.nextLong(-2_000, reach));
         }
 

@@ -29,6 +29,8 @@ final class Rig {
     long sealedBefore = START;
 
     private final CubeSettings settings;
+    private final List<SiteCube> others = new ArrayList<>();
+    private final List<Runnable> othersTasks = new ArrayList<>();
     private Executor executor = tasks::add;
     private PaneStore store = panes;
 
@@ -68,6 +70,21 @@ final class Rig {
         return this;
     }
 
+    /** The cube of another node, which hears all of the log from now on. */
+    SiteCube otherNode() {
+        var other = new SiteCube(new SiteCube.Parts(
+                Schema.CDN, Oracle.PLACE, () -> records, new MemoryPaneStore(), othersTasks::add, settings));
+        other.onReset(position, sealedBefore);
+        others.add(other);
+        return other;
+    }
+
+    void runOthersTasks() {
+        while (!othersTasks.isEmpty()) {
+            othersTasks.removeFirst().run();
+        }
+    }
+
     void restart() {
         tasks.clear();
         cube = new SiteCube(new SiteCube.Parts(Schema.CDN, Oracle.PLACE, () -> records, store, executor, settings));
@@ -82,6 +99,7 @@ final class Rig {
         var booked = new Booked(++position, sealedBefore, batch);
         records.add(booked);
         oracle.add(booked);
+        others.forEach(other -> other.onBatch(booked));
         return booked;
     }
 
@@ -93,6 +111,7 @@ final class Rig {
     void sealUnheard(long before, long keptFrom) {
         sealedBefore = before;
         records.seal(++position, before, keptFrom);
+        others.forEach(other -> other.onSeal(position, before));
     }
 
     void runTasks() {
