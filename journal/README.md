@@ -19,7 +19,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 **A site's cube**
 - [aggregation](aggregation.md): totalling 400 views in the time of a few.
 - [panes](panes.md): what a sealed slice leaves on disk, and when records are scanned again instead.
-- [followers](followers.md): why followers aggregate too, rather than replay on takeover.
+- [followers](followers.md): why followers copy the leader's panes, rather than aggregate or replay.
 - [standing-roll-up](standing-roll-up.md): the view that outlives the records, and what it costs.
 
 **Across the link**

@@ -13,7 +13,7 @@ import skycube.cube.View;
 
 /**
  * The cube's upper floor, as the uplink sees it: the totals of the standing queries' views. Every node keeps them, so
- * that any can take over at once; only the leader cuts. One thread makes these calls, and none of them takes long.
+ * that any can take over in seconds; only the leader cuts. One thread makes these calls, and none of them takes long.
  */
 public interface Cube {
     /**

@@ -3,7 +3,7 @@
  * is the way in.
  *
  * <p>Open slices are totalled in memory as the log commits. Sealed slices go to pane files, which are rolled up to
- * minutes and hours. All of it is derived: whatever is missing, damaged or too large to hold is computed again from the
+ * minutes and hours. Followers copy the leader's panes instead. All of it is derived: whatever is missing, damaged or too large to hold is computed again from the
  * records, so trouble here costs time and never a right answer.
  */
 package skycube.site.views;

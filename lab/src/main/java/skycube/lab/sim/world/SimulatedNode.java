@@ -1,5 +1,6 @@
 package skycube.lab.sim.world;
 
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.hub.Demands;
 import skycube.site.CatalogKeeper;
+import skycube.site.PaneSource;
 import skycube.site.SiteLog;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
@@ -149,12 +151,26 @@ public final class SimulatedNode implements CatalogKeeper {
         }
     }
 
+    void follow(Optional<SimulatedNode> leader) {
+        if (machine.isRunning() && cube != null) {
+            cube.follow(leader.filter(other -> other != this && isInTouch() && cubeListens)
+                    .<PaneSource>map(other -> other::readPane));
+        }
+    }
+
     void readClock(int number, SimulatedNode other) {
         clock.onReading(Integer.toString(number), other.machine.now().wall(), machine.now());
     }
 
     Now siteTime() {
         return new Now(machine.now().elapsed(), clock.millis(machine.now()));
+    }
+
+    private byte[] readPane(long slice, int file, long offset) throws IOException {
+        if (!isInTouch() || cube == null) {
+            throw new IOException("no answer");
+        }
+        return cube.readPane(slice, file, offset);
     }
 
     private void stepDown() {

@@ -127,6 +127,7 @@ public final class SimulatedSite {
             seal(reign, inTouch);
             inTouch.get(random.nextInt(inTouch.size())).catchUp();
         }
+        nodes.forEach(node -> node.follow(leader()));
     }
 
     private void seal(Reign reign, List<SimulatedNode> inTouch) {
