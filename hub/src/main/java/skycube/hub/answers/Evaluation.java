@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Keys;
+import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.hub.Answer;
 import skycube.hub.Answer.Coverage;
@@ -49,6 +50,15 @@ final class Evaluation {
                     .distinct()
                     .sorted()
                     .toList();
+        }
+
+        /** When the oldest batch may have been saved that is owed and not covered. */
+        long staleSince() {
+            return witnesses.stream()
+                    .filter(one -> !one.isComplete() && !unreachable.contains(one.site()))
+                    .mapToLong(Witness::cutAt)
+                    .min()
+                    .orElse(Now.LONG_AGO);
         }
 
         /** Whether all that can be heard has been, so that asks will not be overtaken by more records. */
@@ -146,7 +156,11 @@ final class Evaluation {
         }
         Focus focus = isFinal ? Focus.NONE : Focus.of(plan, evidence.groups(), result, records);
         return new Conclusion(
-                new Shown(answer, revision, !plan.listsAll() && focus.candidates().length == 0 && hasExactRows(result)),
+                new Shown(
+                        answer,
+                        revision,
+                        !plan.listsAll() && focus.candidates().length == 0 && hasExactRows(result),
+                        roll.staleSince()),
                 result,
                 focus);
     }
@@ -161,7 +175,7 @@ final class Evaluation {
         var asks = new TreeMap<String, Ask>();
         if (roll.isSettled() && !conclusion.result.exact()) {
             asks.putAll(Refinement.of(question.board(), plan, evidence, conclusion.result, conclusion.focus));
-        } else if (conclusion.focus.blurred() && !plan.listsAll()) {
+        } else if (conclusion.focus.blur() != Focus.Blur.NONE && !plan.listsAll()) {
             asks.putAll(Refinement.namesOnly(question.board(), plan, evidence, conclusion.focus));
         }
         var opening = new Ask(

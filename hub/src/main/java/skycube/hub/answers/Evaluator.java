@@ -15,6 +15,7 @@ import skycube.cube.Now;
 import skycube.hub.Answer;
 import skycube.hub.Crew;
 import skycube.hub.Hub;
+import skycube.hub.asks.Focus.Blur;
 import skycube.hub.ledger.Board;
 import skycube.hub.ledger.Ledger;
 import skycube.hub.ledger.Witness;
@@ -163,17 +164,19 @@ final class Evaluator {
         question.want(evaluation.asks(conclusion, question.isSharpened(now)), now);
         boolean wasExact =
                 question.latest().filter(shown -> shown.answer().exact()).isPresent();
-        boolean blurred = conclusion.focus().blurred()
-                || (wasExact
-                        && evaluation.isPressed()
-                        && !conclusion.shown().answer().exact());
+        Blur blur = conclusion.focus().blur();
+        if (blur == Blur.NONE
+                && wasExact
+                && evaluation.isPressed()
+                && !conclusion.shown().answer().exact()) {
+            blur = Blur.SLIGHT;
+        }
         question.onEvaluated(
-                conclusion.shown(), blurred ? blurOf(question) : Question.Blur.NONE, evaluation.workMillis(), now);
+                conclusion.shown(), blur, blur != Blur.NONE && hasBacklog(question), evaluation.workMillis(), now);
     }
 
-    private Question.Blur blurOf(Question question) {
-        boolean backlog = question.topic().sites().stream()
+    private boolean hasBacklog(Question question) {
+        return question.topic().sites().stream()
                 .anyMatch(site -> links.line(site.name()).progress().backlogKilobytes() > 0);
-        return backlog ? Question.Blur.BEHIND_A_BACKLOG : Question.Blur.FOR_A_ROUND_TRIP;
     }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.Hub;
+import skycube.hub.asks.Focus.Blur;
 import skycube.hub.ledger.BoardId;
 import skycube.wire.Message.Ask;
 
@@ -26,25 +27,11 @@ final class Question {
 
     private static final int TRICKLE_FACTOR = 100;
     private static final long LONGEST_GAP_MILLIS = 2_500;
-    /** How long a blurred answer is kept back for the sites' replies, which usually sharpen it. */
-    private static final long HOLD_MILLIS = 900;
-
-    /** Each site's frame may blur it anew, and starts that time over, but only up to this. */
-    private static final long LONGEST_HOLD_MILLIS = 2_000;
-
     private static final long SHARPEN_MILLIS = 20_000;
     /** The first may have crossed the write-off on its way. */
     private static final int DENIALS = 2;
 
     private static final long FORGET_MILLIS = 30_000;
-
-    /** Whether an answer is wider than readers are promised, and how soon the sites' replies can mend that. */
-    enum Blur {
-        NONE,
-        FOR_A_ROUND_TRIP,
-        /** Replies wait for the frames before them, on the site's link and again on the relay. */
-        BEHIND_A_BACKLOG
-    }
 
     /** An ask, and when it was first wanted and last sent. */
     static final class Want {
@@ -66,9 +53,7 @@ final class Question {
     private Map<String, Want> wants = Map.of();
     private @Nullable Shown shown;
     private @Nullable Shown held;
-    private long heldSince;
-    private long advancedAt;
-    private long holdMillis;
+    private @Nullable Holding holding;
     private long shownAt;
     private boolean stale = true;
     private boolean trickled;
@@ -133,7 +118,10 @@ final class Question {
     }
 
     boolean isDue(Now now) {
-        return !evaluating && ((stale && now.elapsed() >= restsUntil) || (trickled && now.elapsed() >= tricklesUntil));
+        // The replies that a held answer waits for come in a trickle too.
+        boolean isUrgent = stale || (trickled && held != null);
+        return !evaluating
+                && ((isUrgent && now.elapsed() >= restsUntil) || (trickled && now.elapsed() >= tricklesUntil));
     }
 
     /** What its last evaluation took, roughly. */
@@ -160,25 +148,24 @@ final class Question {
     }
 
     /** @param workMillis about how long it took */
-    void onEvaluated(Shown result, Blur blur, long workMillis, Now now) {
+    void onEvaluated(Shown result, Blur blur, boolean isBehindBacklog, long workMillis, Now now) {
         evaluating = false;
         this.workMillis = workMillis;
         evaluatedAt = now.elapsed();
         restsUntil = now.elapsed() + Math.clamp(REST_FACTOR * workMillis, LEAST_GAP_MILLIS, LONGEST_GAP_MILLIS);
         tricklesUntil = now.elapsed() + Math.clamp(TRICKLE_FACTOR * workMillis, LEAST_GAP_MILLIS, FORGET_MILLIS / 2);
-        heldSince = held == null ? now.elapsed() : heldSince;
-        if (held == null || !held.revision().covers(result.revision())) {
-            advancedAt = now.elapsed();
+        if (holding == null) {
+            holding = new Holding(shown == null ? Now.LONG_AGO : shown.staleSince(), now);
         }
-        holdMillis = blur == Blur.BEHIND_A_BACKLOG ? LONGEST_HOLD_MILLIS : HOLD_MILLIS;
+        holding.onEvaluated(blur, held == null || !held.revision().covers(result.revision()), isBehindBacklog, now);
         held = latest().map(result::remembering).orElse(result);
-        if (blur == Blur.NONE) {
+        if (holding.isOver(now)) {
             release(now);
         }
     }
 
     void poll(Now now) {
-        if (held != null && (now.since(advancedAt) >= holdMillis || now.since(heldSince) >= LONGEST_HOLD_MILLIS)) {
+        if (holding != null && holding.isOver(now)) {
             release(now);
         }
         // In a long outage there are thousands of these, and each answer pins its board's keys.
@@ -256,6 +243,7 @@ final class Question {
         Shown result = requireNonNull(held);
         shown = result;
         held = null;
+        holding = null;
         shownAt = now.elapsed();
         topic.publish(result);
         List<Reader> waiting = List.copyOf(readers);

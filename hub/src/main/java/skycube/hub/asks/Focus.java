@@ -18,10 +18,10 @@ import skycube.sql.Result;
  *
  * @param candidates rows that may be in the answer and are not exact
  * @param watch rows worth keeping exact while the window is open
- * @param blurred whether a row that readers will look at has a count that is not exact
+ * @param blur of the rows that readers will look at
  * @param limit if the caps on one measure add up to no more than this, no unnamed group can be in the answer
  */
-public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Limit> limit) {
+public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> limit) {
     /** A listing promises every group with this share of the records. */
     static final double LISTED_SHARE = 0.0002;
     /**
@@ -33,7 +33,15 @@ public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Lim
     private static final double PROMISED_WIDTH = 0.02;
     private static final int MOST_WATCHED = 4_000;
 
-    public static final Focus NONE = new Focus(new int[0], new int[0], false, Optional.empty());
+    public static final Focus NONE = new Focus(new int[0], new int[0], Blur.NONE, Optional.empty());
+
+    public enum Blur {
+        NONE,
+        /** Some are not exact. */
+        SLIGHT,
+        /** Some are wider than was promised, and watching them will mend that. */
+        WIDE
+    }
 
     public record Limit(int measure, long total) {}
 
@@ -51,7 +59,8 @@ public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Lim
             boolean blurred = Arrays.stream(large)
                     .anyMatch(row -> counts[row] < mostCounts[row] && mostCounts[row] >= LISTED_SHARE * records);
             int[] candidates = plan.percentiles().isEmpty() || result.exact() ? new int[0] : result.undecided();
-            return new Focus(candidates, large, blurred, Optional.of(new Limit(0, (long) (WITHHELD_SHARE * records))));
+            return new Focus(candidates, large, blurred ? Blur.WIDE : Blur.NONE, Optional.of(new Limit(0, (long)
+                    (WITHHELD_SHARE * records))));
         }
         int shown = Math.min(plan.limit().orElse(MOST_WATCHED), MOST_WATCHED);
         int[] leaders = result.leaders(2 * shown);
@@ -59,16 +68,34 @@ public record Focus(int[] candidates, int[] watch, boolean blurred, Optional<Lim
         Optional<Limit> limit = limitOf(plan, groups, result, leaders);
         long[] promise = groups.high()[limit.map(Limit::measure).orElse(0)];
         IntArrays.unstableSort(candidates, (a, b) -> Long.compare(promise[b], promise[a]));
+        long mostWatchedCandidates = 2L * shown + 32;
         int[] watch = IntStream.concat(
                         Arrays.stream(leaders).limit(shown + shown / 5 + 2L),
-                        Arrays.stream(candidates).limit(2L * shown + 32))
+                        Arrays.stream(candidates).limit(mostWatchedCandidates))
                 .distinct()
                 .limit(MOST_WATCHED)
                 .toArray();
-        boolean blurred = plan.limit().isPresent()
-                && (Arrays.stream(leaders).limit(shown).anyMatch(row -> counts[row] < mostCounts[row])
-                        || Arrays.stream(candidates).anyMatch(row -> isWide(plan, groups, row)));
-        return new Focus(candidates, watch, blurred, limit);
+        Blur blur = plan.limit().isEmpty()
+                ? Blur.NONE
+                : blurOf(
+                        plan,
+                        groups,
+                        Arrays.copyOf(leaders, Math.min(shown, leaders.length)),
+                        candidates,
+                        candidates.length <= mostWatchedCandidates);
+        return new Focus(candidates, watch, blur, limit);
+    }
+
+    /** @param areWatched whether all the candidates are. Where thousands tie, waiting for a few of them is no use. */
+    private static Blur blurOf(Plan plan, Groups groups, int[] leaders, int[] candidates, boolean areWatched) {
+        if (Arrays.stream(candidates).anyMatch(row -> isWide(plan, groups, row))) {
+            return areWatched || Arrays.stream(leaders).anyMatch(row -> isWide(plan, groups, row))
+                    ? Blur.WIDE
+                    : Blur.SLIGHT;
+        }
+        return Arrays.stream(leaders).anyMatch(row -> groups.low()[0][row] < groups.high()[0][row])
+                ? Blur.SLIGHT
+                : Blur.NONE;
     }
 
     /** A row that is not among the leaders by its estimate may still truly be, and is then owed narrow bounds. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.wire.Chain;
@@ -29,6 +30,11 @@ final class Bookmarks {
     private long reportedBy = Long.MIN_VALUE;
 
     private boolean slowed;
+    private long cutAt = Now.LONG_AGO;
+
+    long cutAt() {
+        return cutAt;
+    }
 
     boolean isSlowed() {
         return slowed;
@@ -47,7 +53,7 @@ final class Bookmarks {
     }
 
     /** Returns the earliest start of a window whose coverage has grown, or the greatest long if there is none. */
-    long advance(Chain chain, Report report) {
+    long advance(Chain chain, Report report, long reportCutAt) {
         long grownFrom = Long.MAX_VALUE;
         for (Series series : report.series()) {
             Mark old = marks.stream()
@@ -70,6 +76,7 @@ final class Bookmarks {
         reporter = chain;
         reportedBy = Long.MIN_VALUE;
         slowed = report.slowed();
+        cutAt = grownFrom == Long.MAX_VALUE ? cutAt : reportCutAt;
         return grownFrom;
     }
 

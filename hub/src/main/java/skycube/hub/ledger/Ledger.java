@@ -38,7 +38,8 @@ public final class Ledger {
     /** The other hub may still be asking about a window that is final here. */
     public static final long LINGER_MILLIS = 20_000;
 
-    public record Arrival(String site, Chain chain, long number, Message.Progress progress, Frame frame) {}
+    /** @param cutAt when the site was at the frame's position, by this hub's elapsed time */
+    public record Arrival(String site, Chain chain, long number, Message.Progress progress, long cutAt, Frame frame) {}
 
     /**
      * Which of a view's windows have changed for a site: those named, and all that start at {@code grownFrom} or later.
@@ -87,7 +88,7 @@ public final class Ledger {
     public Optional<Witness> witness(Place place, BoardId id, @Nullable Board board) {
         Sheet sheet = board == null ? null : board.sheet(place.site());
         if (sheet != null && sheet.isComplete()) {
-            return Optional.of(new Witness(place, sheet.sealedAt(), false, sheet));
+            return Optional.of(new Witness(place, sheet.sealedAt(), Now.LONG_AGO, false, sheet));
         }
         Bookmarks marks = marksOf(id.view()).get(place.site());
         if (marks == null || (sheet == null && shelf.wasCleared(id))) {
@@ -96,7 +97,7 @@ public final class Ledger {
         OptionalLong through = marks.through(id.window());
         return through.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Witness(place, through.getAsLong(), marks.isSlowed(), sheet));
+                : Optional.of(new Witness(place, through.getAsLong(), marks.cutAt(), marks.isSlowed(), sheet));
     }
 
     /** Whether that chain will report the window, up to its seal, without being asked. */
@@ -210,7 +211,7 @@ public final class Ledger {
                 updates.computeIfAbsent(board, _ -> new ArrayList<>()).add(update);
             }
         });
-        long grownFrom = marks.advance(arrival.chain(), report);
+        long grownFrom = marks.advance(arrival.chain(), report, arrival.cutAt());
         if (grownFrom != Long.MAX_VALUE || !statuses.isEmpty()) {
             changes.add(save(report.view(), arrival.site(), marks));
         }

@@ -7,10 +7,15 @@ import skycube.wire.Report.Withheld;
 /**
  * One site's part in one window's answer.
  *
+ * @param cutAt when an open window had just these records, by this hub's elapsed time
  * @param sheet null if the site has no records there
  */
 public record Witness(
-        Place place, long through, boolean slowed, @Nullable Sheet sheet) {
+        Place place,
+        long through,
+        long cutAt,
+        boolean slowed,
+        @Nullable Sheet sheet) {
     public String site() {
         return place.site();
     }

@@ -57,6 +57,10 @@ public final class SiteLine {
     private long applied;
     private OrderBook orders = new OrderBook();
     private Progress progress = new Progress(0, Long.MIN_VALUE, 0, 0, 0);
+    /** The least by which a frame's arrival has trailed the site's clock: the two clocks' difference, and no queue. */
+    private long leastLag = Long.MAX_VALUE;
+
+    private long cutAt = Now.LONG_AGO;
     private boolean relayed;
     private boolean leads;
     private long heardAt;
@@ -179,11 +183,15 @@ public final class SiteLine {
         try {
             Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()));
             account(frame, facts.frame().length, now);
+            leastLag = Math.min(leastLag, now.elapsed() - facts.progress().clock());
+            cutAt = facts.progress().position() == progress.position()
+                    ? cutAt
+                    : facts.progress().clock() + leastLag;
             progress = facts.progress();
             backlog.onFrame(progress, facts.frame().length, now);
             appliedAt = now.elapsed();
             replies.add(new Ack(chain, ++applied, false, isBusy));
-            return Optional.of(new Ledger.Arrival(site.name(), chain, facts.number(), progress, frame));
+            return Optional.of(new Ledger.Arrival(site.name(), chain, facts.number(), progress, cutAt, frame));
         } catch (CorruptException e) {
             LOG.warn(
                     "Frame {} of {} from {} is damaged, so the site must start over: {}",
@@ -213,6 +221,7 @@ public final class SiteLine {
         inbox.clear();
         received = 0;
         applied = 0;
+        leastLag = Long.MAX_VALUE;
         orders = new OrderBook();
     }
 

@@ -207,7 +207,7 @@ final class Feed {
             long portion = errand.portion(maxBytes);
             if (draft.room() == 0
                     || (!draft.isEmpty() && portion > draft.room())
-                    || (onlySmall && portion > maxBytes / 8)) {
+                    || (onlySmall && portion > maxBytes / 4)) {
                 return;
             }
             if (errand.outbox().backlog() > 0) {

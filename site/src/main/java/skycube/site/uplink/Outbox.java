@@ -31,6 +31,9 @@ final class Outbox {
     /** Groups with this share of a window's records or of a sum decide whether its answers are of use. */
     private static final double HEAVY_SHARE = 0.00005;
 
+    /** A listing is owed its groups by their counts, and a ranking by a sum needs only far larger shares than those. */
+    private static final double SUM_WEIGHT = 0.125;
+
     private final Span window;
     private final Shape shape;
     private final Wish wish;
@@ -100,9 +103,9 @@ final class Outbox {
         return cellsWith(leftOver == null ? 0 : leftOver.size());
     }
 
-    /** The part of the backlog that goes before any window's tail: heavy groups, and what was asked for by name. */
+    /** The part of the backlog that goes before any window's tail: what was asked for by name, and then heavy groups. */
     long urgentBacklog() {
-        return cellsWith(leftOver == null ? 0 : leftOver.heavierThan(HEAVY_SHARE));
+        return cellsWith(leftOver == null || !askedGroups.isEmpty() ? 0 : leftOver.heavierThan(HEAVY_SHARE));
     }
 
     /** Whether an increment with that many groups would go out whole, so that it need not wait here first. */
@@ -209,7 +212,8 @@ final class Outbox {
     }
 
     private long cellsWith(int rows) {
-        long cells = (long) ((rows + askedGroups.size()) * withholding.cellsPerGroup()) + splits.size();
+        double named = askedGroups.stream().mapToDouble(withholding::cellsOf).sum();
+        long cells = (long) (named + rows * withholding.cellsPerGroup()) + splits.size();
         return Math.max(cells, changed || asked ? 1 : 0);
     }
 
@@ -290,7 +294,8 @@ final class Outbox {
         double weight = 0;
         for (int measure = 0; measure < totals.length; measure++) {
             if (measure == 0 || shape.folds().get(measure) == Fold.SUM) {
-                weight = Math.max(weight, withholding.cells().get(row, measure) / (1.0 + totals[measure]));
+                double share = withholding.cells().get(row, measure) / (1.0 + totals[measure]);
+                weight = Math.max(weight, measure == 0 ? share : SUM_WEIGHT * share);
             }
         }
         return weight;

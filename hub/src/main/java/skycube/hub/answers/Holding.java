@@ -1,0 +1,49 @@
+package skycube.hub.answers;
+
+import skycube.cube.Now;
+import skycube.hub.asks.Focus.Blur;
+
+/**
+ * How long a blurred answer is kept back for the sites' replies, which usually sharpen it. Readers have the answer
+ * before it meanwhile, so freshness pays for the wait.
+ */
+final class Holding {
+    private static final long ROUND_TRIP_MILLIS = 900;
+    /** Each site's frame may blur it anew, and starts that time over, but only up to this. */
+    private static final long LONGEST_MILLIS = 2_000;
+    /** Bounds wider than promised are worth a longer wait, until a batch has gone uncovered for this long. */
+    private static final long STALEST_MILLIS = 9_500;
+
+    private final long since;
+    private final long staleSince;
+    private long advancedAt;
+    private Blur blur = Blur.NONE;
+    private boolean behindBacklog;
+
+    /** @param staleSince that of the answer that readers have */
+    Holding(long staleSince, Now now) {
+        this.staleSince = staleSince;
+        since = advancedAt = now.elapsed();
+    }
+
+    /**
+     * @param advances whether it covers more than the evaluation before it
+     * @param isBehindBacklog replies then wait for the frames before them, on the site's link and again on the relay
+     */
+    void onEvaluated(Blur found, boolean advances, boolean isBehindBacklog, Now now) {
+        blur = found;
+        behindBacklog = isBehindBacklog;
+        advancedAt = advances ? now.elapsed() : advancedAt;
+    }
+
+    boolean isOver(Now now) {
+
+        boolean hasWaited =
+                now.since(since) >= LONGEST_MILLIS || (!behindBacklog && now.since(advancedAt) >= ROUND_TRIP_MILLIS);
+        return switch (blur) {
+            case NONE -> true;
+            case SLIGHT -> hasWaited;
+            case WIDE -> hasWaited && now.since(staleSince) >= STALEST_MILLIS;
+        };
+    }
+}
