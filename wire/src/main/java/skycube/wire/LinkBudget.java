@@ -29,6 +29,11 @@ public final class LinkBudget implements LinkControl {
     /** Longer than a collection of garbage stops either end. */
     private static final long LONGEST_PAUSE_MILLIS = 2_000;
 
+    /** A link that has idled may have dropped unnoticed. So a burst begins with this much, and doubles as it arrives. */
+    private static final long FIRST_BURST_BYTES = 100_000;
+
+    private static final long PROOF_MILLIS = 2_000;
+
     private double rate = FIRST_RATE;
     private long roundTripMillis = 400;
     private long inFlight;
@@ -37,6 +42,10 @@ public final class LinkBudget implements LinkControl {
 
     private int slowSamples;
     private long slowAt;
+    /** How much was on the link when a message was sent that has lately arrived. */
+    private long provenBytes;
+
+    private long provenAt;
 
     @Override
     public long bytesPerSecond() {
@@ -47,11 +56,13 @@ public final class LinkBudget implements LinkControl {
     public boolean hasRoom() {
         // While in doubt, what is on the link stays small, though the estimate has not yet fallen.
         double trusted = slowSamples == 0 ? rate : Math.min(rate, lateRates[(slowSamples - 1) % lateRates.length]);
-        return inFlight < trusted * (roundTripMillis + QUEUE_MILLIS) / 1_000;
+        return inFlight < trusted * (roundTripMillis + QUEUE_MILLIS) / 1_000
+                && inFlight < Math.max(FIRST_BURST_BYTES, 2 * provenBytes);
     }
 
     @Override
     public Flight onSent(long bytes, Now now) {
+        provenBytes = now.since(provenAt) > PROOF_MILLIS ? 0 : provenBytes;
         inFlight += bytes;
         return new Flight(bytes, inFlight - bytes, now.elapsed());
     }
@@ -61,6 +72,10 @@ public final class LinkBudget implements LinkControl {
         inFlight -= flight.bytes();
         long millis = Math.max(1, now.since(flight.sentAt()));
         long bytes = flight.bytes() + flight.bytesAhead();
+        if (2 * bytes >= provenBytes) {
+            provenBytes = bytes;
+            provenAt = now.elapsed();
+        }
         // A small message on an idle link measures the round trip. Drifting up lets a longer path be learned.
         roundTripMillis = Math.min(millis, roundTripMillis + (bytes < TELLING_BYTES ? 10 : 0));
         long queued = millis - roundTripMillis;

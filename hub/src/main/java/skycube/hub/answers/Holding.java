@@ -12,7 +12,7 @@ final class Holding {
     /** Each site's frame may blur it anew, and starts that time over, but only up to this. */
     private static final long LONGEST_MILLIS = 2_000;
     /** Bounds wider than promised are worth a longer wait, until a batch has gone uncovered for this long. */
-    private static final long STALEST_MILLIS = 9_500;
+    private static final long STALEST_MILLIS = 12_500;
 
     private final long since;
     private final long staleSince;
