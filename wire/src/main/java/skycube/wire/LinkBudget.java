@@ -33,6 +33,7 @@ public final class LinkBudget implements LinkControl {
     private static final long FIRST_BURST_BYTES = 100_000;
 
     private static final long PROOF_MILLIS = 2_000;
+    private static final double FADE_MILLIS = 90_000;
 
     private double rate = FIRST_RATE;
     private long roundTripMillis = 400;
@@ -46,6 +47,10 @@ public final class LinkBudget implements LinkControl {
     private long provenBytes;
 
     private long provenAt;
+    /** The largest message that has arrived in good time, fading by about half each minute. */
+    private double usualBytes;
+
+    private long usualAt;
 
     @Override
     public long bytesPerSecond() {
@@ -58,6 +63,12 @@ public final class LinkBudget implements LinkControl {
         double trusted = slowSamples == 0 ? rate : Math.min(rate, lateRates[(slowSamples - 1) % lateRates.length]);
         return inFlight < trusted * (roundTripMillis + QUEUE_MILLIS) / 1_000
                 && inFlight < Math.max(FIRST_BURST_BYTES, 2 * provenBytes);
+    }
+
+    /** A flood can fill any frame at once, and the hub's asks would wait behind it on a link that has dropped. */
+    @Override
+    public long boldestBytes() {
+        return (long) Math.max(1.5 * FIRST_BURST_BYTES, 2 * usualBytes);
     }
 
     @Override
@@ -83,6 +94,8 @@ public final class LinkBudget implements LinkControl {
         double sample = bytes * 1_000.0 / (flight.bytesAhead() == 0 ? Math.max(queued, QUEUE_MILLIS / 4) : millis);
         if (queued <= QUEUE_MILLIS || sample >= SLACK * rate) {
             rate = Math.clamp(sample, rate, 2 * rate);
+            usualBytes = Math.max(flight.bytes(), usualBytes / (1 + now.since(usualAt) / FADE_MILLIS));
+            usualAt = now.elapsed();
             slowSamples = bytes >= TELLING_BYTES ? 0 : slowSamples;
         } else if (bytes >= Math.min(TELLING_BYTES, rate / 2)) {
             onSlow(sample, flight, now);

@@ -16,6 +16,11 @@ public interface LinkControl {
     /** Whether another message may go now. */
     boolean hasRoom();
 
+    /** The largest message that should be risked now. */
+    default long boldestBytes() {
+        return Long.MAX_VALUE;
+    }
+
     Flight onSent(long bytes, Now now);
 
     void onDelivered(Flight flight, Now now);

@@ -36,14 +36,17 @@ final class Holding {
         advancedAt = advances ? now.elapsed() : advancedAt;
     }
 
+    /** Whether readers who have asked should now have the answer before this one. */
+    boolean hasWaited(Now now) {
+        return now.since(since) >= LONGEST_MILLIS || (!behindBacklog && now.since(advancedAt) >= ROUND_TRIP_MILLIS);
+    }
+
     boolean isOver(Now now) {
 
-        boolean hasWaited =
-                now.since(since) >= LONGEST_MILLIS || (!behindBacklog && now.since(advancedAt) >= ROUND_TRIP_MILLIS);
         return switch (blur) {
             case NONE -> true;
-            case SLIGHT -> hasWaited;
-            case WIDE -> hasWaited && now.since(staleSince) >= STALEST_MILLIS;
+            case SLIGHT -> hasWaited(now);
+            case WIDE -> hasWaited(now) && now.since(staleSince) >= STALEST_MILLIS;
         };
     }
 }

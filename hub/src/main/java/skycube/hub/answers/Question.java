@@ -167,6 +167,8 @@ final class Question {
     void poll(Now now) {
         if (holding != null && holding.isOver(now)) {
             release(now);
+        } else if (holding != null && shown != null && holding.hasWaited(now)) {
+            serveReaders(shown, now);
         }
         // In a long outage there are thousands of these, and each answer pins its board's keys.
         if (shown != null && now.since(shownAt) > FORGET_MILLIS) {
@@ -246,6 +248,10 @@ final class Question {
         holding = null;
         shownAt = now.elapsed();
         topic.publish(result);
+        serveReaders(result, now);
+    }
+
+    private void serveReaders(Shown result, Now now) {
         List<Reader> waiting = List.copyOf(readers);
         readers.clear();
         waiting.forEach(reader -> reply(reader, result, now));

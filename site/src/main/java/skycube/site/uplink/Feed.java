@@ -129,12 +129,12 @@ final class Feed {
     }
 
     /** The next frame, if there is anything to say. Call it only when the link can take one. */
-    Optional<Built> build(long number, long bytesPerSecond, Now now) {
+    Optional<Built> build(long number, long bytesPerSecond, long boldestBytes, Now now) {
         boolean resumes = !due.isEmpty();
         if (!resumes) {
             cutIfDue(bytesPerSecond, now);
         }
-        long maxBytes = reportBytes(bytesPerSecond);
+        long maxBytes = Math.min(reportBytes(bytesPerSecond), boldestBytes);
         var draft = new Draft(encoder, number, maxBytes);
         if (resumes) {
             // The hubs have seen the cheap refreshes by now, and what they ask about those does not wait for the
@@ -145,7 +145,7 @@ final class Feed {
         boolean isFirst = true;
         while (!due.isEmpty() && draft.room() > 0 && (isFirst || due.element().wantedBytes() < draft.room())) {
             isFirst = false;
-            due.remove().refresh(cut, Math.min(fairBytes, maxBytes), draft, now);
+            due.remove().refresh(cut, Math.min(fairBytes, Math.max(draft.room(), maxBytes / 2)), draft, now);
         }
         if (due.isEmpty()) {
             topUp(draft, maxBytes, false, now);

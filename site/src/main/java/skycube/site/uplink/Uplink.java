@@ -248,12 +248,13 @@ public final class Uplink implements Endpoint {
         turnAt = now.elapsed();
         feed.poll(gone -> lines.forEach(line -> line.send(gone, now)), now);
         if (delivery.hasRoom()) {
-            feed.build(delivery.nextNumber(), delivery.bytesPerSecond(), now).ifPresent(built -> {
-                delivery.add(built, now);
-                framesSent++;
-                bytesSent += built.frame().length;
-                turnAt = built.frame().length > 10_000 ? Now.LONG_AGO : turnAt;
-            });
+            feed.build(delivery.nextNumber(), delivery.bytesPerSecond(), budget.boldestBytes(), now)
+                    .ifPresent(built -> {
+                        delivery.add(built, now);
+                        framesSent++;
+                        bytesSent += built.frame().length;
+                        turnAt = built.frame().length > 10_000 ? Now.LONG_AGO : turnAt;
+                    });
         }
     }
 }
