@@ -246,6 +246,7 @@ public final class Answers implements Links.Listener {
     private boolean isNeeded(Question question, Now now) {
         return question.window().end() <= time
                 || question.hasReaders()
+                || question.isHeld()
                 || question.isSharpened(now)
                 || question.topic().isFollowed(question.window())
                 || !question.topic().plan().listsAll()

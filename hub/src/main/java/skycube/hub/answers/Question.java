@@ -133,6 +133,10 @@ final class Question {
         return evaluatedAt;
     }
 
+    boolean isHeld() {
+        return held != null;
+    }
+
     boolean hasReaders() {
         return !readers.isEmpty();
     }

@@ -56,8 +56,9 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
                             // Early in a window one record is share enough, and a flood's names would crowd the list.
                             .filter(row -> counts[row] > Math.max(1, WATCHED_SHARE * records))
                             .toArray();
-            boolean blurred = Arrays.stream(large)
-                    .anyMatch(row -> counts[row] < mostCounts[row] && mostCounts[row] >= LISTED_SHARE * records);
+            double listed = Math.max(2, LISTED_SHARE * records);
+            boolean blurred = (groups.unseen() != null && groups.unseen().high()[0] >= listed)
+                    || Arrays.stream(large).anyMatch(row -> counts[row] < mostCounts[row] && mostCounts[row] >= listed);
             int[] candidates = plan.percentiles().isEmpty() || result.exact() ? new int[0] : result.undecided();
             return new Focus(candidates, large, blurred ? Blur.WIDE : Blur.NONE, Optional.of(new Limit(0, (long)
                     (WITHHELD_SHARE * records))));
