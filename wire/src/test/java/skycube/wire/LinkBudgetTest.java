@@ -22,6 +22,7 @@ final class LinkBudgetTest {
         double busyUntil;
         long delivered;
         long longestQueueMillis;
+        boolean isBold = true;
 
         Link(long roundTripMillis) {
             this.roundTripMillis = roundTripMillis;
@@ -38,7 +39,7 @@ final class LinkBudgetTest {
                     budget.onDelivered(packets.remove().flight, new Now(now, 0));
                 }
                 while (budget.hasRoom()) {
-                    long bytes = Math.min(500_000, budget.bytesPerSecond() / 5);
+                    long bytes = Math.min(isBold ? 500_000 : budget.boldestBytes(), budget.bytesPerSecond() / 5);
                     busyUntil = Math.max(busyUntil, now) + 1_000.0 * bytes / bytesPerSecond;
                     packets.add(new Packet(budget.onSent(bytes, new Now(now, 0)), (long) busyUntil + roundTripMillis));
                 }
@@ -61,5 +62,16 @@ final class LinkBudgetTest {
 
         link.run(USUAL_RATE, 10);
         assertThat(link.run(USUAL_RATE, 20)).isGreaterThan(0.9);
+    }
+
+    @ParameterizedTest(name = "round trip {0} ms")
+    @ValueSource(longs = {30, 150, 300})
+    void aFloodOnALinkThatDroppedWhileIdleQueuesLittle(long roundTripMillis) {
+        var link = new Link(roundTripMillis);
+        link.isBold = false;
+
+        link.run(USUAL_RATE / 10, 10);
+
+        assertThat(link.longestQueueMillis).isLessThan(1_500);
     }
 }

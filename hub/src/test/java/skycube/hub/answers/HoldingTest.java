@@ -1,0 +1,48 @@
+package skycube.hub.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Now;
+import skycube.hub.asks.Focus.Blur;
+
+final class HoldingTest {
+    private static final long EVALUATED_AT = 100_000;
+
+    @Test
+    void aSharpAnswerIsNotHeldAndASlightlyBlurredOneOnlyBriefly() {
+        assertThat(millisHeld(Blur.NONE, 5_000)).isZero();
+        assertThat(millisHeld(Blur.SLIGHT, 5_000)).isBetween(500L, 1_000L);
+    }
+
+    @Test
+    void aWideAnswerIsHeldWhileTheOneBeforeItIsFreshEnough() {
+        assertThat(5_000 + millisHeld(Blur.WIDE, 5_000)).isBetween(12_000L, 13_000L);
+        assertThat(millisHeld(Blur.WIDE, 12_000)).isLessThanOrEqualTo(1_000);
+    }
+
+    @Test
+    void aReaderIsNotKeptWaitingForAllThatTime() {
+        Holding holding = holding(Blur.WIDE, 1_000);
+        var later = new Now(EVALUATED_AT + 2_000, 0);
+
+        assertThat(holding.hasWaited(later)).isTrue();
+        assertThat(holding.isOver(later)).isFalse();
+    }
+
+    private static long millisHeld(Blur blur, long staleMillis) {
+        Holding holding = holding(blur, staleMillis);
+        return LongStream.iterate(0, millis -> millis + 100)
+                .filter(millis -> holding.isOver(new Now(EVALUATED_AT + millis, 0)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Holding holding(Blur blur, long staleMillis) {
+        var now = new Now(EVALUATED_AT, 0);
+        var holding = new Holding(EVALUATED_AT - staleMillis, now);
+        holding.onEvaluated(blur, true, false, now);
+        return holding;
+    }
+}
