@@ -23,8 +23,9 @@ public final class ByteWriter {
         return size;
     }
 
+    /** A buffer that is just full is not copied, since the next write will move to a larger one. */
     public byte[] toArray() {
-        return Arrays.copyOf(bytes, size);
+        return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     }
 
     public ByteWriter oneByte(int value) {

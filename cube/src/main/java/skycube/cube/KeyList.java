@@ -3,7 +3,7 @@ package skycube.cube;
 /** A few keys that lie in one array, to be looked up together by {@link Keys#addAll}. */
 public final class KeyList {
     /** Enough misses to keep the memory busy, and few enough for what they fetch to stay in the nearest cache. */
-    private static final int CAPACITY = 64;
+    static final int CAPACITY = 64;
 
     final int[] starts = new int[CAPACITY];
     final int[] lengths = new int[CAPACITY];
@@ -11,7 +11,6 @@ public final class KeyList {
     final int[] rows = new int[CAPACITY];
     byte[] bytes = {};
     int size;
-    long fetched;
 
     public int size() {
         return size;

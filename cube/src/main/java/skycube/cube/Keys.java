@@ -27,6 +27,9 @@ public final class Keys {
     private int size;
     private byte[] scratch = new byte[0];
 
+    @SuppressWarnings("unused")
+    private long fetched;
+
     public int size() {
         return size;
     }
@@ -50,15 +53,39 @@ public final class Keys {
      * each waiting for the one before. Taking every key through each step in turn lets the misses overlap.
      */
     public void addAll(KeyList list) {
-        for (int i = 0; i < list.size; i++) {
-            list.hashes[i] = HASHER.hashBytesToLong(list.bytes, list.starts[i], list.lengths[i]);
-        }
+        hash(list);
         if (size >= MIN_SIZE_TO_FETCH_AHEAD) {
             fetchAhead(list);
         }
         for (int i = 0; i < list.size; i++) {
             list.rows[i] = add(list.hashes[i], list.bytes, list.starts[i], list.lengths[i]);
         }
+    }
+
+    private static void hash(KeyList list) {
+        for (int i = 0; i < list.size; i++) {
+            list.hashes[i] = HASHER.hashBytesToLong(list.bytes, list.starts[i], list.lengths[i]);
+        }
+    }
+
+    private void fetchAhead(Keys other, int firstRow) {
+        var list = new KeyList().in(copyOf(other, firstRow, firstRow + KeyList.CAPACITY));
+        for (int row = firstRow, at = 0; !list.isFull(); at += other.length(row++)) {
+            list.add(at, other.length(row));
+        }
+        hash(list);
+        fetchAhead(list);
+    }
+
+    /** Those rows' keys, one after another, in an array that is only lent. */
+    private byte[] copyOf(Keys other, int fromRow, int toRow) {
+        long start = other.offsets.word(fromRow);
+        int length = (int) (other.offsets.word(toRow) - start);
+        if (scratch.length < length) {
+            scratch = new byte[2 * length];
+        }
+        other.bytes.read(start, scratch, 0, length);
+        return scratch;
     }
 
     /** Reads what adding will read. Java has no prefetch, so the words are summed into a field to keep the reads. */
@@ -78,7 +105,7 @@ public final class Keys {
             sum += bytes.word(Math.min(lastWord, offsets.word(list.rows[i]) >>> 3));
             sum += bytes.word(Math.min(lastWord, offsets.word(list.rows[i] + 1L) >>> 3));
         }
-        list.fetched = sum;
+        fetched = sum;
     }
 
     /** The first row with that hash, or any row if there is none. */
@@ -114,13 +141,12 @@ public final class Keys {
         return add(key, 0, key.length);
     }
 
+    /** Quickest if the other's rows come in their order, for then the misses of those to come overlap too. */
     public int add(Keys other, int row) {
-        int length = other.length(row);
-        if (scratch.length < length) {
-            scratch = new byte[2 * length];
+        if (row % KeyList.CAPACITY == 0 && size >= MIN_SIZE_TO_FETCH_AHEAD && other.size - row >= KeyList.CAPACITY) {
+            fetchAhead(other, row);
         }
-        other.copy(row, scratch, 0);
-        return add(scratch, 0, length);
+        return add(copyOf(other, row, row + 1), 0, other.length(row));
     }
 
     /** The key's row, or {@link #ABSENT}. */

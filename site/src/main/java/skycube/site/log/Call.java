@@ -39,7 +39,7 @@ enum Call {
     }
 
     private final Function<byte[], Duration> deadline;
-    private final MethodDescriptor<byte[], byte[]> method;
+    final MethodDescriptor<byte[], byte[]> method;
 
     Call(Function<byte[], Duration> deadline) {
         this.deadline = deadline;

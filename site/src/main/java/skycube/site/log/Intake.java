@@ -2,7 +2,6 @@ package skycube.site.log;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import skycube.site.SiteLog.Refusal;
@@ -19,9 +18,11 @@ final class Intake {
             new Refusal(Trouble.UNAVAILABLE, "the leader did not confirm the batch; send it again");
 
     private final long maxBytes;
+    private final Deadlines deadlines;
     private final AtomicLong bytes = new AtomicLong();
 
-    Intake(long maxBytes) {
+    Intake(long maxBytes, Deadlines deadlines) {
+        this.deadlines = deadlines;
         this.maxBytes = maxBytes;
     }
 
@@ -35,11 +36,8 @@ final class Intake {
         if (!fits(before, weight)) {
             return refuse(Trouble.OVERLOADED, before + " bytes of records are waiting for the log; send again shortly");
         }
-        return route.apply(command)
-                .whenComplete((_, _) -> bytes.addAndGet(-weight))
-                .copy()
-                .orTimeout(patience(command).toMillis(), TimeUnit.MILLISECONDS)
-                .exceptionally(_ -> Outcomes.encode(UNCONFIRMED));
+        var outcome = route.apply(command).whenComplete((_, _) -> bytes.addAndGet(-weight));
+        return deadlines.limit(outcome.copy(), patience(command)).exceptionally(_ -> Outcomes.encode(UNCONFIRMED));
     }
 
     /** Five seconds, and two for each megabyte: a slow site would otherwise be sent a large batch again and again. */

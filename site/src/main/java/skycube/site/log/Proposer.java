@@ -2,13 +2,13 @@ package skycube.site.log;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The leader's queue of commands, merged into few entries. Its users bound what they put in. */
 final class Proposer {
@@ -32,20 +32,24 @@ final class Proposer {
         }
     }
 
-    private final LinkedBlockingQueue<Proposal> queue = new LinkedBlockingQueue<>();
+    private final Deque<Proposal> queue = new ArrayDeque<>();
     private final Function<byte[], CompletableFuture<byte[]>> raft;
     private long parcelId = new SecureRandom().nextLong();
     private long dueNanos = System.nanoTime();
-    private @Nullable Proposal leftOver;
+    private long queuedBytes;
 
     Proposer(Function<byte[], CompletableFuture<byte[]>> raft) {
         this.raft = raft;
     }
 
     /** Completes with the command's encoded outcome once it is applied here. After a failure it may yet be applied. */
-    CompletableFuture<byte[]> propose(byte[] command) {
+    synchronized CompletableFuture<byte[]> propose(byte[] command) {
         var proposal = new Proposal(command, new CompletableFuture<>());
         queue.add(proposal);
+        queuedBytes += proposal.bytes();
+        if (queue.size() == 1 || queuedBytes > Entries.PIECE_BYTES) {
+            notifyAll();
+        }
         return proposal.outcome();
     }
 
@@ -71,16 +75,20 @@ final class Proposer {
     }
 
     /** A parcel ends before it would need a second entry, unless one command alone does. */
-    private List<Proposal> gather() throws InterruptedException {
+    private synchronized List<Proposal> gather() throws InterruptedException {
+        while (queue.isEmpty()) {
+            wait();
+        }
+        while (queuedBytes <= Entries.PIECE_BYTES && dueNanos - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, dueNanos - System.nanoTime());
+        }
         var parcel = new ArrayList<Proposal>();
         int bytes = 0;
-        Proposal next = leftOver != null ? leftOver : queue.take();
-        while (next != null && (parcel.isEmpty() || bytes + next.bytes() <= Entries.PIECE_BYTES)) {
-            parcel.add(next);
-            bytes += next.bytes();
-            next = bytes > Entries.PIECE_BYTES ? null : queue.poll(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-        }
-        leftOver = next;
+        do {
+            bytes += queue.element().bytes();
+            parcel.add(queue.remove());
+        } while (!queue.isEmpty() && bytes + queue.element().bytes() <= Entries.PIECE_BYTES);
+        queuedBytes -= bytes;
         return parcel;
     }
 }

@@ -38,6 +38,9 @@ import skycube.wire.Definition;
 public final class ReplicatedLog implements SiteLog {
     private static final Duration TICK = Duration.ofMillis(100);
 
+    /** Callers hold memory until a proposal ends, so none may hang for ever, whatever Ratis does. */
+    private static final Duration PROPOSAL_LIFE = Duration.ofMinutes(2);
+
     /**
      * @param waitingBytes of batches on their way into the log
      * @param mendedSegments copied from peers since the process began
@@ -55,6 +58,7 @@ public final class ReplicatedLog implements SiteLog {
     private final Surroundings surroundings;
     private final long fieldsDigest;
     private final Arrivals arrivals = new Arrivals();
+    private final Deadlines deadlines = new Deadlines();
     private final SiteClock clock = new SiteClock();
     private final SegmentFolder segments;
     private final SegmentStore store;
@@ -82,7 +86,7 @@ public final class ReplicatedLog implements SiteLog {
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
         mender = new Mender(store, segments, () -> List.copyOf(reachablePeers()));
-        intake = new Intake(surroundings.maxWaitingBytes());
+        intake = new Intake(surroundings.maxWaitingBytes(), deadlines);
         sealer = new Sealer(config, proposer);
         replica = new Replica(config.schema(), (producer, batch) -> sealer.onBatch(producer, batch, siteNow()));
         hint = new Hint(surroundings.hints(), config.folder());
@@ -93,7 +97,14 @@ public final class ReplicatedLog implements SiteLog {
                 new CheckpointFile(checkpointFile(), store, segments),
                 surroundings,
                 user -> new Raft.Parts(
-                        config.self(), config.members(), raftFolder, tls, gate, Call.service(this::serve), user),
+                        config.self(),
+                        config.members(),
+                        raftFolder,
+                        tls,
+                        gate,
+                        Call.service(this::serve),
+                        Call.FORWARD.method,
+                        user),
                 config.onFatal());
         recovery = new Recovery(config, engine, replica, gate, segments, peers);
         loops = new Loops(engine::onFailure);
@@ -125,6 +136,7 @@ public final class ReplicatedLog implements SiteLog {
         log.loops.start("log-ticker", TICK, log::tick);
         log.loops.start("log-proposer", Duration.ZERO, log.proposer::turn);
         log.loops.start("log-checkpoints", TICK.multipliedBy(5), log.engine::checkpointIfDue);
+        log.loops.start("log-deadlines", TICK.multipliedBy(2), log.deadlines::enforce);
         log.loops.start("log-mender", Duration.ZERO, log.mender::turn);
         return log;
     }
@@ -258,7 +270,7 @@ public final class ReplicatedLog implements SiteLog {
 
     private CompletableFuture<byte[]> proposeEntry(byte[] entry) {
         return engine.raft()
-                .map(raft -> raft.propose(entry))
+                .map(raft -> deadlines.limit(raft.propose(entry), PROPOSAL_LIFE))
                 .orElseGet(() -> CompletableFuture.failedFuture(new IOException("the log is not running")));
     }
 

@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
@@ -23,6 +23,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.util.ExitUtils;
 import skycube.site.log.LogConfig.Member;
@@ -30,10 +31,7 @@ import skycube.site.log.LogConfig.Member;
 /** One run of a Ratis server, from a checkpoint until it is closed. Safe for any thread. */
 public final class Raft implements Closeable {
     /** Heartbeats queue behind entries, so even a starved node must get one across well within an election timeout. */
-    public static final int MAX_ENTRY_BYTES = 256 << 10;
-
-    /** Callers hold memory until a proposal ends, so none may hang for ever, whatever Ratis does. */
-    private static final long PROPOSAL_LIFE_MINUTES = 2;
+    public static final int MAX_ENTRY_BYTES = 384 << 10;
 
     /** Whoever gives the entries their meaning. */
     public interface User {
@@ -47,7 +45,10 @@ public final class Raft implements Closeable {
         void onFailure(Throwable cause);
     }
 
-    /** @param service what else is served at the log port */
+    /**
+     * @param service what else is served at the log port
+     * @param quickMethod the one of its methods that never waits, and so needs no thread
+     */
     public record Parts(
             Member self,
             List<Member> members,
@@ -55,6 +56,7 @@ public final class Raft implements Closeable {
             Tls tls,
             Gate gate,
             ServerServiceDefinition service,
+            MethodDescriptor<?, ?> quickMethod,
             User user) {}
 
     private final ClientId client = ClientId.randomId();
@@ -103,12 +105,13 @@ public final class Raft implements Closeable {
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         try {
-            return server.submitClientRequestAsync(request)
+            // The server would hand the request to its division on another thread, and wait for that.
+            return ((RaftClientAsynchronousProtocol) division)
+                    .submitClientRequestAsync(request)
                     .thenCompose(reply -> reply.isSuccess()
                             ? CompletableFuture.completedFuture(
                                     reply.getMessage().getContent().toByteArray())
-                            : CompletableFuture.<byte[]>failedFuture(reply.getException()))
-                    .orTimeout(PROPOSAL_LIFE_MINUTES, TimeUnit.MINUTES);
+                            : CompletableFuture.<byte[]>failedFuture(reply.getException()));
         } catch (IOException | RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -169,7 +172,10 @@ public final class Raft implements Closeable {
         GrpcConfigKeys.TLS.setConf(parameters, parts.tls().forRatis());
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (builder, _) -> builder.addService(parts.service()).intercept(new Doorman(gate, this::recordMark)));
+                (builder, _) -> builder.addService(parts.service())
+                        .intercept(new Doorman(gate, this::recordMark))
+                        .directExecutor()
+                        .callExecutor(new Threads(parts.quickMethod())));
         return parameters;
     }
 
