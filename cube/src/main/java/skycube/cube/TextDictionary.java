@@ -18,6 +18,9 @@ final class TextDictionary {
     private int entries;
 
     int entryOf(byte[] text, int from, int to) {
+        if (entries == 0) {
+            Arrays.fill(slots, 0); // Now, and not in clear(), since it also brings the table into this core's cache.
+        }
         int hash = (int) HASHER.hashBytesToLong(text, from, to - from);
         int mask = slots.length - 1;
         int at = hash & mask;
@@ -39,13 +42,8 @@ final class TextDictionary {
     }
 
     void clear() {
-        if (entries == 0) {
-            return;
-        }
-        if (slots.length > 64 * (entries + 16)) {
+        if (entries > 0 && slots.length > 64 * (entries + 16)) {
             slots = new long[slots.length / 4]; // One huge batch must not make all later ones pay for clearing.
-        } else {
-            Arrays.fill(slots, 0);
         }
         entries = 0;
     }
