@@ -145,7 +145,7 @@ public final class Aggregator {
                 tally = new Tally(views[view].shape(), groups);
                 tallies[view] = tally;
             }
-            views[view].add(selection, rows, tally, scratch);
+            views[view].add(selection, rows, grouper, tally, scratch);
             memoryBytes += tally.measureGrowth();
         }
     }

@@ -42,11 +42,12 @@ final class CompiledView {
         return shape;
     }
 
-    /** The rows are by record, and the tally's keys have them already. */
-    void add(Selection selection, int[] rows, Tally tally, Selection scratch) {
+    /** The rows are by record. The grouper has just found them, in the tally's keys. */
+    void add(Selection selection, int[] rows, Grouper grouper, Tally tally, Selection scratch) {
         Cells groups = tally.partial().groups();
         groups.catchUp();
-        for (int measure = 0; measure < measures.length; measure++) {
+        grouper.countInto(groups);
+        for (int measure = 1; measure < measures.length; measure++) {
             Selection counted = measures[measure].select(selection, scratch);
             IntegerColumn column = measures[measure].column;
             if (column == null) {
