@@ -1,10 +1,10 @@
 package skycube.cube.aggregate;
 
-import skycube.cube.Totals;
 import java.util.Arrays;
 import skycube.cube.Key;
 import skycube.cube.KeyList;
 import skycube.cube.Keys;
+import skycube.cube.Totals;
 
 /**
  * Finds the row of each selected record's group. The codes of a record's group columns combine into one number, which
