@@ -58,6 +58,10 @@ that commit with the cures below. Later commits change what a seed does, so each
 | 3067 | a look back was not final in 10 s | A site with few groups left took an ask for all of them as no news if it also asked for splits. Each time, the other hub's ask mended it 4 s later. |
 | 2903 | over 15 s stale behind a starved relay | A trickle never filled a queue sized by the old rate. A frame that is 5 s overdue now turns the sites to both hubs. |
 
+Seed 128 later found a site that fell silent for good. Both hubs had been wiped while its link was starved, and a change of
+route came between their word of a gap and the site's going back. The frames behind the gap then stayed on the budget's
+books, and filled it. They are now written off whenever the site goes back after a gap.
+
 ## Planted bugs
 
 `PlantedBugsTest` takes seeds in order, passing over those that lack the fault that the bug needs, until the promise

@@ -131,7 +131,6 @@ final class Delivery {
         for (Reader reader : readers) {
             // Each frame behind a gap reports it, so going back once is enough for a while.
             if (reader.hasGap && now.since(reader.stirredAt) >= PROBE_MILLIS) {
-                reader.line.abandon(chain);
                 rewind(reader, now);
             }
             broken |= reader.way != null && !canGoOn(reader);
@@ -164,6 +163,10 @@ final class Delivery {
     }
 
     private void rewind(Reader reader, Now now) {
+        if (reader.hasGap) {
+            // The frames behind the gap will never be acknowledged, and may be all that a thin link has room for.
+            reader.line.abandon(chain);
+        }
         reader.sent = reader.acknowledged;
         reader.hasGap = false;
         reader.stirredAt = now.elapsed();
