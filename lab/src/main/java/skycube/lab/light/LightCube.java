@@ -2,7 +2,9 @@ package skycube.lab.light;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import skycube.cube.Batch;
 import skycube.cube.Partial;
@@ -38,6 +41,7 @@ public final class LightCube implements Cube, Feed {
 
     private final Reel reel;
     private final Place place;
+    private final String order;
     private final Executor loader;
     private final LongSupplier clockMillis;
     private final NavigableMap<Long, Double> floodFromSecond = new ConcurrentSkipListMap<>(Map.of(0L, 0.0));
@@ -48,7 +52,9 @@ public final class LightCube implements Cube, Feed {
 
     private record Kept(long id, Reel.Track track) {}
 
-    public LightCube(Reel reel, Place place, Executor loader, LongSupplier clockMillis) {
+    /** @param order names the order in which it plays the reel. Cubes with one order share the work of their cuts. */
+    public LightCube(Reel reel, Place place, String order, Executor loader, LongSupplier clockMillis) {
+        this.order = order;
         this.reel = reel;
         this.place = place;
         this.loader = loader;
@@ -111,7 +117,7 @@ public final class LightCube implements Cube, Feed {
             long[] seconds = seconds(new Span(slice, slice + Span.SLICE_MILLIS), position)
                     .filter(second -> second >= before)
                     .toArray();
-            List<Partial> totals = seconds.length == 0 ? List.of() : total(tracks, seconds);
+            List<Partial> totals = seconds.length == 0 ? List.of() : increments(tracks, seconds);
             for (int index = 0; index < totals.size(); index++) {
                 if (totals.get(index).size() > 0) {
                     requireNonNull(byTrack.get(tracks.get(index))).put(slice, totals.get(index));
@@ -144,9 +150,9 @@ public final class LightCube implements Cube, Feed {
                     Reel.Track track = track(view);
                     var splitter = new Splitter(ranges);
                     for (long second : seconds) {
-                        Optional.ofNullable(track.values()[Reel.pick(place.site(), second)])
+                        Optional.ofNullable(track.values()[Reel.pick(order, second)])
                                 .ifPresent(splitter::add);
-                        flood(second)
+                        flood(second, track.floodShare())
                                 .flatMap(batch -> Reel.tally(Reel.aggregator(List.of(track)), batch)
                                         .getFirst())
                                 .ifPresent(tally -> splitter.add(tally.toChunk().values()));
@@ -174,28 +180,42 @@ public final class LightCube implements Cube, Feed {
         return 0;
     }
 
-    private List<Partial> total(List<Reel.Track> tracks, long[] seconds) {
-        List<Partial> totals = tracks.stream()
-                .map(track -> Partial.empty(track.view().shape()))
-                .toList();
-        for (long second : seconds) {
-            List<Optional<Tally>> flood = flood(second)
-                    .map(batch -> Reel.tally(Reel.aggregator(tracks), batch))
-                    .orElse(List.of());
-            for (int index = 0; index < tracks.size(); index++) {
-                Partial total = totals.get(index);
-                total.addAll(tracks.get(index).partials()[Reel.pick(place.site(), second)]);
-                if (!flood.isEmpty()) {
-                    flood.get(index).ifPresent(tally -> total.addAll(tally.partial()));
-                }
-            }
+    private List<Partial> increments(List<Reel.Track> tracks, long[] seconds) {
+        if (Arrays.stream(seconds).anyMatch(second -> floodShare(second) > 0)) {
+            return total(tracks, seconds);
         }
-        return totals;
+        var cut = new Reel.Cut(order, seconds[0], seconds.length);
+        return tracks.stream()
+                .map(track -> reel.shared(
+                        cut, track, () -> total(List.of(track), seconds).getFirst()))
+                .toList();
     }
 
-    private Optional<Batch> flood(long second) {
-        double share = requireNonNull(floodFromSecond.floorEntry(second)).getValue();
+    private List<Partial> total(List<Reel.Track> tracks, long[] seconds) {
+        var totals = new LinkedHashMap<Reel.Track, Partial>();
+        tracks.forEach(track -> totals.put(track, Partial.empty(track.view().shape())));
+        var byShare = tracks.stream().collect(Collectors.groupingBy(Reel.Track::floodShare));
+        for (long second : seconds) {
+            totals.forEach((track, total) -> total.addAll(track.partials()[Reel.pick(order, second)]));
+            byShare.forEach((share, alike) -> flood(second, share).ifPresent(batch -> add(batch, alike, totals)));
+        }
+        return List.copyOf(totals.values());
+    }
+
+    private static void add(Batch flood, List<Reel.Track> tracks, Map<Reel.Track, Partial> totals) {
+        List<Optional<Tally>> tallies = Reel.tally(Reel.aggregator(tracks), flood);
+        for (int index = 0; index < tracks.size(); index++) {
+            tallies.get(index).map(Tally::partial).ifPresent(requireNonNull(totals.get(tracks.get(index)))::addAll);
+        }
+    }
+
+    private Optional<Batch> flood(long second, double part) {
+        double share = part * floodShare(second);
         return share > 0 ? Optional.of(reel.flood(place.site(), second, share)) : Optional.empty();
+    }
+
+    private double floodShare(long second) {
+        return requireNonNull(floodFromSecond.floorEntry(second)).getValue();
     }
 
     /** Those of the span that have records as of a position. */

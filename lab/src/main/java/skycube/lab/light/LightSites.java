@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.app.Node;
 import skycube.app.link.LinkLoop;
 import skycube.app.security.Identity;
@@ -22,6 +24,7 @@ import skycube.app.topology.Topology;
 import skycube.cube.Demand;
 import skycube.cube.Place;
 import skycube.cube.Span;
+import skycube.cube.View;
 import skycube.cube.aggregate.Binding;
 import skycube.hub.Demands;
 import skycube.lab.load.Feed;
@@ -37,10 +40,19 @@ import skycube.wire.Definition;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
+import skycube.wire.Report;
 
 /** The uplinks of some of a topology's sites, each on its own thread as in a real leader, with what they can share. */
 public final class LightSites implements AutoCloseable {
     private static final long UPLINK_MEMORY_BYTES = 256 << 20;
+    private static final int ORDERS = 7;
+    private static final long WARM_UP_MILLIS = 15_000;
+
+    /**
+     * Of a flood, what the views get that no query lists in full. A hub hears only a cap on those keys, and holding them
+     * all would take 1 GB for each site.
+     */
+    private static final double THIN_FLOOD = 1.0 / 64;
 
     private final Topology topology;
     private final Reel reel;
@@ -55,21 +67,21 @@ public final class LightSites implements AutoCloseable {
     public LightSites(Topology topology, Profile profile, int recordsPerSecond, List<Query> queries) {
         this.topology = topology;
         reel = new Reel(profile, "reel", recordsPerSecond);
-        reel.prepare(queries.stream()
-                .map(query -> plan(query.sql()))
-                .distinct()
-                .flatMap(plan -> topology.layout().sites().stream()
-                        .map(Layout.Site::place)
-                        .filter(plan::covers)
-                        .map(place -> Binding.bind(plan.view(), place)))
-                .toList());
+        List<Plan> all =
+                queries.stream().map(query -> plan(query.sql())).distinct().toList();
+        Set<View> listed = all.stream()
+                .filter(plan -> plan.listsAll() && plan.percentiles().isEmpty())
+                .flatMap(this::viewsOf)
+                .collect(Collectors.toSet());
+        reel.prepare(all.stream().flatMap(this::viewsOf).toList(), view -> listed.contains(view) ? 1 : THIN_FLOOD);
+        warmUp(all);
     }
 
     /** Starts a site's uplink under the name of its first node. */
     public void start(Topology.Site site, Path data) {
         String name = site.nodes().getFirst().name();
         Place place = site.layout().place();
-        var cube = new LightCube(reel, place, loader, System::currentTimeMillis);
+        var cube = new LightCube(reel, place, "order " + loops.size() % ORDERS, loader, System::currentTimeMillis);
         var loop = new LinkLoop();
         loops.add(loop);
         loop.start(new Uplink(new Uplink.Parts(
@@ -102,6 +114,34 @@ public final class LightSites implements AutoCloseable {
     @Override
     public void close() {
         loops.forEach(LinkLoop::close);
+    }
+
+    private Stream<View> viewsOf(Plan plan) {
+        return topology.layout().sites().stream()
+                .map(Layout.Site::place)
+                .filter(plan::covers)
+                .map(place -> Binding.bind(plan.view(), place));
+    }
+
+    /** Sixty threads in code that is still being profiled fight over its counters, and stall for many seconds. */
+    private void warmUp(List<Plan> plans) {
+        Place place = topology.layout().sites().getFirst().place();
+        var cube = new LightCube(reel, place, "warm-up", loader, System::currentTimeMillis);
+        cube.play(new Span(0, WARM_UP_MILLIS));
+        FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();
+        List<View> views = plans.stream()
+                .filter(plan -> plan.covers(place))
+                .map(Plan::view)
+                .distinct()
+                .toList();
+        for (long start = 0; start < WARM_UP_MILLIS; start += Span.SLICE_MILLIS) {
+            var slice = new Span(start, start + Span.SLICE_MILLIS);
+            for (View view : views) {
+                var block = new Report.Block(List.of(slice), cube.totals(view, slice, Long.MAX_VALUE));
+                encoder.add(new Report(view.id(), view.shape(), start, List.of(), false, List.of(block), List.of()));
+            }
+            encoder.finish();
+        }
     }
 
     private Plan plan(String sql) {

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import skycube.cube.Batch;
 import skycube.cube.Booked;
@@ -24,13 +26,23 @@ public final class Reel {
     /** Enough that a minute's draw holds nearly every domain, and that no codec can learn the seconds by heart. */
     private static final int SECONDS = 64;
 
+    private static final int SHARED_SECONDS = 10;
+
     private final Profile profile;
     private final String name;
     private final int recordsPerSecond;
     private final Map<View, Track> tracks = new ConcurrentHashMap<>();
+    private final Map<Cut, Map<Track, Partial>> cuts = new ConcurrentHashMap<>();
 
-    /** A view's totals for each second of the reel and, if it has percentiles, the values that they count. */
-    record Track(View view, Partial[] partials, byte[][] values) {}
+    /**
+     * A view's totals for each second of the reel and, if it has percentiles, the values that they count.
+     *
+     * @param floodShare how much of a flood it gets
+     */
+    record Track(View view, Partial[] partials, byte[][] values, double floodShare) {}
+
+    /** Some seconds in a row, as the sites with that order play them. */
+    record Cut(String order, long firstSecond, int seconds) {}
 
     /** Reels of different names weigh the domains differently, as sites do. */
     public Reel(Profile profile, String name, int recordsPerSecond) {
@@ -43,9 +55,9 @@ public final class Reel {
         return recordsPerSecond;
     }
 
-    /** Which of the reel's seconds a site plays in a second since the epoch. */
-    static int pick(String site, long second) {
-        return Math.floorMod(Dice.roll(site.hashCode(), second), SECONDS);
+    /** Which of the reel's seconds that order plays in a second since the epoch. */
+    static int pick(String order, long second) {
+        return Math.floorMod(Dice.roll(order.hashCode(), second), SECONDS);
     }
 
     /** The view must be bound to a place. One that was not prepared takes seconds. */
@@ -56,11 +68,16 @@ public final class Reel {
         return requireNonNull(tracks.get(view));
     }
 
-    public synchronized void prepare(List<View> views) {
+    public void prepare(List<View> views) {
+        prepare(views, _ -> 1);
+    }
+
+    synchronized void prepare(List<View> views, ToDoubleFunction<View> floodShares) {
         List<Track> fresh = views.stream()
                 .distinct()
                 .filter(view -> !tracks.containsKey(view))
-                .map(view -> new Track(view, new Partial[SECONDS], new byte[SECONDS][]))
+                .map(view ->
+                        new Track(view, new Partial[SECONDS], new byte[SECONDS][], floodShares.applyAsDouble(view)))
                 .toList();
         IntStream.range(0, fresh.isEmpty() ? 0 : SECONDS).parallel().forEach(second -> {
             Batch batch = new Traffic(profile, name, second).batch(recordsPerSecond, 0, 1_000);
@@ -76,6 +93,14 @@ public final class Reel {
             }
         });
         fresh.forEach(track -> tracks.put(track.view, track));
+    }
+
+    /** Those totals, worked out by the first site that needs them. Nobody may change them. */
+    Partial shared(Cut cut, Track track, Supplier<Partial> totals) {
+        if (!cuts.containsKey(cut)) {
+            cuts.keySet().removeIf(old -> Math.abs(cut.firstSecond - old.firstSecond) > SHARED_SECONDS);
+        }
+        return cuts.computeIfAbsent(cut, _ -> new ConcurrentHashMap<>()).computeIfAbsent(track, _ -> totals.get());
     }
 
     /** One second of a flood. Its keys must be new at each site and time, so it cannot come from the reel. */

@@ -83,7 +83,7 @@ record Setup(
 
     /** A cube of that site, floods included. All that it makes hold the same records. */
     LightCube cube(Layout.Site site, Executor loader, LongSupplier clockMillis) {
-        var cube = new LightCube(reel(site), site.place(), loader, clockMillis);
+        var cube = new LightCube(reel(site), site.place(), site.name(), loader, clockMillis);
         cube.play(traffic());
         for (Fault fault : faults) {
             if (fault.kind() == Fault.Kind.FLOOD && fault.hits(site.name(), false)) {
