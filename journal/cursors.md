@@ -15,7 +15,7 @@ page that would need a cursor is 503, and a stream waits and then sends the newe
 
 Refusal alone would let one huge query fill the budget in a burst and then stall all others for 30 s, twice the promised
 freshness. So the last quarter of the budget is for small answers only, and a stream of a large answer paces itself to
-an eighth of it, by up to 3 s a round. Revisions that share their rows are charged once.
+an eighth of it, by up to 3 s a round, or 6 s if it would otherwise use up all of it. Revisions that share their rows are charged once.
 
 ## What is weak
 

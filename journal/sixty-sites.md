@@ -45,13 +45,12 @@ All of these went in before the second run, so none was measured alone:
 The worst freshness leaves under a second of slack, and some sites still rate their links at a twentieth of the truth.
 The hub's one thread is what gives way next.
 
-## Every site flooded at once: not mended
+## Every site flooded at once
 
 It did give way. With 2 million new keys at each of sixty sites in one minute, a hub went to 3.4 cores and 8.7 GB, owed
 some 260 windows, and sites rated their links at 4 to 200 kB/s. We had guessed that the sites' budgets would protect the
 hub, but they measure links, and sixty links carry far more than one thread can apply. A query that lists every domain
-then has 120 million rows in that window. What we would try: a budget that the hub grants to sites, so that it chooses
-whose backlog comes first, and boards split by key over threads.
+then has 120 million rows in that window. [hub-capacity.md](hub-capacity.md) tells what was done about it.
 
 ## Real power loss
 

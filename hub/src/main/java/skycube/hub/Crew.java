@@ -15,7 +15,7 @@ import skycube.cube.Now;
 
 /** Lends the hub's one thread more hands. Results come back to that thread, in an order that timing does not change. */
 public final class Crew {
-    private static final int MOST_HELPERS = 3;
+    private static final int MOST_HELPERS = 7;
 
     private final Executor workers;
     private final Queue<Consumer<Now>> finished = new ConcurrentLinkedQueue<>();

@@ -40,7 +40,19 @@ public final class Hub implements Endpoint {
             Executor workers,
             RandomGenerator random,
             long memoryBytes,
+            Capacity capacity,
             long finalsMillis) {}
+
+    /**
+     * What a hub can take, whatever the links can carry.
+     *
+     * @param boardKeys how many groups one window of a view may have before the rest must lie on disk
+     * @param backlogBytesPerSecond from all sites together
+     */
+    public record Capacity(int boardKeys, long backlogBytesPerSecond) {
+        /** A board of three sites' floods, which takes 600 MB; and new names at a rate that keeps a core and a half busy. */
+        public static final Capacity USUAL = new Capacity(6_000_000, 2_000_000);
+    }
 
     /** A query as an operator puts it. The caller has checked its durations. */
     public record Request(
@@ -151,7 +163,7 @@ public final class Hub implements Endpoint {
         startedAt = start.elapsed();
         crew = new Crew(parts.workers());
         registry = new Registry(parts.store());
-        var ledger = new Ledger(parts.store(), crew, start);
+        var ledger = new Ledger(parts.store(), crew, parts.capacity().boardKeys(), start);
         links = new Links(parts, ledger, crew, start);
         answers = new Answers(parts, ledger, links, crew);
         registrar = new Registrar(parts, registry, links, answers, () -> now);
@@ -172,7 +184,7 @@ public final class Hub implements Endpoint {
     public void poll(Now time) {
         now = time;
         registrar.learn(links.arrivedDefinitions());
-        links.receive(now).forEach(answers::onNews);
+        links.receive(answers::takesTails, now).forEach(answers::onNews);
         links.reply(now);
         waitingFor = waitingFor.flatMap(_ -> catchUp());
         if (waitingFor.isEmpty()) {

@@ -83,6 +83,11 @@ record CompiledPlan(
     }
 
     @Override
+    public boolean hasOrderBy() {
+        return !orderBy.isEmpty();
+    }
+
+    @Override
     public List<String> outputs() {
         return select.stream().map(Output::name).toList();
     }

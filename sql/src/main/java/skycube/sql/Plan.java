@@ -63,6 +63,8 @@ public interface Plan {
 
     boolean hasHaving();
 
+    boolean hasOrderBy();
+
     /** The names of a row's values, in the order of SELECT. */
     List<String> outputs();
 

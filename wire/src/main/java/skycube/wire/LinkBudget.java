@@ -90,8 +90,7 @@ public final class LinkBudget implements LinkControl {
         // A small message on an idle link measures the round trip. Drifting up lets a longer path be learned.
         roundTripMillis = Math.min(millis, roundTripMillis + (bytes < TELLING_BYTES ? 10 : 0));
         long queued = millis - roundTripMillis;
-        // A lone message shows the rate once the round trip is taken out. Behind others, it shows the whole pipe's.
-        double sample = bytes * 1_000.0 / (flight.bytesAhead() == 0 ? Math.max(queued, QUEUE_MILLIS / 4) : millis);
+        double sample = sampleOf(flight, now);
         if (queued <= QUEUE_MILLIS || sample >= SLACK * rate) {
             rate = Math.clamp(sample, rate, 2 * rate);
             usualBytes = Math.max(flight.bytes(), usualBytes / (1 + now.since(usualAt) / FADE_MILLIS));
@@ -108,6 +107,8 @@ public final class LinkBudget implements LinkControl {
             onDelivered(flight, now);
         } else {
             inFlight -= flight.bytes();
+            // Or a rate that has once fallen would stay down for as long as the far end is busy.
+            rate = Math.clamp(sampleOf(flight, now), rate, 2 * rate);
         }
     }
 
@@ -122,6 +123,14 @@ public final class LinkBudget implements LinkControl {
         if (millis > Dialing.HUB_SILENCE_MILLIS + 2 * QUEUE_MILLIS && bytes >= Math.min(TELLING_BYTES, rate / 2)) {
             rate = Math.clamp(bytes * 1_000.0 / millis, LEAST_RATE, rate);
         }
+    }
+
+    /** A lone message shows the rate once the round trip is taken out. Behind others, it shows the whole pipe's. */
+    private double sampleOf(Flight flight, Now now) {
+        long millis = Math.max(1, now.since(flight.sentAt()));
+        return (flight.bytes() + flight.bytesAhead())
+                * 1_000.0
+                / (flight.bytesAhead() == 0 ? Math.max(millis - roundTripMillis, QUEUE_MILLIS / 4) : millis);
     }
 
     /**

@@ -25,7 +25,7 @@ public interface LinkControl {
 
     void onDelivered(Flight flight, Now now);
 
-    /** As {@link #onDelivered}, but the far end kept it waiting, so the link is at least as fast as it seems. */
+    /** As {@link #onDelivered}, but one end kept it waiting, so the link is at least as fast as it seems. */
     default void onDeliveredLate(Flight flight, Now now) {
         onDelivered(flight, now);
     }

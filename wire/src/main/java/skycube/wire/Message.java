@@ -102,8 +102,12 @@ public sealed interface Message {
      *
      * @param relays whether it reaches the other hub, with room to spare
      * @param neededFrom the hub has final answers for all windows that start before this
+     * @param pace in bytes a second, this site's share of the backlog that the hub can take
+     * @param full open windows of which the hub can hold no more small groups, so that they must wait to be asked for
      */
-    record Outlook(boolean relays, long neededFrom) implements Message {}
+    record Outlook(boolean relays, long neededFrom, long pace, List<Full> full) implements Message {}
+
+    record Full(long view, Span window) {}
 
     /** Between hubs: a message of a site, or one for it. */
     record Relayed(String site, Message message) implements Message {}

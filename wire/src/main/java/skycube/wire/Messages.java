@@ -11,6 +11,7 @@ import skycube.wire.Message.Definitions;
 import skycube.wire.Message.Facts;
 import skycube.wire.Message.FinalPart;
 import skycube.wire.Message.FinalWanted;
+import skycube.wire.Message.Full;
 import skycube.wire.Message.Gone;
 import skycube.wire.Message.Hello;
 import skycube.wire.Message.Lost;
@@ -28,7 +29,7 @@ import skycube.wire.Message.Taken;
  * {@link Hello} carries the protocol's version. Lists of definitions and orders are compressed.
  */
 public final class Messages {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private Messages() {}
 
@@ -56,8 +57,12 @@ public final class Messages {
                 begin(6, chain, out).varint(next).flag(gap).flag(busy);
             case Lost(Chain chain) -> begin(7, chain, out);
             case Orders orders -> pack(begin(8, orders.chain(), out), body -> OrderFormat.write(orders, body));
-            case Outlook(boolean relays, long neededFrom) ->
-                out.oneByte(9).flag(relays).signed(neededFrom);
+            case Outlook(boolean relays, long neededFrom, long pace, var full) ->
+                out.oneByte(9)
+                        .flag(relays)
+                        .signed(neededFrom)
+                        .varint(pace)
+                        .list(full, one -> write(one.view(), one.window(), out));
             case Relayed(String site, Message inner) ->
                 write(inner, out.oneByte(10).text(site));
             case Taken(long bytes) -> out.oneByte(11).varint(bytes);
@@ -79,7 +84,9 @@ public final class Messages {
             case 6 -> new Ack(Chain.read(in), in.varint(), in.flag(), in.flag());
             case 7 -> new Lost(Chain.read(in));
             case 8 -> OrderFormat.read(Chain.read(in), unpack(in));
-            case 9 -> new Outlook(in.flag(), in.signed());
+            case 9 ->
+                new Outlook(
+                        in.flag(), in.signed(), in.varint(), in.list(() -> new Full(in.fixed(), Plain.readSpan(in))));
             case 11 -> new Taken(in.varint());
             case 12 -> new FinalWanted(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE));
             case 13 -> new FinalPart(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE), in.bytes());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Now;
@@ -47,6 +48,21 @@ final class LinkBudgetTest {
             }
             return (double) delivered / bytesPerSecond / seconds;
         }
+    }
+
+    @Test
+    void aRateThatHasFallenRisesAgainWhileTheFarEndIsBusy() {
+        var link = new Link(100);
+        link.run(10_000, 300);
+        link.packets.forEach(packet -> link.budget.onAbandoned(packet.flight));
+        long fallen = link.budget.bytesPerSecond();
+
+        for (long now = link.now; now < link.now + 10_000; now += 1_000) {
+            LinkControl.Flight flight = link.budget.onSent(link.budget.bytesPerSecond() / 2, new Now(now, 0));
+            link.budget.onDeliveredLate(flight, new Now(now + 400, 0));
+        }
+
+        assertThat(link.budget.bytesPerSecond()).isGreaterThan(10 * fallen);
     }
 
     @ParameterizedTest(name = "round trip {0} ms")

@@ -22,6 +22,10 @@ final class EventStream {
     /** A huge answer is sent less often, to spare the cursors' memory, but often enough for the promised freshness. */
     private static final long MAX_PAUSE_MILLIS = 3_000;
 
+    /** Beyond that, it waits only as long as keeps it from using up all that memory, and then being refused for 30 s. */
+    private static final long LONGEST_PAUSE_MILLIS = 6_000;
+
+    private static final int MOST_SHARES = 5;
     private static final long REFUSED_PAUSE_MILLIS = 250;
 
     private final Call call;
@@ -80,7 +84,8 @@ final class EventStream {
         long pause = page.isEmpty()
                 ? REFUSED_PAUSE_MILLIS
                 : page.get().hasCursor() ? pages.sustainableIntervalMillis(answer) : 0;
-        pauseMillis = Math.min(Math.max(pauseMillis, pause), MAX_PAUSE_MILLIS);
+        long longest = Math.clamp(pause / MOST_SHARES, MAX_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
+        pauseMillis = Math.max(pauseMillis, Math.min(pause, longest));
         return page;
     }
 

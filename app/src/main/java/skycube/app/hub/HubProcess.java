@@ -72,6 +72,7 @@ record HubProcess(HttpServer http) {
                 workers,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 runtime.maxMemory() / 4,
+                Hub.Capacity.USUAL,
                 node.topology().retention().finalsMillis());
     }
 }

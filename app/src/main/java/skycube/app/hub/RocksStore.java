@@ -14,10 +14,12 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
@@ -118,12 +120,26 @@ final class RocksStore implements Store, AutoCloseable {
         options.close();
     }
 
-    /** Key by key, because every read pays for each range tombstone until it is flushed. */
+    /**
+     * Key by key, because every read pays for each range tombstone until it is flushed. But that reads all that it
+     * deletes, which would take seconds for a flood.
+     */
     private void delete(byte[] prefix, TreeSet<byte[]> writtenInBatch, WriteBatch batch) throws RocksDBException {
-        iterate(prefix, entry -> batch.delete(entry.key()));
         byte[] end = successor(prefix);
+        if (end != null && bytesOnDisk(prefix, end) > WRITE_BUFFER_BYTES) {
+            batch.deleteRange(prefix, end);
+            return;
+        }
+        iterate(prefix, entry -> batch.delete(entry.key()));
         for (byte[] key : end == null ? writtenInBatch.tailSet(prefix) : writtenInBatch.subSet(prefix, end)) {
             batch.delete(key);
+        }
+    }
+
+    private long bytesOnDisk(byte[] from, byte[] to) {
+        try (var start = new Slice(from);
+                var end = new Slice(to)) {
+            return database.getApproximateSizes(List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
         }
     }
 

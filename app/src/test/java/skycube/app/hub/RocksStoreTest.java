@@ -56,6 +56,24 @@ class RocksStoreTest {
     }
 
     @Test
+    void deletingMoreThanIsWorthReadingLeavesTheNeighboursAndLaterWrites() throws IOException {
+        var random = new SplittableRandom(7);
+        try (var store = RocksStore.open(folder)) {
+            for (int key = 0; key < 120; key++) {
+                byte[] value = new byte[1 << 20];
+                random.nextBytes(value);
+                store.write(List.of(new Store.Put(
+                        new byte[] {(byte) (key == 0 ? 0 : key == 119 ? 2 : 1), (byte) key}, value)));
+            }
+            store.write(List.of(new Store.Delete(new byte[] {1}), new Store.Put(new byte[] {1, 5}, new byte[1])));
+
+            var left = new ArrayList<String>();
+            store.scan(new byte[0], (key, _) -> left.add(hex(key)));
+            assertThat(left).containsExactly("0000", "0105", "0277");
+        }
+    }
+
+    @Test
     void aFlippedBitInATableIsFoundAtTheStartAndTheStoreBeginsAgainEmpty() throws IOException {
         Path table = fillAndFind(".sst");
         byte[] bytes = Files.readAllBytes(table);

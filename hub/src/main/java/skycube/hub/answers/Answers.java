@@ -72,6 +72,12 @@ public final class Answers implements Links.Listener {
         topics.ofView(news.view()).forEach(topic -> topic.onNews(news));
     }
 
+    /** Whether no answer that rests on that board needs all its groups in memory. */
+    public boolean takesTails(BoardId board) {
+        return topics.ofView(board.view()).stream()
+                .allMatch(topic -> topic.takesTails() || !topic.questions().containsKey(board.window()));
+    }
+
     /** A site has let a window's records go, so it can never be final unless the other hub has it. */
     @Override
     public void onGone(String site, BoardId board) {

@@ -92,12 +92,15 @@ final class Chaser {
         }
         Sheet sheet = sheetOf(line, question);
         Ask ask = want.ask;
+        boolean canGoOn = sheet != null
+                && sheet.follows(line.chain())
+                && (!sheet.tail().exists() || question.topic().takesTails());
         line.orders()
                 .ask(
                         new Ask(
                                 ask.view(),
                                 ask.window(),
-                                ask.restart() || sheet == null || !sheet.follows(line.chain()),
+                                ask.restart() || !canGoOn,
                                 ask.sieves(),
                                 ask.groups(),
                                 ask.ranges()),

@@ -95,7 +95,7 @@ final class Copier {
     }
 
     void poll(Now now) {
-        copies.values().removeIf(copy -> now.since(copy.askedAt) > TIMEOUT_MILLIS);
+        copies.values().removeIf(copy -> now.since(copy.askedAt) > TIMEOUT_MILLIS || !copy.question.isOpen());
         while (!wanted.isEmpty() && peer.hasSpareRoom()) {
             FinalWanted request = wanted.remove();
             byte[] bytes = Objects.requireNonNullElse(

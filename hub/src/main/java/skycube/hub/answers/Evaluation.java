@@ -22,6 +22,7 @@ import skycube.hub.evidence.Evidence;
 import skycube.hub.evidence.Rollups;
 import skycube.hub.ledger.Board;
 import skycube.hub.ledger.Sheet;
+import skycube.hub.ledger.Tail;
 import skycube.hub.ledger.Witness;
 import skycube.sql.Groups;
 import skycube.sql.Plan;
@@ -187,7 +188,10 @@ final class Evaluation {
                 List.of());
         roll.unheard.forEach(site -> asks.put(site, opening));
         for (Witness witness : roll.witnesses) {
-            if (sharpen && witness.caps() != null) {
+            Tail tail = question.topic().takesTails() ? witness.tail() : Tail.NONE;
+            if (tail.isWhole()) {
+                asks.remove(witness.site());
+            } else if (tail.exists() || (sharpen && witness.caps() != null)) {
                 asks.put(
                         witness.site(),
                         new Ask(opening.view(), opening.window(), false, List.of(Sieve.OPEN), List.of(), List.of()));

@@ -40,6 +40,7 @@ final class Evaluator {
     private final Links links;
     private final Crew crew;
     private final Finals finals;
+    private final Assembler assembler;
     private Map<String, WriteOff> writeOffs = Map.of();
     private int evaluating;
     private long beganAt = Now.LONG_AGO;
@@ -50,12 +51,16 @@ final class Evaluator {
         this.links = links;
         this.crew = crew;
         this.finals = finals;
+        assembler = new Assembler(ledger, crew, finals, this::finish);
     }
 
     /** Takes the write-offs by site, and returns whether they have changed. */
     boolean learn(Map<String, WriteOff> lostSites) {
         boolean isNews = !lostSites.equals(writeOffs);
         writeOffs = lostSites;
+        if (isNews) {
+            assembler.abandon();
+        }
         return isNews;
     }
 
@@ -97,6 +102,9 @@ final class Evaluator {
             Board board = found != null && found.shape().equals(question.topic().shape()) ? found : null;
             Evaluation.Roll roll = callRoll(question, board, now);
             boolean mayBeFinal = mayBeFinal(question, roll);
+            if (mayBeFinal && board != null) {
+                assembler.consider(question, board, roll);
+            }
             question.onEvaluating();
             gatherings.add(() -> Evaluation.gather(question, layout.schema(), board, roll, mayBeFinal));
         }
@@ -149,7 +157,7 @@ final class Evaluator {
     private void act(Evaluation evaluation, Evaluation.Conclusion conclusion, Now now) {
         evaluating--;
         Question question = evaluation.question();
-        if (question.topic().questions().get(question.window()) != question) {
+        if (!question.isOpen()) {
             return;
         }
         if (conclusion.shown().answer().isFinal()) {

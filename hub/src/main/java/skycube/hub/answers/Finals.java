@@ -32,9 +32,10 @@ import skycube.wire.Plain;
  * </pre>
  */
 final class Finals {
+    static final int ROWS_IN_PART = 2_048;
+
     private static final char TABLE = 'f';
     private static final byte[] EXPIRED_UP_TO = {'e'};
-    private static final int ROWS_IN_PART = 2_048;
     private static final long HOUR_MILLIS = 3_600_000;
 
     private final Store store;
@@ -67,25 +68,32 @@ final class Finals {
     }
 
     void put(Plan plan, Answer answer) {
-        Rows rows = answer.rows();
+        putRows(plan, answer.window(), 0, answer.rows());
+        putHeading(plan, answer.window(), answer.rows().count(), answer.sites(), answer.writtenOff());
+    }
+
+    /** @param offset how many rows come before these, a multiple of {@link #ROWS_IN_PART} */
+    void putRows(Plan plan, Span window, int offset, Rows rows) {
         for (int first = 0; first < rows.count(); first += ROWS_IN_PART) {
             putPart(
                     plan.fingerprint(),
-                    answer.window(),
-                    1 + first / ROWS_IN_PART,
+                    window,
+                    1 + (offset + first) / ROWS_IN_PART,
                     encode(rows.page(first, ROWS_IN_PART)));
         }
-        var heading = new ByteWriter().varint(rows.count());
+    }
+
+    void putHeading(Plan plan, Span window, int rows, List<Coverage> sites, List<String> writtenOff) {
+        var heading = new ByteWriter().varint(rows);
         heading.list(
-                answer.sites(),
-                site -> heading.text(site.site()).varint(site.through()).varint(site.late()));
+                sites, site -> heading.text(site.site()).varint(site.through()).varint(site.late()));
         putPart(
                 plan.fingerprint(),
-                answer.window(),
+                window,
                 0,
-                heading.list(answer.writtenOff(), heading::text).toArray());
+                heading.list(writtenOff, heading::text).toArray());
         // After a crash the ledger gives any other answer again at once, but this one would wait for the other hub.
-        if (!answer.writtenOff().isEmpty()) {
+        if (!writtenOff.isEmpty()) {
             store.sync();
         }
     }

@@ -81,6 +81,11 @@ final class Question {
         return window;
     }
 
+    /** False once it is final, given up, or no longer asked. */
+    boolean isOpen() {
+        return topic.questions().get(window) == this;
+    }
+
     BoardId board() {
         return new BoardId(topic.view(), window);
     }

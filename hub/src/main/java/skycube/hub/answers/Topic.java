@@ -60,6 +60,14 @@ final class Topic {
         return shape;
     }
 
+    /** Whether its rows are the view's groups, one for one and in their order, so that they can be made piecemeal. */
+    boolean takesTails() {
+        return plan.listsAll()
+                && !plan.hasOrderBy()
+                && plan.percentiles().isEmpty()
+                && plan.groupBy().equals(plan.view().keys());
+    }
+
     List<Layout.Site> sites() {
         return sites;
     }

@@ -3,7 +3,9 @@ package skycube.hub.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -16,6 +18,7 @@ import skycube.hub.Store;
 import skycube.wire.Chain;
 import skycube.wire.Plain;
 import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
 
 /**
  * All sites' sheets for one window of one view, over one set of keys, so that merging them is arithmetic on arrays.
@@ -27,6 +30,7 @@ import skycube.wire.Report.Status;
  * entry   site, the keys that are new, then one of
  * update  0, chain, frame, advances, status if any; for each block its groups (row, totals) and buckets (cell, count)
  * sheet   1, the whole sheet; a run of these replaces the entries so far, once they have grown long
+ * tail    2, the sheet's {@link Tail}, which has grown by a run
  * </pre>
  */
 public final class Board {
@@ -44,6 +48,10 @@ public final class Board {
         this.shape = shape;
     }
 
+    BoardId id() {
+        return id;
+    }
+
     public Shape shape() {
         return shape;
     }
@@ -58,12 +66,31 @@ public final class Board {
 
     boolean isPressed() {
         return sheets.values().stream()
+                .filter(sheet -> !sheet.tail().isWhole())
                 .map(Sheet::withheld)
                 .anyMatch(withheld -> withheld != null && withheld.pressed());
     }
 
     boolean withholds() {
         return sheets.values().stream().anyMatch(sheet -> sheet.caps() != null);
+    }
+
+    /**
+     * Once a board is large, it is a flood's, and each record that is withheld may be a group of its own. When dozens of
+     * sites are pressed at once, that is only the beginning, and what is let in meanwhile weighs on every revision.
+     */
+    boolean outgrows(long mostKeys) {
+        if (keys.size() <= mostKeys / 16) {
+            return false;
+        }
+        List<Withheld> held = sheets.values().stream()
+                .map(Sheet::withheld)
+                .filter(Objects::nonNull)
+                .toList();
+        double records =
+                held.stream().mapToDouble(withheld -> withheld.totals()[0]).sum();
+        long pressed = held.stream().filter(Withheld::pressed).count();
+        return keys.size() + records * Math.max(1, pressed / 8.0) > mostKeys;
     }
 
     long memoryBytes() {
@@ -79,20 +106,39 @@ public final class Board {
         });
     }
 
-    /** Applies the updates, and returns what must be written for them to last. */
-    List<Store.Change> apply(List<Update> updates) {
+    /**
+     * Applies the updates, and returns what must be written for them to last.
+     *
+     * @param overflows whether what sites have left of a sealed window is to go into tails
+     */
+    List<Store.Change> apply(List<Update> updates, boolean overflows) {
         var changes = new ArrayList<Store.Change>();
+        var runs = new ArrayList<Store.Change>();
         for (Update update : updates) {
             Sheet sheet = sheets.get(update.site());
             Status status = update.status();
-            // Without the window's beginning in this chain, its increments mean nothing.
-            if ((status != null && status.fresh()) || (sheet != null && sheet.follows(update.chain()))) {
+            if (status != null && status.fresh()) {
                 changes.add(record(update));
+            } else if (sheet != null && sheet.follows(update.chain())) {
+                // Without the window's beginning in this chain, its increments would mean nothing.
+                boolean isTail = sheet.tail().exists() || (overflows && sheet.isComplete() && sheet.caps() != null);
+                changes.add(isTail ? extend(sheet.tail(), update, runs) : record(update));
             }
         }
         long wholeBytes = keys.memoryBytes() / 2
                 + 8 * sheets.values().stream().mapToLong(Sheet::cells).sum();
-        return entryBytes > 3 * wholeBytes + 100_000L * sheets.size() ? rewrite() : changes;
+        boolean isLong = entryBytes > 3 * wholeBytes + 100_000L * sheets.size();
+        return Stream.concat((isLong ? rewrite() : changes).stream(), runs.stream())
+                .toList();
+    }
+
+    private Store.Put extend(Tail tail, Update update, List<Store.Change> runs) {
+        runs.addAll(Run.write(Run.key(id, update.site(), tail.endRun()), shape, update.blocks()));
+        var body = new ByteWriter().oneByte(2);
+        tail.longer(update.status() instanceof Status status && status.withheld() == null)
+                .write(body);
+        replayBody(update.site(), new ByteReader(body.toArray()));
+        return entry(update.site(), keys.size(), body.toArray());
     }
 
     private Store.Put record(Update update) {
@@ -184,10 +230,14 @@ public final class Board {
 
     private void replayBody(String site, ByteReader in) {
         Sheet sheet = sheets.computeIfAbsent(site, _ -> new Sheet(shape, id.window()));
-        if (in.oneByte() == 1) {
-            sheet.read(in);
-            return;
+        switch (in.oneByte()) {
+            case 1 -> sheet.read(in);
+            case 2 -> sheet.readTail(in);
+            default -> replayUpdate(sheet, in);
         }
+    }
+
+    private void replayUpdate(Sheet sheet, ByteReader in) {
         sheet.begin(Chain.read(in), in.varint(), in.flag(), in.flag() ? Plain.readStatus(shape, in) : null);
         for (int blocks = in.count(); blocks > 0; blocks--) {
             for (int left = in.count(); left > 0; left--) {

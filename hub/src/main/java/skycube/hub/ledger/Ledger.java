@@ -13,8 +13,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -50,12 +52,15 @@ public final class Ledger {
 
     private final Store store;
     private final Crew crew;
+    private final int boardKeys;
     private final Shelf shelf;
+    private final Set<BoardId> full = new TreeSet<>();
     private final SortedMap<Long, SortedMap<String, Bookmarks>> bookmarks = new TreeMap<>();
     private final Map<String, Long> positions = new TreeMap<>();
     private final Map<String, Long> seals = new TreeMap<>();
 
-    public Ledger(Store store, Crew crew, Now now) {
+    public Ledger(Store store, Crew crew, int boardKeys, Now now) {
+        this.boardKeys = boardKeys;
         this.store = store;
         this.crew = crew;
         shelf = new Shelf(store, now);
@@ -106,8 +111,22 @@ public final class Ledger {
         return marks != null && marks.isFollowed(chain, id.window()) && !shelf.wasCleared(id);
     }
 
-    /** Applies the frames and syncs them. */
-    public List<News> commit(List<Arrival> arrivals) {
+    /** The boards that have, or are bound to get, more groups than one may hold. */
+    public Set<BoardId> full() {
+        return Collections.unmodifiableSet(full);
+    }
+
+    /** Those sites' groups with their {@link Tail}s. It no longer depends on the board. */
+    public SortedGroups sorted(Board board, List<Witness> witnesses) {
+        return new SortedGroups(store, board, witnesses);
+    }
+
+    /**
+     * Applies the frames and syncs them.
+     *
+     * @param takesTails whether all answers that rest on a board can be made from {@link Tail}s
+     */
+    public List<News> commit(List<Arrival> arrivals, Predicate<BoardId> takesTails) {
         var changes = new ArrayList<Store.Change>();
         var updates = new LinkedHashMap<Board, List<Update>>();
         var news = new ArrayList<News>();
@@ -119,11 +138,21 @@ public final class Ledger {
                     new ByteWriter().oneByte(POSITIONS).text(arrival.site()).toArray(),
                     new ByteWriter().text(arrival.site()).varint(position).toArray()));
         }
-        crew.map(List.copyOf(updates.entrySet()), entry -> entry.getKey().apply(entry.getValue()))
+        Set<Board> overflowing = updates.keySet().stream()
+                .filter(board -> full.contains(board.id()) && takesTails.test(board.id()))
+                .collect(Collectors.toSet());
+        crew.map(
+                        List.copyOf(updates.entrySet()),
+                        entry -> entry.getKey().apply(entry.getValue(), overflowing.contains(entry.getKey())))
                 .forEach(changes::addAll);
+        updates.keySet().stream().filter(board -> board.outgrows(boardKeys)).forEach(board -> full.add(board.id()));
         store.write(changes);
         store.sync();
-        return news.stream().map(this::inLightOfOthers).toList();
+        Set<BoardId> pressed = updates.keySet().stream()
+                .filter(Board::isPressed)
+                .map(Board::id)
+                .collect(Collectors.toSet());
+        return news.stream().map(one -> inLightOf(pressed, one)).toList();
     }
 
     /**
@@ -140,6 +169,7 @@ public final class Ledger {
         bookmarks.values().removeIf(Map::isEmpty);
         for (BoardId id : shelf.unusedFor(LINGER_MILLIS)) {
             if (!isNeeded.test(id)) {
+                full.remove(id);
                 shelf.discard(
                         id,
                         marksOf(id.view()).values().stream()
@@ -153,12 +183,11 @@ public final class Ledger {
     }
 
     /** That one site has finished a window changes little while another is still pressed for room. */
-    private News inLightOfOthers(News news) {
+    private static News inLightOf(Set<BoardId> pressed, News news) {
         boolean unfinished = news.unfinished()
                 || (!news.named().isEmpty()
                         && news.named().stream()
-                                .map(window -> shelf.find(new BoardId(news.view(), window)))
-                                .allMatch(board -> board != null && board.isPressed()));
+                                .allMatch(window -> pressed.contains(new BoardId(news.view(), window))));
         return new News(news.site(), news.view(), news.named(), unfinished, news.grownFrom());
     }
 

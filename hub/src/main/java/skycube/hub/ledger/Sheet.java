@@ -47,6 +47,7 @@ public final class Sheet {
     private @Nullable Totals ceilings;
 
     private Status status;
+    private Tail tail = Tail.NONE;
 
     Sheet(Shape shape, Span window) {
         this.shape = shape;
@@ -115,6 +116,10 @@ public final class Sheet {
                 : shape.folds().get(measure).merge(delivered[measure], withheld.totals()[measure]);
     }
 
+    public Tail tail() {
+        return tail;
+    }
+
     public boolean isComplete() {
         return status.sealedAt() != Status.OPEN;
     }
@@ -159,6 +164,7 @@ public final class Sheet {
         }
         ceilings = replacesCaps ? null : news.fresh() ? presentCeilings() : ceilings;
         if (news.fresh()) {
+            tail = tail.dropped();
             groups.startOver();
             histograms.forEach(Tally::startOver);
             delivered = shape.identities();
@@ -201,6 +207,7 @@ public final class Sheet {
         }
         groups.write(out);
         histograms.forEach(histogram -> histogram.write(out));
+        tail.write(out);
     }
 
     void read(ByteReader in) {
@@ -217,6 +224,11 @@ public final class Sheet {
         }
         groups.read(in);
         histograms.forEach(histogram -> histogram.read(in));
+        readTail(in);
+    }
+
+    void readTail(ByteReader in) {
+        tail = Tail.read(in);
     }
 
     /** At equal coverage both are true, since what is known has only grown. */

@@ -90,6 +90,7 @@ final class Shelf {
         Slot old = slots.remove(id);
         if (old != null && old.shape != null) {
             changes.add(new Store.Delete(id.key(Board.TABLE).toArray()));
+            changes.add(new Store.Delete(id.key(Run.TABLE).toArray()));
         }
         if (!remember) {
             changes.add(new Store.Delete(id.key(INDEX).toArray()));

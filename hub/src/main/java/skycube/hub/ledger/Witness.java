@@ -30,6 +30,10 @@ public record Witness(
         return withheld != null && withheld.pressed();
     }
 
+    public Tail tail() {
+        return sheet == null ? Tail.NONE : sheet.tail();
+    }
+
     public long @Nullable [] caps() {
         return sheet == null ? null : sheet.caps();
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +58,9 @@ public final class Links {
 
     private static final long CROWD_MILLIS = 2_500;
 
+    /** The backlogs of a crowd come one by one, and show only in how long the hub takes over a turn. */
+    private static final long LONG_TURN_MILLIS = 200;
+
     /** What the rest of the hub hears from the links. */
     public interface Listener {
         void onGone(String site, BoardId board);
@@ -93,6 +97,7 @@ public final class Links {
 
     private final Deque<SiteLine> withFrames = new ArrayDeque<>();
     private long crowdedAt = Now.LONG_AGO;
+    private long turnAt;
 
     public Links(Hub.Parts parts, Ledger ledger, Crew crew, Now now) {
         this.parts = parts;
@@ -167,18 +172,20 @@ public final class Links {
     }
 
     /** Applies some of the frames that have come, one from each site in turn, and acknowledges them. */
-    public List<Ledger.News> receive(Now now) {
+    public List<Ledger.News> receive(Predicate<BoardId> takesTails, Now now) {
         withFrames.removeIf(line -> !line.hasFrames());
         List<SiteLine> turn = Stream.generate(withFrames::poll)
                 .limit(Math.min(FRAMES_AT_ONCE, withFrames.size()))
                 .toList();
-        crowdedAt = turn.size() > CROWD ? now.elapsed() : crowdedAt;
+        boolean isCrowded = turn.size() > CROWD || (now.since(turnAt) > LONG_TURN_MILLIS && sitesBehind(now) > CROWD);
+        crowdedAt = isCrowded ? now.elapsed() : crowdedAt;
+        turnAt = now.elapsed();
         boolean isBusy = now.since(crowdedAt) < CROWD_MILLIS;
         List<Ledger.Arrival> arrivals = crew.map(turn, line -> line.decode(isBusy, now)).stream()
                 .flatMap(Optional::stream)
                 .toList();
         turn.stream().filter(SiteLine::hasFrames).forEach(withFrames::add);
-        return arrivals.isEmpty() ? List.of() : ledger.commit(arrivals);
+        return arrivals.isEmpty() ? List.of() : ledger.commit(arrivals, takesTails);
     }
 
     /** Whether frames are still waiting their turn. */
@@ -206,8 +213,10 @@ public final class Links {
     /** Keeps the sessions alive and their catalogs in step. */
     public void poll(Catalog catalog, long neededFrom, Now now) {
         peer.poll(catalog, now);
-        var outlook = new Outlook(peer.relays(now), neededFrom);
+        long behind = sitesBehind(now);
         for (Caller caller : List.copyOf(callers.values())) {
+            SiteLine line = line(caller.session.connection().peer());
+            var outlook = new Outlook(peer.relays(now), neededFrom, paceOf(line, behind, now), fullAt(line));
             if (caller.isLost(now)) {
                 caller.session.connection().close();
                 callers.remove(caller.session.connection());
@@ -221,6 +230,26 @@ public final class Links {
             session.offer(catalog, now);
             session.keepAlive(Dialing.HUB_PULSE_MILLIS, now);
         });
+    }
+
+    /**
+     * Those with a backlog share alike, in coarse steps so that it is seldom news. Any other must reckon with all
+     * sites falling behind at once.
+     */
+    private long paceOf(SiteLine line, long behind, Now now) {
+        return parts.capacity().backlogBytesPerSecond()
+                / (line.isBehind(now) ? Math.min(lines.size(), Long.highestOneBit(2 * behind - 1)) : lines.size());
+    }
+
+    private long sitesBehind(Now now) {
+        return lines.values().stream().filter(line -> line.isBehind(now)).count();
+    }
+
+    private List<Message.Full> fullAt(SiteLine line) {
+        return ledger.full().stream()
+                .filter(board -> board.window().end() > line.progress().sealedBefore())
+                .map(board -> new Message.Full(board.view(), board.window()))
+                .toList();
     }
 
     private void onFacts(SiteLine line, Facts facts, boolean isRelayed, Now now) {

@@ -65,6 +65,7 @@ public final class SiteLine {
     private boolean leads;
     private long heardAt;
     private long appliedAt = Now.LONG_AGO;
+    private long behindAt = Now.LONG_AGO;
     private long chainBeganAt;
     private Set<Answer.Degradation> degradations = Set.of();
     private long degradedAt = Now.LONG_AGO;
@@ -173,6 +174,11 @@ public final class SiteLine {
         }
     }
 
+    /** Whether the site has lately had more to say than it could. */
+    boolean isBehind(Now now) {
+        return now.since(behindAt) < QUIET_MILLIS;
+    }
+
     boolean hasFrames() {
         return !inbox.isEmpty();
     }
@@ -190,6 +196,7 @@ public final class SiteLine {
             progress = facts.progress();
             backlog.onFrame(progress, facts.frame().length, now);
             appliedAt = now.elapsed();
+            behindAt = progress.backlogKilobytes() > 0 ? appliedAt : behindAt;
             replies.add(new Ack(chain, ++applied, false, isBusy));
             return Optional.of(new Ledger.Arrival(site.name(), chain, facts.number(), progress, cutAt, frame));
         } catch (CorruptException e) {

@@ -108,6 +108,23 @@ final class BoardTest {
         assertThat(reread.sheet("fra").total(0)).isEqualTo(board.sheet("fra").total(0));
     }
 
+    @Test
+    void aCrowdOfPressedSitesFillsABoardLongBeforeItsGroupsHaveCome() {
+        IntStream.range(0, 8).forEach(this::reportPressed);
+        assertThat(board.outgrows(100)).isFalse();
+
+        IntStream.range(8, 16).forEach(this::reportPressed);
+        assertThat(board.outgrows(100)).isTrue();
+    }
+
+    private void reportPressed(int site) {
+        Partial block = Partial.empty(SHAPE);
+        block.groups().set(block.groups().row(new Key().text("name" + site)), 0, 1);
+        var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
+        var status = new Status(ID.window(), true, Status.OPEN, 0, withheld, List.of());
+        store().write(board.apply(List.of(new Update("s" + site, OLD, 0, true, status, List.of(block))), false));
+    }
+
     private void report(Chain chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {
         report(chain, fresh, advances, cap, 10 * cap, counts);
     }
@@ -117,7 +134,7 @@ final class BoardTest {
         counts.forEach((key, count) -> block.groups().set(block.groups().row(new Key().text(key)), 0, count));
         Withheld withheld = cap == 0 ? null : new Withheld(new long[] {cap}, new long[] {held}, false, null);
         var status = new Status(ID.window(), fresh, Status.OPEN, 0, withheld, List.of());
-        store().write(board.apply(List.of(new Update("fra", chain, 0, advances, status, List.of(block)))));
+        store().write(board.apply(List.of(new Update("fra", chain, 0, advances, status, List.of(block))), false));
     }
 
     private long furthest(String key) {

@@ -128,6 +128,7 @@ public final class LightSites implements AutoCloseable {
         Place place = topology.layout().sites().getFirst().place();
         var cube = new LightCube(reel, place, "warm-up", loader, System::currentTimeMillis);
         cube.play(new Span(0, WARM_UP_MILLIS));
+        cube.floodFrom(WARM_UP_MILLIS / 1_000 - 1, 0.02);
         FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();
         List<View> views = plans.stream()
                 .filter(plan -> plan.covers(place))

@@ -100,7 +100,7 @@ final class Channel {
     }
 
     long backlogBytes(Outbox outbox) {
-        return windows.isReportable(outbox) && outbox.backlog() > 0 ? 1 + topUpPrice.bytesOf(outbox.backlog()) : 0;
+        return outbox.backlog() > 0 && windows.isReportable(outbox) ? 1 + topUpPrice.bytesOf(outbox.backlog()) : 0;
     }
 
     void refresh(Cube.Cut cut, long maxBytes, Draft draft, Now now) {
@@ -118,8 +118,9 @@ final class Channel {
                         .sum();
     }
 
-    void topUp(List<Outbox> chosen, long maxBytes, Draft draft, Now now) {
-        report(new ArrayList<>(), chosen, topUpPrice.cellsWithin(maxBytes), topUpPrice, draft, now);
+    /** Returns about how many bytes it took. */
+    long topUp(List<Outbox> chosen, long maxBytes, Draft draft, Now now) {
+        return report(new ArrayList<>(), chosen, topUpPrice.cellsWithin(maxBytes), topUpPrice, draft, now);
     }
 
     private long report(List<Block> blocks, List<Outbox> chosen, int maxCells, Price price, Draft draft, Now now) {

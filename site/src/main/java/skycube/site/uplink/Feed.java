@@ -18,17 +18,21 @@ import skycube.wire.FrameCodec;
 import skycube.wire.Message.Ask;
 import skycube.wire.Message.Gone;
 import skycube.wire.Message.Orders;
+import skycube.wire.Message.Outlook;
 import skycube.wire.Message.Progress;
 
 /**
  * Builds one chain's frames. Each spends its bytes in this order: the refreshes that are due, cheapest first, none
- * beyond a fair share of the link; then top-ups, the window that is nearest to done first.
+ * beyond a fair share of the link; then top-ups, the window that is nearest to done first, at the hubs' {@link Pace}.
  */
 final class Feed {
     /** Cuts made only to see whether the cube has caught up with a new view are no closer than this. */
     private static final long CUT_GAP_MILLIS = 200;
     /** With no view to report, an empty frame still shows the hubs the site and its time. */
     private static final long LONGEST_SILENCE_MILLIS = 8_000;
+
+    /** Weighing every outbox is most of an idle uplink's work. Only a load has to wait for a fresh figure. */
+    private static final long TIDY_MILLIS = 2_000;
 
     private static final long IDLE_MILLIS = 45_000;
     /** Long enough for the hub's next ask to arrive. */
@@ -61,9 +65,12 @@ final class Feed {
     private final SortedMap<Long, Channel> channels = new TreeMap<>();
     private final Deque<Channel> due = new ArrayDeque<>();
     private final List<Early> earlyOrders = new ArrayList<>();
+    private final Pace pace = new Pace();
     private Cube.Cut cut;
     private long cutAt = Now.LONG_AGO;
     private long builtAt = Now.LONG_AGO;
+    private long tidiedAt = Now.LONG_AGO;
+    private boolean isShort;
     private long fairBytes;
     private long backlogBytes;
 
@@ -114,18 +121,23 @@ final class Feed {
 
     /** Keeps loads going, and memory within its budget. Views that hold little are never kept waiting by the others. */
     void poll(Consumer<Gone> onGone, Now now) {
-        boolean isShort =
-                channels.values().stream().mapToLong(Feed::sealedBytes).sum() > parts.memoryBytes();
-        channels.forEach((view, channel) -> {
-            channel.windows().forgetIdle(now.elapsed() - IDLE_MILLIS, 0);
-            if (isShort) {
-                channel.windows().forgetIdle(now.elapsed() - IDLE_WHEN_SHORT_MILLIS, SMALL_BYTES / 4);
-            }
-            channel.poll(
-                    !isShort || sealedBytes(channel) < SMALL_BYTES,
-                    window -> onGone.accept(new Gone(view, window)),
-                    now);
-        });
+        if (now.since(tidiedAt) >= TIDY_MILLIS
+                || channels.values().stream()
+                        .anyMatch(channel -> channel.windows().hasWaitingAsks())) {
+            tidy(now);
+        }
+        channels.forEach((view, channel) -> channel.poll(
+                !isShort || !channel.windows().hasWaitingAsks() || sealedBytes(channel) < SMALL_BYTES,
+                window -> onGone.accept(new Gone(view, window)),
+                now));
+    }
+
+    /** Both hubs read every frame, so the one with less room decides. */
+    void heed(List<Outlook> outlooks, Now now) {
+        outlooks.stream().mapToLong(Outlook::pace).min().ifPresent(granted -> pace.set(granted, now));
+        for (Outlook outlook : outlooks) {
+            outlook.full().forEach(full -> withView(full.view(), windows -> windows.onFull(full.window())));
+        }
     }
 
     /** The next frame, if there is anything to say. Call it only when the link can take one. */
@@ -134,7 +146,7 @@ final class Feed {
         if (!resumes) {
             cutIfDue(bytesPerSecond, now);
         }
-        long maxBytes = Math.min(reportBytes(bytesPerSecond), boldestBytes);
+        long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
         var draft = new Draft(encoder, number, maxBytes);
         if (resumes) {
             // The hubs have seen the cheap refreshes by now, and what they ask about those does not wait for the
@@ -163,6 +175,17 @@ final class Feed {
     void close() {
         channels.values().forEach(channel -> channel.windows().close());
         parts.cube().stopCutting();
+    }
+
+    private void tidy(Now now) {
+        tidiedAt = now.elapsed();
+        isShort = channels.values().stream().mapToLong(Feed::sealedBytes).sum() > parts.memoryBytes();
+        for (Channel channel : channels.values()) {
+            channel.windows().forgetIdle(now.elapsed() - IDLE_MILLIS, 0);
+            if (isShort) {
+                channel.windows().forgetIdle(now.elapsed() - IDLE_WHEN_SHORT_MILLIS, SMALL_BYTES / 4);
+            }
+        }
     }
 
     private void cutIfDue(long bytesPerSecond, Now now) {
@@ -204,6 +227,9 @@ final class Feed {
         List<Errand> errands = errands();
         backlogBytes = errands.stream().mapToLong(Errand::bytes).sum();
         for (Errand errand : errands) {
+            if (errand.urgentBytes() == 0 && !pace.hasRoom()) {
+                continue;
+            }
             long portion = errand.portion(maxBytes);
             if (draft.room() == 0
                     || (!draft.isEmpty() && portion > draft.room())
@@ -211,8 +237,8 @@ final class Feed {
                 return;
             }
             if (errand.outbox().backlog() > 0) {
-                errand.channel()
-                        .topUp(List.of(errand.outbox()), portion < errand.bytes() ? portion : draft.room(), draft, now);
+                long bytes = portion < errand.bytes() ? portion : draft.room();
+                pace.spend(errand.channel().topUp(List.of(errand.outbox()), bytes, draft, now));
             }
             backlogBytes -= errand.bytes() - errand.channel().backlogBytes(errand.outbox());
         }

@@ -1,7 +1,7 @@
 package skycube.site.uplink;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
@@ -21,15 +21,25 @@ final class HubLine {
     /** All sites' frames reach a hub together. Only a longer wait than that explains means that less should be sent. */
     private static final long BUSY_MILLIS = 3_000;
 
-    private record Sent(Chain chain, long number, LinkControl.Flight flight) {}
+    /** A turn of the site's own loop that takes longer keeps frames from leaving, and acknowledgements unread. */
+    private static final long LONG_TURN_MILLIS = 200;
+
+    private record Sent(Chain chain, long number, LinkControl.Flight flight) {
+        Sent noSoonerThan(long time) {
+            return new Sent(
+                    chain,
+                    number,
+                    new LinkControl.Flight(flight.bytes(), flight.bytesAhead(), Math.max(flight.sentAt(), time)));
+        }
+    }
 
     private final String hub;
     private final Dialing dialing;
     private final LinkControl budget;
-    private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private final List<Sent> inFlight = new ArrayList<>();
     private @Nullable Session session;
-    private boolean relays;
-    private long neededFrom = Long.MIN_VALUE;
+    private long polledAt;
+    private Outlook outlook = new Outlook(false, Long.MIN_VALUE, Long.MAX_VALUE, List.of());
 
     HubLine(String hub, Connection.Dialer dialer, LinkControl budget) {
         this.hub = hub;
@@ -56,20 +66,24 @@ final class HubLine {
     }
 
     boolean relays() {
-        return isUp() && relays;
+        return isUp() && outlook.relays();
     }
 
-    long neededFrom() {
-        return neededFrom;
+    /** What the hub last said. */
+    Outlook outlook() {
+        return outlook;
     }
 
-    void onOutlook(Outlook outlook) {
-        relays = outlook.relays();
-        neededFrom = outlook.neededFrom();
+    void onOutlook(Outlook news) {
+        outlook = news;
     }
 
     void poll(long term, Catalog catalog, Now now) {
         dialing.poll(term, catalog, now);
+        // What the last turn sent left only when that turn was over.
+        inFlight.replaceAll(sent ->
+                sent.flight().sentAt() >= polledAt ? sent.noSoonerThan(now.elapsed() - LONG_TURN_MILLIS) : sent);
+        polledAt = now.elapsed();
         if (session != dialing.session()) {
             inFlight.forEach(sent -> budget.onAbandoned(sent.flight()));
             inFlight.clear();
@@ -79,7 +93,7 @@ final class HubLine {
             session.keepAlive(PULSE_MILLIS, now);
         }
         if (!inFlight.isEmpty()) {
-            budget.onWaiting(inFlight.element().flight(), now);
+            budget.onWaiting(inFlight.getFirst().flight(), now);
         }
     }
 
@@ -95,13 +109,15 @@ final class HubLine {
 
     /** The hub has answered for that chain's frames before {@code next}, and so for all that were sent before them. */
     void onDelivered(Chain chain, long next, boolean wasBusy, Now now) {
-        for (Sent sent = inFlight.peek(); sent != null; sent = inFlight.peek()) {
+        while (!inFlight.isEmpty()) {
+            Sent sent = inFlight.getFirst();
             int age = sent.chain().compareTo(chain);
             if (age > 0 || (age == 0 && sent.number() >= next)) {
                 return;
             }
-            LinkControl.Flight flight = inFlight.remove().flight();
-            if (wasBusy && now.since(flight.sentAt()) < BUSY_MILLIS) {
+            LinkControl.Flight flight = inFlight.removeFirst().flight();
+            boolean wasUnread = now.since(polledAt) > LONG_TURN_MILLIS;
+            if (wasUnread || (wasBusy && now.since(flight.sentAt()) < BUSY_MILLIS)) {
                 budget.onDeliveredLate(flight, now);
             } else {
                 budget.onDelivered(flight, now);
@@ -111,8 +127,8 @@ final class HubLine {
 
     /** Frames that the hub will not acknowledge as they are, since it could not apply them. */
     void abandon(Chain chain) {
-        while (!inFlight.isEmpty() && inFlight.element().chain().compareTo(chain) <= 0) {
-            budget.onAbandoned(inFlight.remove().flight());
+        while (!inFlight.isEmpty() && inFlight.getFirst().chain().compareTo(chain) <= 0) {
+            budget.onAbandoned(inFlight.removeFirst().flight());
         }
     }
 }

@@ -53,6 +53,7 @@ final class Outbox {
     private boolean changed = true;
 
     private boolean asked;
+    private boolean full;
     /** Wanted groups that the link had no room for; null if there are none. */
     private @Nullable Ranking leftOver;
 
@@ -165,6 +166,12 @@ final class Outbox {
         }
     }
 
+    /** A hub has no room for small groups, even if a query wants them. It will ask for them once all sites have sealed. */
+    void onFull() {
+        asked |= !full && isPressed();
+        full = true;
+    }
+
     void onSplits(List<Split> more) {
         splits.addAll(more);
     }
@@ -212,8 +219,11 @@ final class Outbox {
     }
 
     private long cellsWith(int rows) {
-        double named = askedGroups.stream().mapToDouble(withholding::cellsOf).sum();
-        long cells = (long) (named + rows * withholding.cellsPerGroup()) + splits.size();
+        long cells = splits.size();
+        if (rows > 0 || !askedGroups.isEmpty()) {
+            cells += (long)
+                    (askedGroups.stream().mapToDouble(withholding::cellsOf).sum() + rows * withholding.cellsPerGroup());
+        }
         return Math.max(cells, changed || asked ? 1 : 0);
     }
 
@@ -249,7 +259,10 @@ final class Outbox {
     private List<Sieve> sieves() {
         return withholding.groups() > 0 && withholding.groups() <= FEW_GROUPS
                 ? List.of(Sieve.OPEN)
-                : Stream.concat(wish.sieves(isSealed()).stream(), askedSieves.stream())
+                : Stream.concat(
+                                (full ? wish.sievesWith(new Sieve(0, 1, (float) HEAVY_SHARE)) : wish.sieves(isSealed()))
+                                        .stream(),
+                                askedSieves.stream())
                         .toList();
     }
 

@@ -156,7 +156,10 @@ public final class Uplink implements Endpoint {
         switch (message) {
             case Outlook outlook -> {
                 line.onOutlook(outlook);
-                neededFrom = lines.stream().mapToLong(HubLine::neededFrom).min().orElseThrow();
+                neededFrom = lines.stream()
+                        .mapToLong(each -> each.outlook().neededFrom())
+                        .min()
+                        .orElseThrow();
             }
             case Relayed(var _, Message.ToSite inner) ->
                 lines.stream().filter(other -> other != line).forEach(other -> onReply(other, inner, now));
@@ -247,6 +250,7 @@ public final class Uplink implements Endpoint {
         }
         turnAt = now.elapsed();
         feed.poll(gone -> lines.forEach(line -> line.send(gone, now)), now);
+        feed.heed(lines.stream().filter(HubLine::isUp).map(HubLine::outlook).toList(), now);
         if (delivery.hasRoom()) {
             feed.build(delivery.nextNumber(), delivery.bytesPerSecond(), budget.boldestBytes(), now)
                     .ifPresent(built -> {

@@ -175,6 +175,11 @@ final class Windows {
         return !awaited;
     }
 
+    /** Whether past windows are waiting to be loaded. */
+    boolean hasWaitingAsks() {
+        return !waiting.isEmpty();
+    }
+
     Collection<Outbox> all() {
         return outboxes.values();
     }
@@ -187,6 +192,12 @@ final class Windows {
             all().stream()
                     .filter(outbox -> outbox.window().length() == steer.length())
                     .forEach(outbox -> outbox.onSteer(steer.watch(), finer));
+        }
+    }
+
+    void onFull(Span window) {
+        if (outboxes.get(window) instanceof Outbox outbox) {
+            outbox.onFull();
         }
     }
 

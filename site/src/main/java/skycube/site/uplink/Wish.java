@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import skycube.cube.Demand;
 import skycube.cube.Name;
 import skycube.wire.Message.Steer;
@@ -40,6 +41,11 @@ final class Wish {
     /** Empty if nobody has said. */
     List<Sieve> sieves(boolean sealed) {
         return whole || (sealed && listsAll) ? List.of(Sieve.OPEN) : sieves;
+    }
+
+    /** The hub's sieves, with that one in place of what the queries demand. */
+    List<Sieve> sievesWith(Sieve own) {
+        return Stream.concat(sieves.stream(), Stream.of(own)).toList();
     }
 
     Collection<Name> watched() {

@@ -43,6 +43,7 @@ public final class SimulatedHub {
                 machine.executor(),
                 random.split(),
                 memoryBytes,
+                Hub.Capacity.USUAL,
                 Duration.ofDays(30).toMillis());
         machine.boot(() -> hub = new Hub(world.seams().hub(parts), machine.now()));
         world.network().wake();

@@ -1,0 +1,134 @@
+package skycube.hub.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Cells;
+import skycube.hub.Answer.Coverage;
+import skycube.hub.Crew;
+import skycube.hub.ledger.Board;
+import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.SortedGroups;
+import skycube.hub.ledger.Witness;
+import skycube.sql.Groups;
+import skycube.sql.Plan;
+import skycube.sql.Result;
+
+/**
+ * Makes the final answers of listings that are too large for memory: one at a time, in the background, from disk to
+ * disk. Until then their readers have the board's answer, with its bounds.
+ */
+final class Assembler {
+    private static final int ROWS_AT_ONCE = 32 * Finals.ROWS_IN_PART;
+
+    private record Job(Question question, Evaluation.Roll roll, List<Coverage> sites, SortedGroups groups) {}
+
+    private final Ledger ledger;
+    private final Crew crew;
+    private final Finals finals;
+    private final Consumer<Question> onFinal;
+    private final Set<Question> waiting = new LinkedHashSet<>();
+    private @Nullable Job job;
+    private boolean isAbandoned;
+
+    Assembler(Ledger ledger, Crew crew, Finals finals, Consumer<Question> onFinal) {
+        this.ledger = ledger;
+        this.crew = crew;
+        this.finals = finals;
+        this.onFinal = onFinal;
+    }
+
+    /** Begins on the question if all its facts have come, and some of them lie in tails. */
+    void consider(Question question, Board board, Evaluation.Roll roll) {
+        List<Witness> witnesses = roll.witnesses();
+        if (witnesses.stream().noneMatch(witness -> witness.tail().exists())
+                || !question.topic().takesTails()
+                || !roll.unheard().isEmpty()
+                || !witnesses.stream().allMatch(Assembler::hasSaidAll)) {
+            return;
+        }
+        if (job == null) {
+            List<Coverage> sites = witnesses.stream().map(Assembler::coverageOf).toList();
+            job = new Job(question, roll, sites, ledger.sorted(board, witnesses));
+            isAbandoned = false;
+            goOn(job, 0);
+        } else if (isAbandoned || job.question != question) {
+            waiting.add(question);
+        }
+    }
+
+    /** For when the answer in hand may no longer be about the right sites. */
+    void abandon() {
+        isAbandoned = true;
+    }
+
+    private void goOn(Job job, int done) {
+        crew.later(() -> putRows(job, done), (put, _) -> {
+            Question question = job.question;
+            if (put.isEmpty() || isAbandoned || !question.isOpen()) {
+                end();
+            } else if (put.getAsInt() == ROWS_AT_ONCE) {
+                goOn(job, done + ROWS_AT_ONCE);
+            } else {
+                finals.putHeading(
+                        question.topic().plan(),
+                        question.window(),
+                        done + put.getAsInt(),
+                        job.sites,
+                        job.roll.writtenOff());
+                onFinal.accept(question);
+                end();
+            }
+        });
+    }
+
+    /** Returns how many there were, or nothing if there can be no final answer. */
+    private OptionalInt putRows(Job job, int done) {
+        try {
+            Plan plan = job.question.topic().plan();
+            Result rows = plan.evaluate(exactly(job.groups.next(ROWS_AT_ONCE)));
+            if (!rows.exact() || done > Integer.MAX_VALUE - 2 * ROWS_AT_ONCE) {
+                return OptionalInt.empty();
+            }
+            finals.putRows(plan, job.question.window(), done, rows);
+            return OptionalInt.of(rows.count());
+        } catch (NoSuchElementException boardIsGone) {
+            return OptionalInt.empty();
+        }
+    }
+
+    private void end() {
+        job = null;
+        waiting.forEach(Question::touch);
+        waiting.clear();
+    }
+
+    private static boolean hasSaidAll(Witness witness) {
+        return witness.isComplete() && (witness.caps() == null || witness.tail().isWhole());
+    }
+
+    private static Coverage coverageOf(Witness witness) {
+        return new Coverage(
+                witness.site(),
+                witness.through(),
+                true,
+                requireNonNull(witness.sheet()).late(),
+                Set.of());
+    }
+
+    private static Groups exactly(Cells cells) {
+        long[][] totals = new long[cells.width()][cells.size()];
+        for (int row = 0; row < cells.size(); row++) {
+            for (int measure = 0; measure < totals.length; measure++) {
+                totals[measure][row] = cells.get(row, measure);
+            }
+        }
+        return new Groups(cells.keys(), totals, totals, null);
+    }
+}

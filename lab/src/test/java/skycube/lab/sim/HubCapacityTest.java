@@ -1,0 +1,114 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.Fault.Kind.FLOOD;
+import static skycube.lab.sim.Fault.Kind.KILL_HUB;
+import static skycube.lab.sim.Fault.Kind.KILL_LEADER;
+import static skycube.lab.sim.Fault.Kind.STARVE;
+
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.Hub;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.Timeline;
+
+/** Floods that bring many times what a hub can take. Every answer is checked against the records. */
+class HubCapacityTest {
+    private static final int BOARD_KEYS = 5_000;
+
+    /** Two refreshes' names. Until then a single record is a share of its window that a listing must show. */
+    private static final int EARLY_ROWS = 16_000;
+
+    private static final Question LISTING = Question.by("domain", Value.HITS, Value.ERROR_RATE);
+    private static final Seams SMALL_BOARDS =
+            hubsOf(new Hub.Capacity(BOARD_KEYS, Hub.Capacity.USUAL.backlogBytesPerSecond()));
+
+    @Test
+    @Execution(CONCURRENT)
+    void aListingKeepsToItsLargeGroupsUntilItIsFinalAndThenHasThemAll() {
+        assertOnlyTheFinalIsLarge(Recording.of(flooded(StandingQuery.of(LISTING, 60)), SMALL_BOARDS), EARLY_ROWS);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aTailOutlastsAHubsCrashAndIsNotCountedTwiceWhenItsSiteStartsOver() {
+        Scenario scenario = flooded(StandingQuery.of(LISTING, 60))
+                .with(STARVE, 0, 70, 150, 10_000)
+                .with(KILL_LEADER, 0, 145, 5, 0)
+                .with(KILL_HUB, 0, 180, 5, 0);
+
+        // A site that starts over puts its first frame on the board, and here one frame can hold all its names.
+        assertOnlyTheFinalIsLarge(Recording.of(scenario, SMALL_BOARDS), EARLY_ROWS + 25_000);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aRankingThatComesToAViewWithTailsStillBecomesFinal() {
+        var ranking = new StandingQuery(
+                LISTING.first(10, Question.Order.ASC),
+                60_000,
+                60_000,
+                5_000,
+                false,
+                Timeline.EPOCH + 150_000,
+                OptionalLong.of(Timeline.EPOCH),
+                OptionalLong.empty(),
+                true);
+        var run = Recording.of(
+                flooded(StandingQuery.of(LISTING, 60), ranking).with(STARVE, 0, 70, 150, 10_000), SMALL_BOARDS);
+
+        assertThat(run.seen())
+                .anyMatch(seen -> seen.query().equals("q1")
+                        && seen.answer().window().start() == Timeline.EPOCH + 60_000
+                        && seen.answer().isFinal());
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void sitesKeepTheirBacklogsToTheHubsPaceAndTheirRefreshesDoNotWaitForIt() {
+        var run = Recording.of(flooded(StandingQuery.of(LISTING, 60)), hubsOf(new Hub.Capacity(BOARD_KEYS, 15_000)));
+
+        // About 1 MB is left at second 120. A link would carry that in under a second.
+        long finalAt = run.seen().stream()
+                .filter(seen -> seen.answer().isFinal() && seen.answer().rows().count() > 70_000)
+                .findFirst()
+                .orElseThrow()
+                .second();
+        assertThat(finalAt).isBetween(150L, 220L);
+    }
+
+    private static Seams hubsOf(Hub.Capacity capacity) {
+        return new Seams() {
+            @Override
+            public Hub.Parts hub(Hub.Parts parts) {
+                return Tampering.replace(parts, Hub.Capacity.class, capacity);
+            }
+        };
+    }
+
+    /** 75,000 new names in the window from second 60. */
+    private static Scenario flooded(StandingQuery... queries) {
+        return Scenario.calm(new Load(200, 300, 1.1, false, 12), queries)
+                .with(FLOOD, 0, 70, 50, 500)
+                .with(FLOOD, 1, 70, 50, 500)
+                .with(FLOOD, 2, 70, 50, 500);
+    }
+
+    private static void assertOnlyTheFinalIsLarge(Recording run, int mostRows) {
+        assertThat(mostRows(run, true)).isGreaterThan(70_000);
+        assertThat(mostRows(run, false)).isLessThan(mostRows);
+    }
+
+    private static int mostRows(Recording run, boolean ofFinals) {
+        return run.seen().stream()
+                .map(Recording.Seen::answer)
+                .filter(answer -> answer.isFinal() == ofFinals)
+                .mapToInt(answer -> answer.rows().count())
+                .max()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,89 @@
+package skycube.site.uplink;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Now;
+import skycube.wire.Catalog;
+import skycube.wire.Chain;
+import skycube.wire.Connection;
+import skycube.wire.LinkBudget;
+import skycube.wire.Message;
+
+final class HubLineTest implements Connection {
+    private static final Chain CHAIN = new Chain(1, 0);
+
+    private final LinkBudget budget = new LinkBudget();
+    private final long firstRate = budget.bytesPerSecond();
+    private final HubLine line = new HubLine("east", _ -> this, budget);
+    private long time;
+
+    @BeforeEach
+    void greet() {
+        turn(0);
+        requireNonNull(line.dialing().sessionOn(this)).handle(new Message.Hello(0, 0));
+        turn(0);
+    }
+
+    @Test
+    void aSlowLinkLowersTheRate() {
+        sendFrames(0, 2_000, 0);
+
+        assertThat(budget.bytesPerSecond()).isLessThan(firstRate / 10);
+    }
+
+    @Test
+    void theTimeThatTheSiteTookOverAFrameIsNotTheLinks() {
+        sendFrames(2_000, 100, 0);
+
+        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+    }
+
+    @Test
+    void norIsTheTimeForWhichAnAcknowledgementLayUnread() {
+        sendFrames(0, 100, 2_000);
+
+        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+    }
+
+    private void sendFrames(long buildMillis, long linkMillis, long unreadMillis) {
+        var progress = new Message.Progress(0, 0, 0, 0, 0);
+        for (int number = 0; number < 10; number++) {
+            line.send(new Message.Facts(CHAIN, number, Message.Role.LEAD, progress, new byte[100_000]), now());
+            turn(buildMillis);
+            for (long waited = 0; waited < linkMillis; waited += 50) {
+                turn(50);
+            }
+            time += unreadMillis;
+            line.onDelivered(CHAIN, number + 1, false, now());
+            turn(0);
+        }
+    }
+
+    private void turn(long afterMillis) {
+        time += afterMillis;
+        line.poll(1, Catalog.EMPTY, now());
+    }
+
+    private Now now() {
+        return new Now(time, time);
+    }
+
+    @Override
+    public String peer() {
+        return "east";
+    }
+
+    @Override
+    public void send(byte[] message) {}
+
+    @Override
+    public void close() {}
+
+    @Override
+    public long heardAt() {
+        return time;
+    }
+}
