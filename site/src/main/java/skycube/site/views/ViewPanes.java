@@ -132,6 +132,9 @@ final class ViewPanes {
      */
     void makeUpForAbsence(Snapshot snapshot) {
         for (long slice : missed.headSet(snapshot.sealedBefore(), false).reversed()) {
+            if (missed.ceiling(snapshot.sealedBefore()) != null) {
+                return; // A newer one goes first, and needs the snapshot that is on its way.
+            }
             Span span = Grain.SLICE.around(slice);
             if (hasMissed()
                     && !awaitsCopy(span, snapshot)

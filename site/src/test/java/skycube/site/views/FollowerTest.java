@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -112,18 +113,39 @@ class FollowerTest {
     @Test
     void aNodeThatWasAwayCopiesWhatItMissed() {
         fillSlices(2, leader);
-        for (int slice = 0; slice < 10; slice++) {
+        beAwayFor(10);
+        rig.cube.follow(Optional.of(leader));
+        rig.runTasks();
+
+        rig.assertLoads(BY_DOMAIN, FIRST_MINUTE);
+        assertThat(rig.scannedSlices()).isZero();
+    }
+
+    @Test
+    void aSliceThatIsSealedMeanwhileGoesBeforeTheRestOfAnAbsence() {
+        beAwayFor(4);
+        var asked = new ArrayList<Long>();
+        rig.cube.follow(Optional.of((slice, file, offset) -> {
+            if (asked.isEmpty()) {
+                rig.fillSlices(1, draws);
+                rig.runOthersTasks();
+            }
+            asked.add((slice - START) / Span.SLICE_MILLIS);
+            return leader.readPane(slice, file, offset);
+        }));
+        rig.runTasks();
+
+        assertThat(asked.stream().distinct()).containsExactly(3L, 4L, 2L, 1L, 0L);
+    }
+
+    private void beAwayFor(int slices) {
+        for (int slice = 0; slice < slices; slice++) {
             rig.addUnheard(draws.batch(20, () -> rig.sealedBefore));
             rig.sealUnheard(rig.sealedBefore + Span.SLICE_MILLIS, 0);
         }
         rig.runOthersTasks();
         rig.restart();
         keepOneView();
-        rig.cube.follow(Optional.of(leader));
-        rig.runTasks();
-
-        rig.assertLoads(BY_DOMAIN, FIRST_MINUTE);
-        assertThat(rig.scannedSlices()).isZero();
     }
 
     /** The follower hears of each seal before the leader has written its pane. */
