@@ -10,7 +10,7 @@ The kind of a spell tells the judges what is still owed:
 import shutil
 import signal
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from links import USUAL_BITS
 from record import HUBS, Spell, now
@@ -90,6 +90,24 @@ class Faults:
                 content = bytearray(path.read_bytes())
                 content[self.chance.randrange(used)] ^= 1 << self.chance.randrange(8)
                 path.write_bytes(content)
+
+    def drop_panes(self, name):
+        """Deletes about half of a running node's `views-` files, as docs/cube.md allows at any time."""
+        for path in self.some_panes(name):
+            path.unlink(missing_ok=True)
+
+    def spoil_panes(self, name):
+        """Overwrites a byte in about half of them."""
+        self.record.disk_changes.append((name, now()))
+        for path in self.some_panes(name):
+            with suppress(FileNotFoundError), path.open("r+b") as pane:
+                pane.seek(int(self.chance.random() * path.stat().st_size))
+                pane.write(b"\xa5")
+
+    def some_panes(self, name):
+        panes = sorted((self.cluster.data(name) / "panes").glob("views-*"))
+        self.record.expect("scenario-ran", panes, f"{name} has no panes")
+        return self.chance.sample(panes, len(panes) // 2)
 
     @contextmanager
     def severed(self, kind, place, ways, directions):

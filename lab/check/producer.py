@@ -17,6 +17,7 @@ BATCH_MILLIS = 400
 @dataclass(frozen=True)
 class Habits:
     is_unruly: bool = False  # also sends bad lines, and records from the past and the future
+    may_be_ahead: bool = True  # false spares it the future
     first_node: str = None
     patience_seconds: int = 4
     pause_millis: int = BATCH_MILLIS
@@ -53,7 +54,7 @@ class Producer:
             self.serial += 1
             ts = made - self.chance.randrange(BATCH_MILLIS)
             if self.habits.is_unruly and self.chance.random() < 0.15:
-                ts = traffic.stray_time(self.chance, ts)
+                ts = traffic.stray_time(self.chance, ts, self.habits.may_be_ahead)
             batch.records.append(traffic.record_of(self.shape, self.chance, self.site, ts, self.serial))
             lines.append(traffic.line_of(batch.records[-1], self.chance))
             for _ in range(self.bad_lines_due()):

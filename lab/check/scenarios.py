@@ -7,7 +7,7 @@ import probes
 from cluster import nodes_of
 from queries import QUERIES
 from record import HUBS, REGIONS, Subject, now
-from traffic import flat, flood, hostile, skewed
+from traffic import flat, flood, hostile, monolith, risers, seesaw, skewed
 
 COSTLY = ("paths", "paths-bounded", "top-paths", "top-bytes", "domains", "domains-bounded", "percentiles",
           "site-percentile", "total", "places", "bottom", "busy", "largest")
@@ -289,6 +289,166 @@ def years(world):
     sleep(10)
 
 
+def unseat(world, site, fault, seconds):
+    with fault(world.cluster.ranked(site)[0]):
+        sleep(seconds)
+
+
+def marathon(world):
+    """Leaders die and stall again and again under long and sliding windows, while keys rise into the top lists."""
+    world.begin(risers(1.3), [], rate=600, ahead=())
+    faults, began = world.faults, world.record.began
+    world.register_over(35, 35, "top-paths", "percentiles", "domains-bounded")
+    world.register_over(55, 5, "domains", "top-bytes")
+    world.register_over(120, 40, "top-paths", "busy", since=began - 80_000, refresh=5)
+    world.register_over(300, 100, "worst-ratio", since=began - 300_000, refresh=10)
+    world.register_over(390, 130, "places", since=began - 390_000, refresh=10)
+    sleep(30)
+
+    def trouble(site, *steps):
+        """A rest of 40 s outlasts the new leader's hold on the seal, so that its followers copy again."""
+        for fault, seconds, rest in steps:
+            unseat(world, site, fault, seconds)
+            sleep(rest)
+
+    killed, paused = faults.killed, faults.paused
+    world.together(lambda: trouble("ams", (killed, 2, 40), (killed, 1, 1), (killed, 6, 3), (killed, 1, 0)),
+                   lambda: trouble("lis", (paused, 4, 2), (paused, 9, 40), (paused, 18, 1), (paused, 3, 15)),
+                   lambda: trouble("osa", (paused, 1, 6), (killed, 30, 10), (paused, 7, 2), (killed, 3, 10)))
+
+
+def homecoming(world):
+    """Leaders change during an outage, just after it, and while it is made good. Queries are added meanwhile."""
+    world.begin(seesaw, [], rate=1000, ahead=("lis",))
+    faults = world.faults
+    world.register_over(35, 5, "top-paths", refresh=5)
+    world.register_over(55, 55, "domains", "bottom", "site-percentile")
+    world.register_over(15, 15, "top-one", "quiet", "paths")
+    sleep(12)
+
+    def away(site, seconds, share, then):
+        with faults.squeezed(site, share=share):
+            with faults.cut(site):
+                back = now() + seconds * 1000
+                sleep(seconds - 45)
+                unseat(world, site, faults.killed, 2)
+                sleep(max(0, back - now()) / 1000)
+            then()
+            sleep(20)
+
+    def at_once():
+        unseat(world, "ams", faults.killed, 3)
+
+    def twice():
+        for fault in (faults.paused, faults.killed):
+            sleep(3)
+            unseat(world, "lis", fault, 6)
+
+    def in_a_slow_backfill():
+        sleep(8)
+        unseat(world, "osa", faults.killed, 1)
+
+    def at_catalog():
+        sleep(25)
+        world.register_over(120, 60, "top-by-site", since=world.record.began - 60_000)
+        sleep(25)
+        world.register_over(25, 5, "largest")
+
+    world.together(lambda: away("ams", 55, 1, at_once), lambda: away("lis", 65, 0.1, twice),
+                   lambda: away("osa", 60, 0.004, in_a_slow_backfill), at_catalog)
+
+
+def heirs(world):
+    """Followers that began on an empty disk, or lost their copies of the leader's totals, come to lead."""
+    world.begin(risers(1.7), [], rate=1500, ahead=())
+    cluster, faults = world.cluster, world.faults
+    world.register_over(35, 35, "top-paths", "domains", "percentiles", refresh=5)
+    world.register_over(120, 60, "top-bytes", since=world.record.began - 60_000, refresh=10)
+    world.register_over(15, 5, "extremes", "europe")
+    sleep(35)
+
+    def both_wiped(site):
+        for follower in cluster.ranked(site)[1:]:
+            with faults.killed(follower, disk=faults.wipe):
+                pass
+        unseat(world, site, faults.killed, 20)
+
+    def only_heir(site):
+        """The other follower misses the last entries, so that only the wiped one can be elected."""
+        leader, heir, other = cluster.ranked(site)
+        with faults.killed(heir, disk=faults.wipe):
+            pass
+        with faults.losing([leader, other], "kill in turn"):
+            cluster.kill(other)
+            sleep(2)
+            cluster.kill(leader)
+            cluster.start(other)
+            cluster.await_healthy([heir, other], 60)
+            cluster.start(leader)
+
+    def bad_copies(site):
+        leader, *followers = cluster.ranked(site)
+        faults.spoil_panes(leader)
+        sleep(6)
+        for follower in followers:
+            faults.drop_panes(follower)
+        unseat(world, site, faults.paused, 12)
+
+    world.together(lambda: both_wiped("ams"), lambda: only_heir("lis"), lambda: bad_copies("osa"))
+    world.register_over(55, 55, "top-paths", "domains", refresh=5)
+    sleep(18)
+    with faults.killed(*HUBS, disk=faults.wipe):  # so that the heirs must give every window again
+        pass
+    sleep(18)
+
+
+def deluge(world):
+    """Every site is flooded at once on a tenth of its link, while each hub restarts and a leader dies."""
+    world.begin(skewed(1.25), [], rate=600, ahead=("osa",))
+    faults = world.faults
+    world.register_over(35, 35, "top-paths", "paths", "top-bytes", "percentiles", refresh=5)
+    world.register_over(15, 5, "total", "places")
+    world.register_over(55, 55, "domains-bounded")
+    sleep(15)
+    with faults.squeezed(*REGIONS):
+        sources = [world.produce(site, "flood", flood, 1500) for site in REGIONS]
+        sleep(15)
+        with faults.killed("east"):
+            sleep(4)
+        sleep(18)
+        for source in sources:
+            source.is_running = False
+        with faults.killed("west"):
+            pass
+        sleep(5)
+        unseat(world, "ams", faults.killed, 2)
+        sleep(15)
+
+
+def pileup(world):
+    """All sites return at once, to hubs that are apart and have new queries. One hub then loses its disk."""
+    world.begin(monolith, [], rate=1200, ahead=())
+    faults = world.faults
+    doomed = world.register("doomed", QUERIES["paths"], "east")
+    world.register_over(55, 5, "top-by-region", refresh=10)
+    world.register_over(35, 35, "top-paths", "paths-bounded", "slow-domains", "nulls", refresh=5)
+    world.register_over(5, 5, "domains", "total")
+    sleep(20)
+    with faults.squeezed(*REGIONS):
+        with faults.cut("ams"), faults.cut("lis"), faults.cut("osa"):
+            sleep(10)
+            world.delete(doomed, "west")
+            world.register_over(120, 60, "paths", since=world.record.began - 60_000)
+            world.together(lambda: unseat(world, "lis", faults.paused, 15), lambda: sleep(40))
+            world.register_over(25, 25, "difference", "any-ratio")
+        with faults.cut_between_hubs():
+            sleep(2)
+            world.together(lambda: unseat(world, "osa", faults.paused, 8), lambda: sleep(25))
+        with faults.killed("east", disk=faults.wipe):
+            unseat(world, "ams", faults.killed, 1)
+        sleep(20)
+
+
 def outage(world):
     """A site is cut off for 30 minutes, loses nodes and disks meanwhile, and returns on a tenth of its link."""
     world.begin(skewed(1.0), [], rate=100)
@@ -309,5 +469,6 @@ def outage(world):
         sleep(45)
 
 
-USUAL = (storm, partitions, flooded, years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm)
+USUAL = (marathon, homecoming, heirs, deluge, pileup, storm, partitions, flooded, years, blackout, hubs, leaders, disks,
+         amnesia, starved, newcomers, calm)
 SCENARIOS = {each.__name__: each for each in (*USUAL, outage)}

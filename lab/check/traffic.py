@@ -36,6 +36,34 @@ def skewed(exponent):
     return shape
 
 
+def risers(exponent):
+    """Every 7 s each site makes a favourite of a key that the others see only now and then."""
+    domains, paths = ranked(400, exponent), ranked(1200, exponent)
+
+    def shape(chance, site, ts, serial):
+        if chance.random() < 0.1:
+            riser = 150 + (ord(site[0]) * 31 + ts // 7000 * 17) % 250
+            return named(riser, 3 * riser)
+        return named(domains(chance), paths(chance))
+
+    shape.is_skewed = True
+    return shape
+
+
+def seesaw(chance, site, ts, serial):
+    """What is large at ams is small at lis, and osa is flat: the totals all but tie, and no site can tell."""
+    turn, other = serial % 24, serial // 24 % 24
+    key = {"ams": min(turn, other), "lis": max(turn, other), "osa": turn}[site]
+    return named(key, key + 24 * (serial // 576 % 6))
+
+
+def monolith(chance, site, ts, serial):
+    """One key has most of the records, and the rest tie in a tail that no two sites share."""
+    if serial % 5:
+        return named(0, 0)
+    return named(ord(site[0]) * 1000 + serial // 5 % 120, ord(site[0]) * 1000 + serial // 5 % 360)
+
+
 def flat(chance, site, ts, serial):
     """Every key in turn, so that nearly all counts tie."""
     return named(serial % 150, serial % 400)
@@ -54,7 +82,7 @@ def flood(chance, site, ts, serial):
 
 
 def record_of(shape, chance, site, ts, serial):
-    if shape is flat:
+    if shape in (flat, seesaw):
         measures = 1000, 50 * (serial % 3)
     elif shape is hostile and chance.random() < 0.05:
         measures = chance.choice((0, 1, 2 ** 40)), chance.choice((0, 1, 2 ** 40))
@@ -63,8 +91,9 @@ def record_of(shape, chance, site, ts, serial):
     return ts, *shape(chance, site, ts, serial), chance.choice(STATUSES), *measures
 
 
-def stray_time(chance, ts):
-    return ts + chance.choice((-6 * DAY, -90_000, -20_000, -7000, -4000, 3000, 12_000, 40_000, 540_000))
+def stray_time(chance, ts, may_be_ahead):
+    offset = chance.choice((-6 * DAY, -90_000, -20_000, -7000, -4000, 3000, 12_000, 40_000, 540_000))
+    return ts + (offset if may_be_ahead else min(offset, 0))
 
 
 def line_of(record, chance):

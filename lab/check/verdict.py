@@ -93,6 +93,8 @@ class Court:
             judge_deadlines(self.ledger, self.timeline, subject, reply, answer, check, findings.note_worst)
             if is_usefulness_owed(self.timeline, subject, reply, answer):
                 judge_usefulness(subject.query, answer, truth, check)
+        if not answer["is_from_hub"]:
+            check("site-exact", answer["exact"], lambda: f"degraded: {answer['sites']}")
         if reading.client == "sql" and self.timeline.free_since(reply) == self.record.began:
             check("looking-back", not answer["missing"] or not answer["is_from_hub"],
                   lambda: f"lacks {answer['missing']}")

@@ -2,6 +2,7 @@
 
 import random
 import time
+from dataclasses import replace
 from urllib.parse import quote
 
 from cluster import nodes_of
@@ -24,8 +25,9 @@ class World:
         self.producers = []
         self.catalog = {}  # name -> id, of what both hubs must list in the end
 
-    def begin(self, shape, queries=14, rate=300):
-        """`queries` is a list of names, or how many to draw."""
+    def begin(self, shape, queries=14, rate=300, ahead=REGIONS):
+        """`queries` is a list of names, or how many to draw. `ahead` has the sites that get times in the future, which
+        keep slices open: by docs/cube.md their followers may then total records instead of copying the leader's."""
         self.cluster.write_topology()
         for name in self.chance.sample(self.cluster.names, len(self.cluster.names)):
             self.cluster.start(name)
@@ -36,7 +38,7 @@ class World:
         spawn(self.supervise)
         for site in REGIONS:
             self.produce(site, "steady", shape, rate * 4 // 5)
-            self.produce(site, "unruly", shape, rate // 5, is_unruly=True)
+            self.produce(site, "unruly", shape, rate // 5, is_unruly=True, may_be_ahead=site in ahead)
         for name in self.chance.sample(sorted(QUERIES), queries) if isinstance(queries, int) else queries:
             self.register(name, QUERIES[name], self.chance.choice(HUBS))
         spawn(self.readers.look_back)
@@ -65,6 +67,12 @@ class World:
         self.record.expect("first-window", is_in_time, f"{name}, since {since}, at {reply.got}: from {first}")
         self.catalog[name] = reply.json["id"]
         return self.follow(Subject(name, query, first, reply.got, hubs))
+
+    def register_over(self, window, slide, *names, hub=None, since=None, **changes):
+        """The named queries over other windows, by default from the start of the run."""
+        for name in names:
+            self.register(f"{name}-{window}-by-{slide}", replace(QUERIES[name], window=window, slide=slide, **changes),
+                          hub or self.chance.choice(HUBS), since or self.record.began)
 
     def follow(self, subject):
         self.record.subjects.append(subject)
