@@ -1,12 +1,8 @@
 """Holds the answers for one window against each other: no regress, and finals that never change."""
 
-import re
-
 from judge_time import FINAL
-from judge_truth import bounds_of, is_same, is_within
+from judge_truth import ONLY_GROWS, bounds_of, is_same, is_within
 from oracle import key_of
-
-ONLY_GROWS = re.compile(r"(count|sum)\([^)]*\)( FILTER \([^)]*\))?")
 
 
 def judge_history(record, query, seen, check_at):

@@ -2,8 +2,11 @@
 
 import functools
 import math
+import re
 
 from oracle import key_of
+
+ONLY_GROWS = re.compile(r"(count|sum)\([^)]*\)( FILTER \([^)]*\))?")
 
 
 def is_same(one, other):
@@ -82,6 +85,9 @@ def judge_degraded(query, answer, truth, empty, check):
     wrong = next((row for row in rows if not row.get("_maybe") and key_of(row, query.keys) not in belonging), None)
     check("maybe", not wrong and answer["row_count"] <= 2 * (query.limit or math.inf),
           lambda: f"{answer['row_count']} rows; not in the truth: {wrong}")
+    growing = [name for name, value in query.values.items() if ONLY_GROWS.fullmatch(value)]
+    wrong = next((row for row in rows if not has_plain_estimates(row, growing)), None)
+    check("estimates", not wrong, lambda: f"{wrong}")
     ordered = sorted(rows, key=functools.cmp_to_key(functools.partial(compare, query)))
     check("order", rows == ordered and len(listed) == len(rows),
           lambda: f"(found, expected) = {next(((a, b) for a, b in zip(rows, ordered) if a != b), 'a key twice')}")
@@ -90,6 +96,13 @@ def judge_degraded(query, answer, truth, empty, check):
         wrong = next((group for key, group in belonging.items() if key not in listed and not (
             unlisted and all(is_within(group[name], unlisted[name]) for name in query.values))), None)
         check("unlisted", not wrong, lambda: f"{wrong} is not within {unlisted}; {answer['sites']}")
+
+
+def has_plain_estimates(row, growing):
+    """As docs/sql.md has them: counts and sums at their lower bound, and the share `errors` within 0 to 1."""
+    share = row.get("_bounds", {}).get("errors", ())
+    return (all((row[name] or 0) == (bounds_of(row, name)[0] or 0) for name in growing)
+            and all(end is not None and 0 <= end <= 1 for end in share))
 
 
 def compare(query, one, other):
