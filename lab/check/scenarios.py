@@ -319,7 +319,7 @@ def marathon(world):
 
 def homecoming(world):
     """Leaders change during an outage, just after it, and while it is made good. Queries are added meanwhile."""
-    world.begin(seesaw, [], rate=1000, ahead=("lis",))
+    world.begin(seesaw, [], rate=2000, ahead=("lis",))
     faults = world.faults
     world.register_over(35, 5, "top-paths", refresh=5)
     world.register_over(55, 55, "domains", "bottom", "site-percentile")
@@ -360,7 +360,7 @@ def homecoming(world):
 
 def heirs(world):
     """Followers that began on an empty disk, or lost their copies of the leader's totals, come to lead."""
-    world.begin(risers(1.7), [], rate=1500, ahead=())
+    world.begin(risers(1.7), [], rate=3000, ahead=())
     cluster, faults = world.cluster, world.faults
     world.register_over(35, 35, "top-paths", "domains", "percentiles", refresh=5)
     world.register_over(120, 60, "top-bytes", since=world.record.began - 60_000, refresh=10)
@@ -411,7 +411,7 @@ def deluge(world):
     world.register_over(55, 55, "domains-bounded")
     sleep(15)
     with faults.squeezed(*REGIONS):
-        sources = [world.produce(site, "flood", flood, 1500) for site in REGIONS]
+        sources = [world.produce(site, "flood", flood, 2500) for site in REGIONS]
         sleep(15)
         with faults.killed("east"):
             sleep(4)
