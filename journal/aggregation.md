@@ -1,6 +1,6 @@
 # Totalling 400 views in the time of a few
 
-Batches have since been gathered before they are totalled: see [site-cpu](site-cpu.md).
+Batches have since been gathered before they are totalled, and only the leader totals them: see [site-cpu](site-cpu.md).
 
 Three nodes each total every record, inside a budget for the whole site of 3.5 CPU-seconds per million records with 3
 queries and 6 with 400. We aimed at 0.15 and 0.8 for one node's cube.

@@ -11,7 +11,9 @@ two sides of a pair ran at the same time, once. **Figures of different pairs can
 `/proc/PID/task/*/stat`, and shares from `perf record` with `jcmd PID Compiler.perfmap`. To repeat a pair without the
 referee, run `bin/skycube bench --sites 1` from two builds at once.
 
-## Where it stands
+The first round is told next. [The second](#the-second-round) met the aims.
+
+## Where the first round ended
 
 | 3 queries, 240 s | before | after |
 | --- | ---: | ---: |
@@ -73,7 +75,7 @@ wait and are totalled as one, with a joined dictionary. With 3 queries it gains 
 
 Touching the heap's pages at the start would have moved some seconds out of the measured span and saved none.
 
-## What is left
+## What the first round left
 
 With 400 queries, over 240 s; the shipped mix, which gathers and leaves the heap to G1, was not run:
 
@@ -86,5 +88,63 @@ So the small heap, which lost with 3 queries, may well win with 400. Nearly half
 most of that in finding a group's row, and one view by domain and path has a row for nearly every record. Only
 [followers](followers.md) that leave such views to the leader would change that much, at the price of a slower takeover.
 
-Not tried: one stream for forwarded batches, fewer hand-offs inside gRPC and Ratis, an ahead-of-time cache, and tables
-that begin at their predecessor's size.
+## The second round
+
+It began at 4.4 with 3 queries, 10 to 11 with 400, and 3.56 at a million records a second. It ended with these, one run each
+of the referee's workloads, on ten cores of the same busy machine:
+
+| workload | CPU-s per million | aim | receipt p99, ms | largest node, MB |
+| --- | ---: | ---: | ---: | ---: |
+| `steady` | 3.03 | 3.5 | 137 | 1,117 |
+| `operators` | 4.75 | 6 | 229 | 2,424 |
+| `capacity` | 2.12 | 3 | 300 | 1,424 |
+
+The figures before were taken at other times. Runs of one site for 120 s, with more of them warm-up and more load beside
+them, gave 3.6 to 4.3 with 3 queries, receipts of over 400 ms at p99, and 5.3 with 400 queries.
+
+Five times the records cost only 2.5 times the CPU. At the usual rate, then, most of it is still by the call: a thread
+that wakes finds the caches cold. The parser takes 175 ns a line in a loop, and about 450 in a node.
+
+**[Followers copy the leader's panes](followers.md)** instead of totalling. That is most of the gain. In 120 s the followers'
+cubes went from 5.6 CPU-seconds each to 0.9 with 3 queries. With 400 they take 1.2, beside the leader's 40.
+
+**Fewer wake-ups**, together 4.43 to 4.28 in a pair of 120 s, although the collector happened to cost the second side 0.18 more:
+
+- Time limits are looked at five times a second (`Deadlines`). `orTimeout` woke a thread twice for each batch.
+- A forwarded batch is queued by the thread that read it, and an entry goes to Ratis without its client thread.
+- An entry holds 384 KB, which is what 70 ms bring at the usual rate. [site-log](site-log.md) had found 1 MB too much for
+  a starved node; its test on one core passed 13 times of 13 with 384 KB.
+- The proposer sleeps until an entry is due or full, and Netty looks for no leaks. Neither showed in the profile.
+
+**Cache misses.** These are samples of 1 ms in 40 s, from runs at different times, so each stands beside a yardstick:
+
+| | before | after | yardstick, before and after |
+| --- | ---: | ---: | --- |
+| a batch's dictionary is cleared just before its use, which fetches it, not just after | 1,265 | 326 | the parser: 1,977 and 1,257 |
+| merging one table into another fetches 64 keys ahead: lookups on the link's thread | about 4,200 | about 1,000 | the same |
+
+A group is also counted once for a whole gathering, not once a record. That was 2.5% of `views follower --queries 400`, which
+is within its noise.
+
+**The heap.** G1 shrinks it to about three times what is live, which at a resting follower is little. In four nodes of nine
+the collector then took 4 to 5 CPU-seconds in 240 s, against 0.4 to 1.1. `MaxHeapFreeRatio=90` leaves it ten times. In a run of 150 s with it, none of nine took over 1.3.
+
+### What lost, or was guessed wrong
+
+- **Hashing, comparing and copying a text as four overlapping words**, without a branch on its length: 178 ns a line against
+  171. The dictionary was slow because it was cold, not because of branches.
+- **The JVM's usual inlining** for the parser: 173 ns against 186, and 395 against 397 for long lines.
+- **`-Xms200m` with three collector threads:** 4.18 against 4.28, and 5.23 against 5.30 with 400 queries. Too little for
+  a flag that fails with a smaller heap.
+- **Heartbeats after each commit** were to be cut, but Ratis sends none.
+- **Flags for a cold start on starved cores.** Three sites with 400 queries on six shared cores missed the 15 s alike, with
+  25, 22 and 26 s: as it was, with a larger heap, and with fewer collector threads too. Compiling was 15 of each site's
+  first 51 CPU-seconds. Seals are held on such a site, so its followers total as well.
+
+### What is left
+
+With 3 queries: requests 27%, Ratis with gRPC and Netty 39%, compiling 13%, the cube 7%. Netty is about two fifths of the
+optimising compiler's time, and Ratis's checksum, which is in plain Java, 1.4% of all. With 400, the leader's cube is a quarter.
+
+Not tried: one stream for forwarded batches, an ahead-of-time cache, coarse views derived from finer ones, and tables that
+begin at their predecessor's size.

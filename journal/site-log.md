@@ -35,6 +35,8 @@ same stream. With the test and its three nodes held to one core (`taskset`), the
 | 1 MB | 13 | 4 | 3 |
 | **256 KB** | 13 | 0 | 0 |
 
+Pieces have since grown to 384 KB, with which the same 13 runs passed ([site-cpu](site-cpu.md)).
+
 A longer election timeout would have slowed every real takeover. The price is an entry more for each 256 KB of a parcel,
 and was not measured. A leader that stalls for over a second can still be deposed, which that test does not allow for.
 
