@@ -23,8 +23,13 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
     /**
      * @param wholeAt the last position at which the site is known to have withheld nothing, or -1; not written, since
      *     only a hub's own revision needs it
+     * @param outdone how many of the first sources no longer matter to the answer, and are not written either
      */
-    record Knowledge(long through, long wholeAt, List<Source> sources) {}
+    record Knowledge(long through, long wholeAt, List<Source> sources, int outdone) {
+        List<Source> essential() {
+            return sources.subList(outdone, sources.size());
+        }
+    }
 
     static Revision of(Span window, List<Witness> witnesses) {
         var sites = new TreeMap<String, Knowledge>();
@@ -35,7 +40,8 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
                     new Knowledge(
                             witness.through(),
                             witness.caps() == null ? witness.through() : -1,
-                            sheet == null ? List.of() : sheet.sources()));
+                            sheet == null ? List.of() : sheet.sources(),
+                            sheet == null ? 0 : sheet.outdoneSources()));
         }
         return new Revision(window.start(), false, sites);
     }
@@ -50,7 +56,7 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
             var in = new ByteReader(Base64.getUrlDecoder().decode(text));
             var revision = new Revision(in.signed() * Span.SLICE_MILLIS, in.flag(), new TreeMap<>());
             for (int left = in.count(); left > 0; left--) {
-                revision.sites.put(in.text(), new Knowledge(in.varint(), -1, in.list(() -> Source.read(in))));
+                revision.sites.put(in.text(), new Knowledge(in.varint(), -1, in.list(() -> Source.read(in)), 0));
             }
             if (in.remaining() > 0) {
                 throw new CorruptException("it goes on after its end");
@@ -67,7 +73,7 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
                 sites.entrySet(),
                 site -> out.text(site.getKey())
                         .varint(site.getValue().through)
-                        .list(site.getValue().sources, source -> source.write(out)));
+                        .list(site.getValue().essential(), source -> source.write(out)));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
     }
 
@@ -82,7 +88,9 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
     Revision remembering(Revision earlier) {
         var merged = new TreeMap<>(sites);
         earlier.sites.forEach((site, old) -> merged.computeIfPresent(
-                site, (_, mine) -> new Knowledge(mine.through, Math.max(mine.wholeAt, old.wholeAt), mine.sources)));
+                site,
+                (_, mine) ->
+                        new Knowledge(mine.through, Math.max(mine.wholeAt, old.wholeAt), mine.sources, mine.outdone)));
         return new Revision(start, isFinal, merged);
     }
 

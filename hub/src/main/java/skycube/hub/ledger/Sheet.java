@@ -140,6 +140,15 @@ public final class Sheet {
         return List.copyOf(sources);
     }
 
+    /** How many of the first {@link #sources} add nothing to the last. A hub that missed those can know as much. */
+    public int outdoneSources() {
+        boolean standsAlone = sources.size() > 1
+                && (ceilings == null || ceilings.size() == 0)
+                && !groups.owesToInheritance()
+                && histograms.stream().noneMatch(Tally::owesToInheritance);
+        return standsAlone ? sources.size() - 1 : 0;
+    }
+
     /** Whether it has all that this chain has said of the window. */
     public boolean follows(Chain chain) {
         return !sources.isEmpty() && sources.getLast().chain().equals(chain);

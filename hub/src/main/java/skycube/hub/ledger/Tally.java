@@ -49,6 +49,18 @@ public final class Tally {
         return own.get(row, measure);
     }
 
+    /** Whether an earlier chain delivered something that the present one has yet to match. */
+    boolean owesToInheritance() {
+        for (int row = 0; inherited != null && row < inherited.size(); row++) {
+            for (int measure = 0; measure < folds.size(); measure++) {
+                if (known(row, measure) != own(row, measure)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     long memoryBytes() {
         return numbers.memoryBytes() + own.memoryBytes() + (inherited == null ? 0 : inherited.memoryBytes());
     }

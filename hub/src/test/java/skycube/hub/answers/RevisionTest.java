@@ -33,10 +33,25 @@ final class RevisionTest {
         assertThat(second.remembering(first).follows(theirs, false, false)).isFalse();
     }
 
+    @Test
+    void missedFramesDoNotMatterOnceALaterChainHasOutdoneThem() {
+        List<Source> both = List.of(new Source(MISSED, 0, 5), new Source(HEARD, 0, 10));
+        Revision mine = revision(HEARD, 10, false, false);
+
+        assertThat(mine.follows(written(new Knowledge(10, -1, both, 0)), false, false))
+                .isFalse();
+        assertThat(mine.follows(written(new Knowledge(10, -1, both, 1)), false, false))
+                .isTrue();
+    }
+
+    private static Revision written(Knowledge ams) {
+        return Revision.parse(new Revision(0, false, new TreeMap<>(Map.of("ams", ams))).text());
+    }
+
     private static Revision revision(Chain chain, long through, boolean amsIsWhole, boolean fraIsWhole) {
         List<Source> sources = List.of(new Source(chain, 0, through));
-        var ams = new Knowledge(through, amsIsWhole ? through : -1, sources);
-        var fra = new Knowledge(through, fraIsWhole ? through : -1, sources);
+        var ams = new Knowledge(through, amsIsWhole ? through : -1, sources, 0);
+        var fra = new Knowledge(through, fraIsWhole ? through : -1, sources, 0);
         return new Revision(0, false, new TreeMap<>(Map.of("ams", ams, "fra", fra)));
     }
 }

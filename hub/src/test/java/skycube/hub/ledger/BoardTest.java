@@ -83,6 +83,23 @@ final class BoardTest {
     }
 
     @Test
+    void anOldChainIsOutdoneOnlyWhenNoBoundRestsOnIt() {
+        report(OLD, true, true, 5, Map.of("a", 100L, "b", 40L));
+        report(NEW, true, false, 60, Map.of("a", 100L, "b", 40L));
+        assertThat(board.sheet("fra").outdoneSources())
+                .as("its cap still holds")
+                .isZero();
+
+        report(new Chain(3, 0), true, true, 60, Map.of("a", 102L));
+        assertThat(board.sheet("fra").outdoneSources())
+                .as("b is known from it alone")
+                .isZero();
+
+        report(new Chain(3, 0), false, false, 7, Map.of("b", 44L));
+        assertThat(board.sheet("fra").outdoneSources()).isEqualTo(2);
+    }
+
+    @Test
     void incrementsOfAChainWhoseBeginningWasMissedAreIgnored() {
         report(OLD, true, true, 5, Map.of("a", 100L));
         report(NEW, false, true, 0, Map.of("a", 3L));
