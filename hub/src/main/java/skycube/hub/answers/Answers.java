@@ -32,6 +32,10 @@ import skycube.wire.Message.FinalWanted;
 public final class Answers implements Links.Listener {
     private static final long SWEEP_MILLIS = 40;
     private static final long TIDY_MILLIS = 2_000;
+
+    /** Of one plan at one site, each a microsecond or two. Thousands of plans are chased less often than each sweep. */
+    private static final long CHASES_PER_MILLISECOND = 150;
+
     /** Sites are told what is still needed in steps this coarse, so that it is seldom news. */
     private static final long NEEDED_STEP_MILLIS = 600_000;
 
@@ -47,6 +51,7 @@ public final class Answers implements Links.Listener {
 
     private long time;
     private long sweptAt = Now.LONG_AGO;
+    private long chasedAt = Now.LONG_AGO;
     private long tidiedAt = Now.LONG_AGO;
     private long neededFrom;
 
@@ -243,7 +248,10 @@ public final class Answers implements Links.Listener {
                     due.add(question);
                 }
             }
-            chaser.chase(topic, time, now);
+        }
+        if (now.since(chasedAt) >= (long) topics.all().size() * links.lines().size() / CHASES_PER_MILLISECOND) {
+            chasedAt = now.elapsed();
+            topics.all().forEach(topic -> chaser.chase(topic, time, now));
         }
         evaluator.evaluate(due, time, now);
     }

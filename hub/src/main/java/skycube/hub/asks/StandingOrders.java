@@ -27,11 +27,18 @@ final class StandingOrders {
 
     private static final long REMIND_MILLIS = 3_000;
 
+    /** Going through a whole watch for each site and evaluation took two fifths of the hub's thread at 300 sites. */
+    private static final long WHOLE_MILLIS = 5_000;
+
     private record Basis(List<Sieve> sieves, long records, long at) {}
+
+    /** @param wholeAt all those names have been noted as wanted since then */
+    private record Watched(List<Name> names, long wholeAt) {}
 
     private final long view;
     private final long length;
     private final Map<Long, Basis> byPlan = new TreeMap<>();
+    private final Map<Long, Watched> watched = new TreeMap<>();
     private final Map<Name, Long> wantedAt = new LinkedHashMap<>();
     private final List<Name> untold = new ArrayList<>();
     private List<Sieve> toldSieves = List.of();
@@ -60,7 +67,15 @@ final class StandingOrders {
         if (now.since(toldAt) > REMIND_MILLIS) {
             wish.inexact().stream().filter(wantedAt::containsKey).forEach(untold::add);
         }
-        for (Name group : wish.watch()) {
+        watch(wish.plan(), wish.watch(), now);
+    }
+
+    private void watch(long plan, Watch watch, Now now) {
+        Watched last = watched.get(plan);
+        Watched earlier =
+                last != null && now.since(last.wholeAt) < WHOLE_MILLIS ? last : new Watched(List.of(), now.elapsed());
+        watched.put(plan, new Watched(watch.names(), earlier.wholeAt));
+        for (Name group : watch.beyond(earlier.names)) {
             if (wantedAt.put(group, now.elapsed()) == null) {
                 untold.add(group);
             }
@@ -70,6 +85,7 @@ final class StandingOrders {
     /** What the site must be told, if anything. Groups are unwatched only along with other news. */
     Optional<Steer> news(Now now) {
         byPlan.values().removeIf(basis -> now.since(basis.at) > SIEVE_MILLIS);
+        watched.keySet().retainAll(byPlan.keySet());
         List<Sieve> sieves = finestSieves();
         boolean anew = now.since(renewedAt) > RENEW_MILLIS;
         boolean sievesHold = isCloseTo(sieves, toldSieves);

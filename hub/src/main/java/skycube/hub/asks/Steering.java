@@ -30,7 +30,7 @@ public final class Steering {
             BoardId board,
             List<Sieve> sieves,
             long records,
-            List<Name> watch,
+            Watch watch,
             List<Name> inexact,
             boolean withholds) {}
 
@@ -51,7 +51,7 @@ public final class Steering {
             List<Sieve> sieves = sievesFor(plan, panel, result, focus);
             long records =
                     panel.stream().mapToLong(witness -> totalOf(witness, 0)).sum();
-            List<Name> watch = names.getOrDefault(panel.getFirst().site(), List.of());
+            var watch = new Watch(names.getOrDefault(panel.getFirst().site(), List.of()));
             panel.stream()
                     .filter(witness -> !witness.isComplete())
                     .forEach(witness -> wishes.put(

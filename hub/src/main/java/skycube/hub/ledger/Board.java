@@ -1,9 +1,11 @@
 package skycube.hub.ledger;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,11 @@ public final class Board {
     private final Shape shape;
     private final Keys keys = new Keys();
     private final Map<String, Sheet> sheets = new TreeMap<>();
+
+    /** Like {@link #sheetBytes}, kept as the sheets change: thousands of boards are asked for it again and again. */
+    private final Set<String> pressed = new HashSet<>();
+
+    private long sheetBytes;
     private long entries;
     private long entryBytes;
 
@@ -65,10 +72,7 @@ public final class Board {
     }
 
     boolean isPressed() {
-        return sheets.values().stream()
-                .filter(sheet -> !sheet.tail().isWhole())
-                .map(Sheet::withheld)
-                .anyMatch(withheld -> withheld != null && withheld.pressed());
+        return !pressed.isEmpty();
     }
 
     boolean withholds() {
@@ -94,8 +98,7 @@ public final class Board {
     }
 
     long memoryBytes() {
-        return keys.memoryBytes()
-                + sheets.values().stream().mapToLong(Sheet::memoryBytes).sum();
+        return keys.memoryBytes() + sheetBytes;
     }
 
     void load(Store store) {
@@ -229,11 +232,20 @@ public final class Board {
     }
 
     private void replayBody(String site, ByteReader in) {
+        sheetBytes -= sheets.get(site) instanceof Sheet old ? old.memoryBytes() : 0;
         Sheet sheet = sheets.computeIfAbsent(site, _ -> new Sheet(shape, id.window()));
         switch (in.oneByte()) {
             case 1 -> sheet.read(in);
             case 2 -> sheet.readTail(in);
             default -> replayUpdate(sheet, in);
+        }
+        sheetBytes += sheet.memoryBytes();
+        if (sheet.withheld() instanceof Withheld withheld
+                && withheld.pressed()
+                && !sheet.tail().isWhole()) {
+            pressed.add(site);
+        } else {
+            pressed.remove(site);
         }
     }
 

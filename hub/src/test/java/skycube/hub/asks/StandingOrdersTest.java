@@ -1,0 +1,42 @@
+package skycube.hub.asks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Name;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.ledger.BoardId;
+import skycube.wire.Message.Steer;
+
+final class StandingOrdersTest {
+    private final StandingOrders orders = new StandingOrders(1, 60_000);
+
+    @Test
+    void aGroupIsNamedAtOnceAndStaysWatchedForAsLongAsItIsWanted() {
+        assertThat(wish(0, "old", "steady").watch()).containsExactly(name("old"), name("steady"));
+
+        for (int second = 1; second < 26; second++) {
+            Steer steer = wish(second, "steady", "new" + second);
+            assertThat(steer.watch()).containsExactly(name("new" + second));
+            assertThat(steer.unwatch()).isEmpty();
+        }
+
+        assertThat(wish(26, "steady", "last").unwatch()).containsExactly(Steer.tagOf(name("old")));
+    }
+
+    private Steer wish(int second, String... names) {
+        var now = new Now(1_000L * second, 0);
+        var watch = new Watch(Stream.of(names).map(StandingOrdersTest::name).toList());
+        orders.add(
+                new Steering.Wish(7, new BoardId(1, new Span(0, 60_000)), List.of(), 1, watch, List.of(), true), now);
+        return orders.news(now).orElseThrow();
+    }
+
+    private static Name name(String text) {
+        return new Name(text.getBytes(UTF_8));
+    }
+}
