@@ -19,6 +19,7 @@ an eighth of it, by up to 3 s a round, or 6 s if it would otherwise use up all o
 
 ## What is weak
 
-The charge is an estimate, 16 bytes for each value listed. A top 100 keeps all its candidates alive while it is pinned,
+The charge is an estimate. It was 16 bytes for each value listed, which left out the places that ORDER BY keeps for each
+row, and a hub of 512 MB died of that when three sites were flooded. It is now worked out from the plan. A top 100 keeps all its candidates alive while it is pinned,
 and is charged for 100 rows; that happens only to a reader whose `limit` is below the query's LIMIT. An answer larger
 than half the budget is charged half, so that it can be read at all, one revision at a time.

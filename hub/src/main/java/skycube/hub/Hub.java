@@ -52,6 +52,11 @@ public final class Hub implements Endpoint {
     public record Capacity(int boardKeys, long backlogBytesPerSecond) {
         /** A board of three sites' floods, which takes 600 MB; and new names at a rate that keeps a core and a half busy. */
         public static final Capacity USUAL = new Capacity(6_000_000, 2_000_000);
+
+        /** A group takes some 100 bytes on its board, and several times that in the answers that are made from it. */
+        public Capacity within(long heapBytes) {
+            return new Capacity((int) Math.min(boardKeys, heapBytes / 1_000), backlogBytesPerSecond);
+        }
     }
 
     /** A query as an operator puts it. The caller has checked its durations. */

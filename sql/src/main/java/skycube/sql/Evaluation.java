@@ -43,6 +43,12 @@ final class Evaluation implements Result {
         return listed.length;
     }
 
+    /** For each row both ends of each slot, three places for each sort, and its ranks and a share of its key. */
+    @Override
+    public long memoryBytes() {
+        return listed.length * (16L * groups.low().length + 24L * plan.orderBy().size() + 16);
+    }
+
     @Override
     public synchronized List<Row> page(int offset, int limit) {
         int end = (int) Math.min(listed.length, (long) offset + limit);

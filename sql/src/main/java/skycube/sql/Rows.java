@@ -6,10 +6,8 @@ import java.util.List;
 public interface Rows {
     int count();
 
-    /** False if the rows are read from a disk for each page, so that holding on to them costs next to nothing. */
-    default boolean isInMemory() {
-        return true;
-    }
+    /** About what holding on to them costs. Rows that are read from a disk for each page cost nothing. */
+    long memoryBytes();
 
     /** Fewer rows than the limit only at the end. */
     List<Row> page(int offset, int limit);

@@ -99,7 +99,7 @@ public final class AnswerPages {
 
     /** How often a stream can hand out cursors into answers of this size and stay within its share of the memory. */
     public long sustainableIntervalMillis(Answer answer) {
-        return Pins.HOLD_MILLIS * STREAM_SHARES * Pins.rowBytes(answer) / budgetBytes;
+        return Pins.HOLD_MILLIS * STREAM_SHARES * answer.rows().memoryBytes() / budgetBytes;
     }
 
     public void report(Metrics metrics) {

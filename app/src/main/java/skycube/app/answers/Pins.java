@@ -24,9 +24,6 @@ final class Pins {
     /** The promised 30 s, and time for the page that carries the cursor to be written. */
     static final long HOLD_MILLIS = 35_000;
 
-    /** A value's two bounds, or a key's bytes. */
-    private static final long BYTES_PER_VALUE = 16;
-
     private static final long BYTES_PER_SITE = 64;
     private static final long BYTES_PER_PIN = 256;
 
@@ -47,12 +44,6 @@ final class Pins {
     Pins(long budgetBytes, LongSupplier elapsed) {
         this.budgetBytes = budgetBytes;
         this.elapsed = elapsed;
-    }
-
-    static long rowBytes(Answer answer) {
-        return answer.rows().isInMemory()
-                ? BYTES_PER_VALUE * answer.rows().count() * answer.columns().size()
-                : 0;
     }
 
     /** Holds the answer from now on, or for longer. Empty if there is no room. */
@@ -105,7 +96,7 @@ final class Pins {
 
     /** An answer beyond any share must still be readable. At half the budget, only one such is held at a time. */
     private long charge(Answer answer) {
-        return Math.min(rowBytes(answer), budgetBytes / 2);
+        return Math.min(answer.rows().memoryBytes(), budgetBytes / 2);
     }
 
     private static long ownBytes(Answer answer) {

@@ -72,7 +72,7 @@ record HubProcess(HttpServer http) {
                 workers,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 runtime.maxMemory() / 4,
-                Hub.Capacity.USUAL,
+                Hub.Capacity.USUAL.within(runtime.maxMemory()),
                 node.topology().retention().finalsMillis());
     }
 }

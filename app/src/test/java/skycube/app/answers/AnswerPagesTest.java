@@ -22,6 +22,7 @@ import skycube.app.Web;
 import skycube.app.http.Problem;
 import skycube.cube.Span;
 import skycube.hub.Answer;
+import skycube.hub.answers.Answers;
 import skycube.sql.Row;
 
 class AnswerPagesTest {
@@ -125,7 +126,7 @@ class AnswerPagesTest {
             cursors.add(json(page.get()).get("cursor").asText());
         }
 
-        assertThat(cursors.size() * Pins.rowBytes(Answers.of(50_000))).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES);
+        assertThat(cursors.size() * Answers.of(50_000).rows().memoryBytes()).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES);
         assertThat(pages.first("small", Answers.of(100), 1)).isPresent();
         assertThat(cursors).allMatch(cursor -> pages.next("big", cursor, 1).hasCursor());
         elapsed.addAndGet(Pins.HOLD_MILLIS + 1);

@@ -27,6 +27,11 @@ public final class Answers {
         }
 
         @Override
+        public long memoryBytes() {
+            return 16L * count;
+        }
+
+        @Override
         public List<Row> page(int offset, int limit) {
             pagesTaken.incrementAndGet();
             return LongStream.range(offset, Math.min(count, offset + limit))
@@ -60,6 +65,11 @@ public final class Answers {
             @Override
             public int count() {
                 return rows.length;
+            }
+
+            @Override
+            public long memoryBytes() {
+                return 16L * rows.length;
             }
 
             @Override

@@ -155,8 +155,8 @@ final class Finals {
         }
 
         @Override
-        public boolean isInMemory() {
-            return false;
+        public long memoryBytes() {
+            return 0;
         }
 
         @Override
