@@ -22,7 +22,6 @@ import skycube.app.Web;
 import skycube.app.http.Problem;
 import skycube.cube.Span;
 import skycube.hub.Answer;
-import skycube.hub.answers.Answers;
 import skycube.sql.Row;
 
 class AnswerPagesTest {
