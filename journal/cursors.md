@@ -17,9 +17,17 @@ Refusal alone would let one huge query fill the budget in a burst and then stall
 freshness. So the last quarter of the budget is for small answers only, and a stream of a large answer paces itself to
 an eighth of it, by up to 3 s a round, or 6 s if it would otherwise use up all of it. Revisions that share their rows are charged once.
 
+## The charge was wrong twice
+
+A hub of 512 MB died when three sites were flooded (`lab/check/run deluge --seed 2`). The charge had been 16 bytes for each
+value listed, which left out the places that ORDER BY keeps for each row. We corrected that, and the hub died again.
+
+The larger hole was one that this page had listed as harmless. A top 100 kept all the groups that it was chosen from, and
+was charged for 100 rows. That needs only a reader whose `limit` is under the query's LIMIT, and a listing that shares the
+view and so brings a flood's keys: 12 MB a revision. Such an answer now takes its rows along and nothing else (`ListedRows`).
+
 ## What is weak
 
-The charge is an estimate. It was 16 bytes for each value listed, which left out the places that ORDER BY keeps for each
-row, and a hub of 512 MB died of that when three sites were flooded. It is now worked out from the plan. A top 100 keeps all its candidates alive while it is pinned,
-and is charged for 100 rows; that happens only to a reader whose `limit` is below the query's LIMIT. An answer larger
-than half the budget is charged half, so that it can be read at all, one revision at a time.
+The charge is still an estimate. An answer larger than half the budget is charged half, so that it can be read at all, one
+revision at a time. On a small heap a flood's listings use up the budget, and their first pages are refused for seconds
+on end. Writing a revision to disk only when there is no room for it would mend that, and is not built.

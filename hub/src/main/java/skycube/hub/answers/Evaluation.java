@@ -25,9 +25,11 @@ import skycube.hub.ledger.Sheet;
 import skycube.hub.ledger.Tail;
 import skycube.hub.ledger.Witness;
 import skycube.sql.Groups;
+import skycube.sql.ListedRows;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 import skycube.sql.Row;
+import skycube.sql.Rows;
 import skycube.wire.Message.Ask;
 import skycube.wire.Sieve;
 
@@ -148,7 +150,7 @@ final class Evaluation {
                 roll.missing(),
                 roll.writtenOff,
                 plan.outputs(),
-                result,
+                rowsOf(result),
                 result.unlisted(),
                 rolledUp.outputs(),
                 rollupRows);
@@ -200,6 +202,13 @@ final class Evaluation {
             }
         }
         return asks;
+    }
+
+    /** A reader's cursor into a top 100 must not keep a flood's groups alive. */
+    private Rows rowsOf(Result result) {
+        return !plan.listsAll() && evidence.groups().keys().size() > 10L * result.count()
+                ? new ListedRows(result)
+                : result;
     }
 
     private static boolean hasExactRows(Result result) {

@@ -15,6 +15,7 @@ import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
+import skycube.sql.Result;
 
 /** Floods that bring many times what a hub can take. Every answer is checked against the records. */
 class HubCapacityTest {
@@ -79,6 +80,17 @@ class HubCapacityTest {
                 .orElseThrow()
                 .second();
         assertThat(finalAt).isBetween(150L, 220L);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aRankingsRowsDoNotKeepTheGroupsThatTheyWereChosenFrom() {
+        var run = Recording.of(
+                flooded(StandingQuery.of(LISTING, 60), StandingQuery.of(LISTING.first(100, Question.Order.DESC), 60)));
+
+        assertThat(run.live("q1", 90, 120))
+                .isNotEmpty()
+                .noneMatch(seen -> seen.answer().rows() instanceof Result);
     }
 
     private static Seams hubsOf(Hub.Capacity capacity) {
