@@ -42,7 +42,6 @@ final class Holding {
     }
 
     boolean isOver(Now now) {
-
         return switch (blur) {
             case NONE -> true;
             case SLIGHT -> hasWaited(now);

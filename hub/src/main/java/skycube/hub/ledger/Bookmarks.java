@@ -20,8 +20,11 @@ import skycube.wire.Report.Status;
  */
 final class Bookmarks {
     private static final long ABANDONED_MILLIS = 600_000;
-    /** @param open the rest of {@code series}, after the windows that were reported as sealed */
-    private record Mark(Chain chain, Series series, Series open, long position) {}
+    /**
+     * @param open the rest of {@code series}, after the windows that were reported as sealed
+     * @param cutAt when the site was at that position, by this hub's elapsed time; not stored
+     */
+    private record Mark(Chain chain, Series series, Series open, long position, long cutAt) {}
 
     private final List<Mark> marks = new ArrayList<>();
     private List<Series> reported = List.of();
@@ -30,11 +33,6 @@ final class Bookmarks {
     private long reportedBy = Long.MIN_VALUE;
 
     private boolean slowed;
-    private long cutAt = Now.LONG_AGO;
-
-    long cutAt() {
-        return cutAt;
-    }
 
     boolean isSlowed() {
         return slowed;
@@ -48,12 +46,21 @@ final class Bookmarks {
         return through < 0 ? OptionalLong.empty() : OptionalLong.of(through);
     }
 
+    /** A window that a new chain does not report stays as old as the last chain left it. */
+    long cutAt(Span window) {
+        return marks.stream()
+                .filter(mark -> mark.open.has(window))
+                .mapToLong(Mark::cutAt)
+                .max()
+                .orElse(Now.LONG_AGO);
+    }
+
     boolean isFollowed(Chain chain, Span window) {
         return marks.stream().anyMatch(mark -> mark.chain.equals(chain) && mark.open.has(window) && isReported(mark));
     }
 
     /** Returns the earliest start of a window whose coverage has grown, or the greatest long if there is none. */
-    long advance(Chain chain, Report report, long reportCutAt) {
+    long advance(Chain chain, Report report, long cutAt) {
         long grownFrom = Long.MAX_VALUE;
         for (Series series : report.series()) {
             Mark old = marks.stream()
@@ -70,13 +77,14 @@ final class Bookmarks {
                         : open;
             }
             marks.remove(old);
-            marks.add(new Mark(chain, series, open, report.position()));
+            long since = old != null && old.position >= report.position() ? old.cutAt : cutAt;
+            marks.add(new Mark(chain, series, open, report.position(), since));
         }
         reported = report.series();
         reporter = chain;
         reportedBy = Long.MIN_VALUE;
         slowed = report.slowed();
-        cutAt = grownFrom == Long.MAX_VALUE ? cutAt : reportCutAt;
+
         return grownFrom;
     }
 
@@ -116,8 +124,8 @@ final class Bookmarks {
     static Bookmarks of(byte[] bytes) {
         var in = new ByteReader(bytes);
         var bookmarks = new Bookmarks();
-        bookmarks.marks.addAll(
-                in.list(() -> new Mark(Chain.read(in), Plain.readSeries(in), Plain.readSeries(in), in.varint())));
+        bookmarks.marks.addAll(in.list(
+                () -> new Mark(Chain.read(in), Plain.readSeries(in), Plain.readSeries(in), in.varint(), Now.LONG_AGO)));
         return bookmarks;
     }
 }

@@ -102,7 +102,8 @@ public final class Ledger {
         OptionalLong through = marks.through(id.window());
         return through.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Witness(place, through.getAsLong(), marks.cutAt(), marks.isSlowed(), sheet));
+                : Optional.of(
+                        new Witness(place, through.getAsLong(), marks.cutAt(id.window()), marks.isSlowed(), sheet));
     }
 
     /** Whether that chain will report the window, up to its seal, without being asked. */
