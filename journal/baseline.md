@@ -42,3 +42,15 @@ run still pays for names that cross only once, which is why its bytes are above 
 
 Bytes fell to a tenth and a fourteenth, at the price of a quarter of a second in `steady`. We had aimed at 3.5 and 6
 CPU-seconds, and missed both.
+
+After [followers began to copy panes](followers.md), `steady` was timed alternately again, at its full length:
+
+| | baseline | c7aca85 |
+| --- | ---: | ---: |
+| kB per site-minute | 3,722; 3,666; 3,791 | 297; 289; 293 |
+| CPU-s per million records | 8.77; 7.09; 7.13 | **3.70**; 3.36; 3.30 |
+| freshness p99, s | 5.4; 5.4; 5.4 | 5.6; 5.7; 5.7 |
+| receipts p99, ms | 237; 86; 80 | 103; 100; 98 |
+| largest site node, MB | 2,378; 2,369; 2,384 | 1,091; 1,111; 1,111 |
+
+One run in three is still over the 3.5.

@@ -67,6 +67,19 @@ Each time it was the hub's own bookkeeping that gave way, for each site and plan
   many round trips. An acknowledgement should say how long the frame waited at the hub. That was not built.
 - **Registering 4,000 queries** took over a minute, because each one makes every session look through the whole catalog.
 
+## On machines of their own
+
+[docs/performance.md](../docs/performance.md#real-hubs-and-light-sites) has the runs in which the light sites had enough cores.
+The full flood then missed the 15 s four times, by under a second, and its 120 million rows were final after 13 minutes. So
+most of what the shared machine showed was the sites' own starvation. 4,000 queries were at worst 17.6 s stale, not 90.
+
+150 sites fall behind when the first minute ends, and 300 do not recover. Both had their heaps full and most cores idle. We
+did not profile those runs. Each site's dictionary and sheets take tens of megabytes, so the heap of 6 GB is our first
+suspect, and the hub's one thread the second.
+
+On the shared machine, with 60 sites and 400 queries, freshness p99 and max had been 8.2 and 11.3 s when calm, 8.1 and 11.4
+with the hubs' link at a tenth, and 9.3 and 18.5, with 205 misses, through a hub's death and return.
+
 ## What is weak
 
 - Only a listing in the order of its keys takes tails. With ORDER BY, HAVING, percentiles, or `site` among its keys, a query

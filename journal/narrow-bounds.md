@@ -39,6 +39,9 @@ where the hundredth row has under fifty records, the cap must be zero, so a floo
   rate that has not been used lately is no licence for a burst. A burst now begins at 100 kB and doubles as it arrives.
 - **Staleness must be measured from the site's cut,** not from the frame's arrival, or a hold on top of a queue would
   pass the 15 s. The hub learns the two clocks' difference from the quickest frame of each chain.
+- **And from the window's own last report.** We first took it from the view's. After a change of leader, a window that had
+  just ended is left out of the new chain, so it aged while its view seemed fresh. A bottom list was held until it was 16.9 s
+  stale (`lab/check/run disks --seed 9`).
 
 ## What it costs
 
@@ -50,5 +53,6 @@ With `--sites 2 --case 's0:flood@60+60 s0:squeeze@70+60'` the longest queue fell
 
 Freshness wins when the two promises collide. If a site cannot answer before a batch has gone uncovered for 12.5 s, the
 wide answer is shown. That can happen when a site is out of reach, and in the seconds after a full link drops tenfold.
+It did happen with every site flooded on a tenth of its link while a hub restarted (`lab/check/run deluge --seed 2`).
 An answer with none before it, such as a look back, is held for 2 s at most. A frame can still come out at several
 times its intended size when a view's names turn from known to new: 493 kB for 100 was the worst that we saw.
