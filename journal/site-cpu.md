@@ -102,6 +102,10 @@ of the referee's workloads, on ten cores of the same busy machine:
 The figures before were taken at other times. Runs of one site for 120 s, with more of them warm-up and more load beside
 them, gave 3.6 to 4.3 with 3 queries, receipts of over 400 ms at p99, and 5.3 with 400 queries.
 
+Later runs, each with a new seed, gave 3.70, 3.36 and 3.30 for `steady` on a quiet machine, so its aim is met only just;
+4.45, 4.66 and 4.77 for `operators`; and 2.03, 2.14 and 1.96 for `capacity`. A fourth `capacity` shared its disk with two
+other clusters, and its receipts took 1.9 s at p99, against 50 to 63 ms alone.
+
 Five times the records cost only 2.5 times the CPU. At the usual rate, then, most of it is still by the call: a thread
 that wakes finds the caches cold. The parser takes 175 ns a line in a loop, and about 450 in a node.
 
