@@ -41,3 +41,10 @@ it; a report takes rows out of it; the cap is the largest row that is left. The 
 
 A change of leader resends the open windows and their names once. Carrying the codec's state over to a new leader would
 avoid that, and was not built: every node would have to code every frame.
+
+## Following the other hub after missed frames
+
+A revision named every chain that its sheets had ever learned from. So a hub that had restarted refused `after` until its
+own answer was exact, which in a flood took 83 s (`lab/check/run deluge --seed 2`). A revision now leaves out the chains that
+the present one has outdone. That was only one cause: a later run was still refused for 75 s. Where the other hub holds
+totals that the sites have yet to send again, this one must wait for them. Copying the sheet between hubs is not built.
