@@ -3,6 +3,7 @@ package skycube.cube;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.security.SecureRandom;
+import java.util.function.IntFunction;
 
 /**
  * A set of byte strings, numbered from 0 in the order of their arrival. Keys are hostile, so the hash has a secret
@@ -23,12 +24,37 @@ public final class Keys {
     /** Open addressing. A used slot holds the upper half of the hash, and the row plus one. */
     private Slab slots = new Slab(64);
 
+    private Object lineage = new Object();
     private int slotBits = 3;
     private int size;
     private byte[] scratch = new byte[0];
 
     @SuppressWarnings("unused")
     private long fetched;
+
+    /**
+     * Keys that can only be read by row, as a {@link #snapshot}. They take no more room than they need.
+     *
+     * @param keyOf is asked for each row once, in order
+     */
+    public static Keys listed(int size, long keyBytes, IntFunction<byte[]> keyOf) {
+        var keys = new Keys();
+        keys.bytes = new Slab(keyBytes);
+        keys.offsets = new Slab(8L * (size + 1));
+        keys.slots = new Slab(0);
+        for (long end = 0; keys.size < size; ) {
+            byte[] key = keyOf.apply(keys.size);
+            keys.bytes.write(end, key, 0, key.length);
+            end += key.length;
+            keys.offsets.setWord(++keys.size, end);
+        }
+        return keys;
+    }
+
+    /** Identifies a set and all its snapshots, which agree on every row that they have in common. It holds no keys. */
+    public Object lineage() {
+        return lineage;
+    }
 
     public int size() {
         return size;
@@ -183,6 +209,7 @@ public final class Keys {
         snapshot.bytes = bytes;
         snapshot.offsets = offsets;
         snapshot.slots = new Slab(0);
+        snapshot.lineage = lineage;
         snapshot.size = size;
         return snapshot;
     }

@@ -64,6 +64,11 @@ final class Contest {
         return unseen;
     }
 
+    /** The contenders that are not {@link #isSure sure}, among other rows. */
+    BitSet doubtful() {
+        return doubtful;
+    }
+
     /** Whether a contender surely belongs to the truth. */
     boolean isSure(int row) {
         return !doubtful.get(row);

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.sql.Ordering.Case;
@@ -20,6 +21,7 @@ final class Evaluation implements Result {
     private final Cursor cursor;
     private final Contest contest;
     private final int[] listed;
+    private final Listing listing;
     /** The first rows of {@link #listed}, in order. */
     private int[] sorted = new int[0];
 
@@ -35,6 +37,7 @@ final class Evaluation implements Result {
         this.cursor = new Cursor(plan, groups);
         this.contest = new Contest(plan, groups);
         this.listed = shortlist();
+        this.listing = new Listing(plan, groups, listed, contest.doubtful());
         this.exact = !hasUnlisted() && IntStream.of(listed).allMatch(this::isExact) && isOrderCertain();
     }
 
@@ -43,10 +46,16 @@ final class Evaluation implements Result {
         return listed.length;
     }
 
-    /** For each row both ends of each slot, three places for each sort, and its ranks and a share of its key. */
+    /** Beside its listing it has, for each group, three places for each sort and a rank. */
     @Override
     public long memoryBytes() {
-        return listed.length * (16L * groups.low().length + 24L * plan.orderBy().size() + 16);
+        return listing.memoryBytes()
+                + groups.keys().size() * (24L * plan.orderBy().size() + 4);
+    }
+
+    @Override
+    public Optional<Listing> listing() {
+        return Optional.of(listing);
     }
 
     @Override
@@ -54,9 +63,7 @@ final class Evaluation implements Result {
         int end = (int) Math.min(listed.length, (long) offset + limit);
         // Most readers want the first page only. One who asks for a second is likely to want them all.
         sortFirst(offset == 0 ? end : listed.length);
-        return IntStream.range(offset, end)
-                .mapToObj(place -> row(sorted[place]))
-                .toList();
+        return listing.inOrderOf(sorted).page(offset, limit);
     }
 
     @Override
@@ -153,11 +160,6 @@ final class Evaluation implements Result {
 
     private int[] first(int count, int[] rows) {
         return Selection.first(count, rows, contest.ordering().by(Case.ESTIMATED));
-    }
-
-    private Row row(int row) {
-        return new Row(
-                plan.select().stream().map(output -> output.of(cursor.at(row))).toList(), !contest.isSure(row));
     }
 
     private Interval hull(Term term, int[] dropped) {

@@ -1,31 +1,33 @@
 package skycube.sql;
 
 import java.util.List;
+import java.util.Optional;
 
 /** Rows that stand by themselves. A {@link Result} keeps every group that its rows were chosen from. */
 public final class ListedRows implements Rows {
-    private static final long BYTES_PER_VALUE = 64;
+    private final Listing sorted;
 
-    private final List<Row> rows;
-
-    public ListedRows(Rows source) {
-        rows = source.page(0, source.count());
+    public ListedRows(Result source) {
+        sorted = source.listing().orElseThrow().part(0, source.count()).sorted();
     }
 
     @Override
     public int count() {
-        return rows.size();
+        return sorted.count();
     }
 
     @Override
     public long memoryBytes() {
-        return rows.isEmpty()
-                ? 0
-                : BYTES_PER_VALUE * rows.size() * rows.getFirst().values().size();
+        return sorted.memoryBytes();
     }
 
     @Override
     public List<Row> page(int offset, int limit) {
-        return rows.subList(Math.min(offset, rows.size()), (int) Math.min(rows.size(), (long) offset + limit));
+        return sorted.page(offset, limit);
+    }
+
+    @Override
+    public Optional<Listing> listing() {
+        return Optional.of(sorted);
     }
 }

@@ -1,6 +1,7 @@
 package skycube.sql;
 
 import java.util.List;
+import java.util.Optional;
 
 /** Rows in their order, a page at a time. Immutable, and safe for any thread. */
 public interface Rows {
@@ -11,4 +12,9 @@ public interface Rows {
 
     /** Fewer rows than the limit only at the end. */
     List<Row> page(int offset, int limit);
+
+    /** What the rows are made from, which costs nothing to hand out. Empty if they are not made from memory. */
+    default Optional<Listing> listing() {
+        return Optional.empty();
+    }
 }

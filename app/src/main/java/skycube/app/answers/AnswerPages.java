@@ -1,6 +1,8 @@
 package skycube.app.answers;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -8,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,22 +26,41 @@ public final class AnswerPages {
     private static final int DEFAULT_LIMIT = 1_000;
     private static final int MAX_LIMIT = 100_000;
     private static final Pattern CURSOR = Pattern.compile("([0-9a-f]{16})-(\\d{1,9})");
-    /** One stream should hold no more than one part in so many of the cursors' memory. */
-    private static final long STREAM_SHARES = 8;
+    private static final Duration TIDY_PAUSE = Duration.ofMillis(100);
+    /** The files of cursors may take this many times their memory. */
+    private static final long DISK_FACTOR = 16;
 
-    private final long budgetBytes;
+    private final Shelf shelf;
     private final Pins pins;
+    private final Mover mover;
     private final RowText rows = new RowText();
     private final LongAdder refusals = new LongAdder();
 
-    /** Cursors may hold a quarter of the heap. */
-    public AnswerPages() {
-        this(Runtime.getRuntime().maxMemory() / 4, Clock::elapsed);
+    AnswerPages(long memoryBytes, Shelf shelf, LongSupplier elapsed) {
+        this.shelf = shelf;
+        this.pins = new Pins(memoryBytes, elapsed);
+        this.mover = new Mover(pins, shelf, elapsed);
     }
 
-    public AnswerPages(long budgetBytes, LongSupplier elapsed) {
-        this.budgetBytes = budgetBytes;
-        this.pins = new Pins(budgetBytes, elapsed);
+    /**
+     * Starts a thread that lasts as long as the process.
+     *
+     * @param memoryBytes what cursors may hold of the heap
+     * @param folder for the revisions that do not fit there; it is emptied first
+     */
+    public static AnswerPages start(long memoryBytes, Path folder) throws IOException {
+        var pages = new AnswerPages(memoryBytes, new Shelf(folder, DISK_FACTOR * memoryBytes), Clock::elapsed);
+        Thread.ofPlatform().name("cursors").daemon().start(() -> {
+            while (true) {
+                pages.tidy();
+                LockSupport.parkNanos(TIDY_PAUSE.toNanos());
+            }
+        });
+        return pages;
+    }
+
+    void tidy() {
+        mover.tidy();
     }
 
     /** Gives the answer, or throws a {@link Problem}. */
@@ -58,8 +80,8 @@ public final class AnswerPages {
         Page page = cursor != null
                 ? next(query, cursor, limit)
                 : first(query, source.get(), limit)
-                        .orElseThrow(
-                                () -> new Problem(503, "cursors hold all the memory that they may; ask again shortly"));
+                        .orElseThrow(() -> new Problem(
+                                503, "cursors hold all the memory and disk that they may; ask again shortly"));
         page.replyTo(call);
     }
 
@@ -71,12 +93,14 @@ public final class AnswerPages {
         return (int) limit;
     }
 
-    /** Empty if it needs a cursor and there is no memory for one at present. */
+    /** Empty if it needs a cursor and neither memory nor disk has room for one. It may wait for the disk. */
     public Optional<Page> first(@Nullable String query, Answer answer, int limit) {
         if (answer.rows().count() <= limit) {
-            return Optional.of(new Page(query, answer, 0, answer.rows().count(), null, rows));
+            return Optional.of(new Page(query, answer, 0, answer.rows().count(), null, rows, () -> () -> {}));
         }
-        Optional<Page> page = pins.pin(query, answer).map(pin -> page(pin, 0, limit));
+        Optional<Page> page = pins.pin(query, answer)
+                .or(() -> mover.makeRoomAndPin(query, answer))
+                .map(pin -> page(pin, 0, limit));
         if (page.isEmpty()) {
             refusals.increment();
         }
@@ -88,25 +112,20 @@ public final class AnswerPages {
         if (!parts.matches()) {
             throw new Problem(400, "cursor: pass one from an earlier page, unchanged");
         }
-        Pins.Pin pin = pins.find(HexFormat.fromHexDigitsToLong(parts.group(1)))
-                .orElseThrow(() -> new Problem(410, "that cursor's revision is gone; begin again without a cursor"));
+        Pins.Pin pin = pins.find(HexFormat.fromHexDigitsToLong(parts.group(1)));
         int offset = Integer.parseInt(parts.group(2));
-        if (!Objects.equals(pin.query(), query) || offset > pin.answer().rows().count()) {
+        if (!Objects.equals(pin.query, query) || offset > pin.answer.rows().count()) {
             throw new Problem(400, "cursor: it belongs to another answer");
         }
         return page(pin, offset, limit);
     }
 
-    /** How often a stream can hand out cursors into answers of this size and stay within its share of the memory. */
-    public long sustainableIntervalMillis(Answer answer) {
-        return Pins.HOLD_MILLIS * STREAM_SHARES * answer.rows().memoryBytes() / budgetBytes;
-    }
-
     public void report(Metrics metrics) {
         metrics.gauge(
                 "skycube_cursor_bytes", "The estimated memory of the revisions that cursors hold.", pins.heldBytes());
+        metrics.gauge("skycube_cursor_disk_bytes", "The files of the revisions that cursors hold.", shelf.heldBytes());
         metrics.counter(
-                "skycube_cursor_refusals_total", "Pages put off for want of memory for their cursor.", refusals.sum());
+                "skycube_cursor_refusals_total", "Pages put off for want of room for their cursor.", refusals.sum());
     }
 
     /** As the contract spells them, in its order. */
@@ -118,9 +137,9 @@ public final class AnswerPages {
     }
 
     private Page page(Pins.Pin pin, int offset, int limit) {
-        int count = pin.answer().rows().count();
+        int count = pin.answer.rows().count();
         int end = Math.min(count, offset + limit);
-        String cursor = end < count ? HexFormat.of().toHexDigits(pin.id()) + "-" + end : null;
-        return new Page(pin.query(), pin.answer(), offset, end, cursor, rows);
+        String cursor = end < count ? HexFormat.of().toHexDigits(pin.id) + "-" + end : null;
+        return new Page(pin.query, pin.answer, offset, end, cursor, rows, () -> pins.hold(pin));
     }
 }

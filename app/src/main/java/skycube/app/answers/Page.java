@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
@@ -20,18 +21,23 @@ public final class Page {
     private final int to;
     private final @Nullable String cursor;
     private final RowText rows;
+    private final Supplier<Pins.Hold> hold;
 
-    Page(@Nullable String query, Answer answer, int from, int to, @Nullable String cursor, RowText rows) {
+    Page(
+            @Nullable String query,
+            Answer answer,
+            int from,
+            int to,
+            @Nullable String cursor,
+            RowText rows,
+            Supplier<Pins.Hold> hold) {
         this.query = query;
         this.answer = answer;
         this.from = from;
         this.to = to;
         this.cursor = cursor;
         this.rows = rows;
-    }
-
-    public boolean hasCursor() {
-        return cursor != null;
+        this.hold = hold;
     }
 
     public void replyTo(Call call) throws IOException {
@@ -42,7 +48,8 @@ public final class Page {
 
     /** Does not flush. */
     public void writeTo(OutputStream out) throws IOException {
-        try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
+        try (var _ = hold.get();
+                JsonGenerator json = Json.MAPPER.createGenerator(out)) {
             json.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET).disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
             json.writeStartObject();
             writeHead(json);

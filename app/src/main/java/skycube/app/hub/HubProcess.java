@@ -27,7 +27,9 @@ record HubProcess(HttpServer http) {
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls());
         loop.start(hub);
-        var http = node.serve(HubRoutes.of(node, new Desk(loop, hub), new AnswerPages()));
+        var pages = AnswerPages.start(
+                Runtime.getRuntime().maxMemory() / 4, node.data().path().resolve("cursors"));
+        var http = node.serve(HubRoutes.of(node, new Desk(loop, hub), pages));
         LOG.info(
                 "Hub {} takes links on {} and serves {}",
                 node.name(),

@@ -85,16 +85,29 @@ final class Mailbox implements Hub.Follower {
         }
     }
 
-    /** Takes the window's newest revision, unless the function makes nothing of it. The function must be quick. */
+    /**
+     * Takes the window's newest revision, unless the function makes nothing of it. The function may be slow: the hub's
+     * thread does not wait for it, and a revision that comes meanwhile stays to be taken next.
+     */
     <T> Optional<T> take(Span window, Function<Answer, Optional<T>> use) {
+        Letter letter;
         lock.lock();
         try {
-            Optional<T> taken = Optional.ofNullable(waiting.get(window)).flatMap(letter -> use.apply(letter.answer()));
-            taken.ifPresent(_ -> waiting.remove(window));
-            return taken;
+            letter = waiting.get(window);
         } finally {
             lock.unlock();
         }
+        if (letter == null) {
+            return Optional.empty();
+        }
+        Optional<T> taken = use.apply(letter.answer());
+        taken.ifPresent(_ -> change(() -> {
+            Letter newest = waiting.remove(window);
+            if (newest != null && newest != letter) {
+                waiting.put(window, new Letter(newest.answer(), elapsed.getAsLong()));
+            }
+        }));
+        return taken;
     }
 
     private void change(Runnable how) {

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
-import skycube.app.Clock;
 import skycube.app.Halt;
 import skycube.app.Node;
 import skycube.app.answers.AnswerPages;
@@ -56,6 +55,7 @@ final class SiteNode {
     private final CompiledCatalog catalog;
     private final Uplink uplink;
     private final Intake intake;
+    private final AnswerPages pages;
     /** Until the uplink exists, nothing may expire. */
     private volatile LongSupplier hubsNeedFrom = () -> 0;
 
@@ -72,6 +72,7 @@ final class SiteNode {
         uplink = new Uplink(uplinkParts());
         hubsNeedFrom = () -> Math.max(0, uplink.neededFrom());
         intake = new Intake(schema, log::clockMillis, log::append, HEAP_BYTES / 4);
+        pages = AnswerPages.start(HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
         repeat("catalog", () -> {
             catalog.refresh();
@@ -82,7 +83,6 @@ final class SiteNode {
     Routes routes() {
         var records = new RecordsApi(intake, this::role, log::expect);
         var export = new ExportApi(schema, this::recordsIfServing, progress);
-        var pages = new AnswerPages(HEAP_BYTES / 8, Clock::elapsed);
         var sql = new SqlApi(schema, node.site().layout(), cube, this::role, pages);
         return new Routes()
                 .health(this::role)

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.app.Web;
@@ -28,7 +31,12 @@ class AnswerPagesTest {
     private static final long BUDGET_BYTES = 10_000_000;
 
     private final AtomicLong elapsed = new AtomicLong();
-    private final AnswerPages pages = new AnswerPages(BUDGET_BYTES, elapsed::get);
+    private AnswerPages pages;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        pages = new AnswerPages(BUDGET_BYTES, new Shelf(folder, BUDGET_BYTES), elapsed::get);
+    }
 
     @Test
     void aDegradedAnswerHasTheFormOfTheContract() throws IOException {
@@ -119,7 +127,8 @@ class AnswerPagesTest {
     }
 
     @Test
-    void whenMemoryIsShortNewLargeAnswersWaitButNoCursorBreaksAndSmallAnswersPass() throws IOException {
+    void whenMemoryIsShortAndNothingCanMoveNewLargeAnswersWaitButNoCursorBreaksAndSmallAnswersPass()
+            throws IOException {
         var cursors = new ArrayList<String>();
         for (Optional<Page> page; (page = pages.first("big", Answers.of(50_000), 1)).isPresent(); ) {
             cursors.add(json(page.get()).get("cursor").asText());
@@ -127,7 +136,10 @@ class AnswerPagesTest {
 
         assertThat(cursors.size() * Answers.of(50_000).rows().memoryBytes()).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES);
         assertThat(pages.first("small", Answers.of(100), 1)).isPresent();
-        assertThat(cursors).allMatch(cursor -> pages.next("big", cursor, 1).hasCursor());
+        assertThat(cursors)
+                .allSatisfy(
+                        cursor -> assertThat(json(pages.next("big", cursor, 1)).hasNonNull("cursor"))
+                                .isTrue());
         elapsed.addAndGet(Pins.HOLD_MILLIS + 1);
         assertThat(pages.first("giant", Answers.of(100_000_000), 1)).isPresent();
         assertThat(pages.first("giant", Answers.of(100_000_000), 1)).isEmpty();

@@ -10,7 +10,9 @@ import java.io.InputStreamReader;
 import java.io.Writer;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +26,7 @@ import skycube.app.answers.AnswerPages;
 import skycube.app.answers.Answers;
 import skycube.app.http.HttpServer;
 import skycube.app.http.Routes;
+import skycube.hub.Answer;
 
 @Timeout(60)
 class EventStreamTest {
@@ -37,10 +40,11 @@ class EventStreamTest {
     @BeforeEach
     void follow(@TempDir Path folder) throws Exception {
         var cluster = SmallCluster.in(folder, false);
+        var pages = AnswerPages.start(Runtime.getRuntime().maxMemory() / 4, folder.resolve("cursors"));
         server = cluster.open("east").serve(new Routes().add("GET", "/stream", Routes.Access.OPERATOR, call -> {
                     following.complete(new Mailbox(elapsed::get, call::disconnect));
                     try {
-                        new EventStream(call, "q", 100_000, new AnswerPages(), following.join()).run();
+                        new EventStream(call, "q", 100_000, pages, following.join()).run();
                     } finally {
                         handlerEnded.complete(true);
                     }
@@ -95,6 +99,23 @@ class EventStreamTest {
         assertThat(mailbox.isOpen()).isFalse();
         handlerEnded.get();
         assertThatThrownBy(() -> reader.transferTo(Writer.nullWriter())).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aRevisionThatComesWhileAnotherIsTakenNeitherWaitsNorIsLost() throws InterruptedException {
+        var idle = new Mailbox(elapsed::get, () -> {});
+        Answer last = Answers.of(0, "last", true, new Answers.Counting(1));
+        idle.onAnswer(Answers.of(1));
+
+        idle.take(last.window(), earlier -> {
+            CompletableFuture.runAsync(() -> idle.onAnswer(last))
+                    .orTimeout(30, TimeUnit.SECONDS)
+                    .join();
+            return Optional.of(earlier);
+        });
+
+        assertThat(idle.take(last.window(), Optional::of)).contains(last);
+        assertThat(idle.await(0)).isEmpty();
     }
 
     @Test

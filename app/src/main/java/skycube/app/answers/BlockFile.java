@@ -1,0 +1,77 @@
+package skycube.app.answers;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import skycube.cube.CorruptException;
+
+/**
+ * Blocks of bytes, one after another in a file that need not outlast the process: their places and checksums stay in
+ * memory. It is neither mapped nor kept open, so it costs no resident memory and no descriptor. Safe for any thread.
+ */
+final class BlockFile {
+    private final Shelf shelf;
+    private final Path path;
+    private final LongArrayList starts = LongArrayList.of(0);
+    private final IntArrayList checksums = new IntArrayList();
+
+    BlockFile(Shelf shelf, Path path) {
+        this.shelf = shelf;
+        this.path = path;
+    }
+
+    /** If it fails, the blocks before it are still good. */
+    synchronized void append(byte[] block) throws IOException {
+        shelf.reserve(block.length);
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(starts.topLong());
+            file.write(block);
+        } catch (IOException e) {
+            shelf.release(block.length);
+            throw e;
+        }
+        starts.add(starts.topLong() + block.length);
+        checksums.add(checksum(block));
+    }
+
+    /** Gives that block, and then each that follows. */
+    Supplier<byte[]> from(int first) {
+        return IntStream.iterate(first, index -> index + 1).mapToObj(this::read).iterator()::next;
+    }
+
+    synchronized void delete() {
+        shelf.release(starts.topLong());
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException _) {
+            // The next start empties the folder.
+        }
+    }
+
+    private synchronized byte[] read(int index) {
+        byte[] block = new byte[(int) (starts.getLong(index + 1) - starts.getLong(index))];
+        try (var file = new RandomAccessFile(path.toFile(), "r")) {
+            file.seek(starts.getLong(index));
+            file.readFully(block);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + path, e);
+        }
+        if (checksum(block) != checksums.getInt(index)) {
+            throw new CorruptException(path + ": block " + index + " is not what was written");
+        }
+        return block;
+    }
+
+    private static int checksum(byte[] block) {
+        var crc = new CRC32C();
+        crc.update(block);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,67 @@
+package skycube.app.answers;
+
+import java.io.IOException;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Keys;
+
+/**
+ * The keys of one {@link Keys#lineage}, each written once however many revisions have it. In a block, each key is its
+ * length and its bytes. One thread at a time may extend it, while any read.
+ */
+final class KeyFile {
+    final Object lineage;
+    /** Guarded by the shelf. */
+    int users;
+
+    private final BlockFile blocks;
+    private int size;
+
+    KeyFile(Object lineage, BlockFile blocks) {
+        this.lineage = lineage;
+        this.blocks = blocks;
+    }
+
+    /** Writes those that it lacks. */
+    void extendTo(Keys keys) throws IOException {
+        while (size < keys.size()) {
+            int end = Math.min(keys.size(), size + ShelvedRows.ROWS_IN_BLOCK);
+            blocks.append(encode(keys, size, end));
+            size = end;
+        }
+    }
+
+    /** The first so many. */
+    Keys read(int count, long keyBytes) {
+        return decode(count, keyBytes, blocks.from(0));
+    }
+
+    void delete() {
+        blocks.delete();
+    }
+
+    static byte[] encode(Keys keys, int from, int to) {
+        var out = new ByteWriter(64 * (to - from));
+        for (int row = from; row < to; row++) {
+            out.bytes(keys.get(row));
+        }
+        return out.toArray();
+    }
+
+    /** @param keyBytes their lengths together, or more */
+    static Keys decode(int count, long keyBytes, Supplier<byte[]> blocks) {
+        return Keys.listed(count, keyBytes, new IntFunction<>() {
+            private ByteReader block = new ByteReader(new byte[0]);
+
+            @Override
+            public byte[] apply(int row) {
+                if (block.remaining() == 0) {
+                    block = new ByteReader(blocks.get());
+                }
+                return block.raw((int) block.varint());
+            }
+        });
+    }
+}

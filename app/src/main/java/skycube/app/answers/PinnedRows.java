@@ -1,0 +1,61 @@
+package skycube.app.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import skycube.sql.Row;
+import skycube.sql.Rows;
+
+/** Rows that are the same whether they are still in memory or have moved to the shelf. Any thread may read. */
+final class PinnedRows implements Rows {
+    private final int count;
+    /** The hub keeps a window's newest revision anyway, and while it does, the files need not be read. */
+    private final WeakReference<Rows> original;
+
+    private volatile @Nullable Rows kept;
+    private volatile @Nullable ShelvedRows shelved;
+
+    PinnedRows(Rows rows) {
+        count = rows.count();
+        original = new WeakReference<>(rows);
+        kept = rows;
+    }
+
+    @Override
+    public int count() {
+        return count;
+    }
+
+    @Override
+    public long memoryBytes() {
+        return kept instanceof Rows rows ? rows.memoryBytes() : 0;
+    }
+
+    @Override
+    public List<Row> page(int offset, int limit) {
+        Rows rows = original.get();
+        return rows != null ? rows.page(offset, limit) : requireNonNull(shelved).page(offset, limit);
+    }
+
+    /** Empty once they have moved and nobody else keeps them. */
+    Optional<Rows> original() {
+        return Optional.ofNullable(original.get());
+    }
+
+    /** Once at most, and only if the original has a listing. */
+    void moveTo(Shelf shelf) throws IOException {
+        shelved = new ShelvedRows(shelf, requireNonNull(kept).listing().orElseThrow());
+        kept = null;
+    }
+
+    /** Once, when nobody reads or moves them any more. */
+    void discard() {
+        if (shelved instanceof ShelvedRows files) {
+            files.delete();
+        }
+    }
+}

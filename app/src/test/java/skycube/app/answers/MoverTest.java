@@ -1,0 +1,321 @@
+package skycube.app.answers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ref.WeakReference;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.app.Web;
+import skycube.cube.CorruptException;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Keys;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.sql.Groups;
+import skycube.sql.ListedRows;
+import skycube.sql.Plan;
+import skycube.sql.Result;
+import skycube.sql.Rows;
+
+/** The oracle is the same revision, evaluated again and never moved. */
+@Timeout(120)
+class MoverTest {
+    private static final String LISTING = "SELECT path, count(*) AS n, sum(bytes) AS b FROM requests GROUP BY path";
+    private static final long MEMORY_BYTES = 100_000;
+    private static final long AMPLE_BYTES = 1L << 30;
+
+    private final AtomicLong elapsed = new AtomicLong();
+    private final Keys board = new Keys();
+    private final List<WeakReference<Rows>> handedOver = new ArrayList<>();
+
+    @TempDir
+    Path folder;
+
+    @TempDir
+    Path unused;
+
+    /** Some groups have no records, some totals are exact, some wide, and some beyond any double or limit. */
+    private record Revision(String sql, Keys keys, boolean standsAlone) {
+        Answer answer() {
+            Plan plan = Plan.compile(Schema.CDN, sql);
+            var random = new SplittableRandom(keys.size());
+            long[][] low =
+                    new long[plan.view().measures().size() + plan.percentiles().size()][];
+            long[][] high = new long[low.length][];
+            for (int slot = 0; slot < low.length; slot++) {
+                low[slot] = random.longs(keys.size(), 0, 50)
+                        .map(total -> total == 49 ? (1L << 60) + random.nextInt(9) : total)
+                        .toArray();
+                high[slot] = slot == 2 ? low[slot] : widened(low[slot], random);
+            }
+            Result result = plan.evaluate(new Groups(keys, low, high, null));
+            return new Answer(
+                    new Span(0, 5_000),
+                    "r" + keys.size(),
+                    false,
+                    false,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    plan.outputs(),
+                    standsAlone ? new ListedRows(result) : result,
+                    result.unlisted(),
+                    List.of(),
+                    List.of());
+        }
+
+        private static long[] widened(long[] low, SplittableRandom random) {
+            long[] slacks = {0, 0, 0, 0, 1, 2, 20, Fold.UNBOUNDED};
+            return LongStream.of(low)
+                    .map(total -> Fold.add(total, slacks[random.nextInt(8)]))
+                    .toArray();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                LISTING,
+                LISTING + " ORDER BY path DESC",
+                LISTING + " ORDER BY b DESC, n",
+                LISTING + " HAVING n > 25",
+                LISTING + " ORDER BY n DESC LIMIT 2500",
+                "SELECT path, avg(bytes) AS a, min(latency_us) AS m, sum(bytes) * 1000 AS huge FROM requests GROUP BY path ORDER BY a",
+                "SELECT path, percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes) AS p FROM requests GROUP BY path ORDER BY p"
+            })
+    void pagesFromDiskAreByteForByteThoseFromMemory(String sql) throws IOException {
+        AnswerPages pages = pages(AMPLE_BYTES);
+        Revision revision = grown(sql, 9_000);
+        String whole = pin(pages, revision);
+        String alone = pin(pages, new Revision(sql, revision.keys(), true));
+        pages.tidy();
+        awaitCollection();
+
+        for (int limit : new int[] {700, 2_048, 100_000}) {
+            List<String> expected = expected(revision, limit);
+            assertThat(read(pages, whole, limit)).isEqualTo(expected);
+            assertThat(read(pages, alone, limit)).isEqualTo(expected);
+        }
+        assertThat(files(".sorted")).hasSize(2);
+        assertThat(String.join("", expected(revision, 100_000)))
+                .contains("_bounds", sql.contains("HAVING") || sql.contains("LIMIT") ? "\"_maybe\":true" : "path");
+    }
+
+    @Test
+    void noFirstPageIsRefusedWhileOthersPageThroughWhatMoves() throws Exception {
+        AnswerPages pages = pages(AMPLE_BYTES);
+        var reads = new ArrayList<Future<?>>();
+        try (var threads = Executors.newFixedThreadPool(8)) {
+            for (int round = 0; round < 30; round++) {
+                Revision revision = grown(round % 2 == 0 ? LISTING : LISTING + " ORDER BY b", 300);
+                Callable<?> reader = () -> {
+                    List<String> expected = expected(revision, 900);
+                    String cursor =
+                            cursorOf(pages.first("q", revision.answer(), 0).orElseThrow());
+                    assertThat(read(pages, cursor, 900)).isEqualTo(expected);
+                    pages.tidy();
+                    System.gc();
+                    return Stream.of(cursor, cursor, cursor)
+                            .parallel()
+                            .map(same -> assertThat(read(pages, same, 900)).isEqualTo(expected))
+                            .toList();
+                };
+                reads.add(threads.submit(reader));
+            }
+            for (Future<?> read : reads) {
+                read.get();
+            }
+        }
+        assertThat(files(".sorted")).isNotEmpty();
+    }
+
+    @Test
+    void revisionsShareTheirKeysOnDiskAndTheLastToExpireLeavesNothing() throws IOException {
+        Files.writeString(folder.resolve("1.keys"), "from before a restart");
+        var shelf = new Shelf(folder, AMPLE_BYTES);
+        assertThat(folder).isEmptyDirectory();
+        var pages = new AnswerPages(MEMORY_BYTES, shelf, elapsed::get);
+        for (int round = 0; round < 9; round++) {
+            pin(pages, grown(LISTING, 1_000));
+        }
+        elapsed.addAndGet(Pins.HOLD_MILLIS);
+        Revision last = grown(LISTING, 1_000);
+        String cursor = pin(pages, last);
+        pages.tidy();
+        assertThat(files(".totals")).hasSize(10);
+        assertThat(files(".keys"))
+                .singleElement()
+                .satisfies(file -> assertThat(file).hasSize(board.keyBytes() + board.size()));
+
+        elapsed.addAndGet(1);
+        pages.tidy();
+        awaitCollection();
+        assertThat(files(".totals")).hasSize(1);
+        assertThat(read(pages, cursor, 5_000)).isEqualTo(expected(last, 5_000));
+
+        elapsed.addAndGet(Pins.HOLD_MILLIS + 1);
+        pages.tidy();
+        assertThat(folder).isEmptyDirectory();
+        assertThat(shelf.heldBytes()).isZero();
+    }
+
+    @Test
+    void aFullShelfRefusesFirstPagesButBreaksNoCursor() throws IOException {
+        long diskBytes = 500_000;
+        AnswerPages pages = pages(diskBytes);
+        Revision revision = grown(LISTING, 5_000);
+        var cursors = new ArrayList<String>();
+        for (Optional<Page> page; (page = pages.first("q", revision.answer(), 0)).isPresent(); ) {
+            cursors.add(cursorOf(page.get()));
+        }
+        System.gc();
+
+        assertThat(cursors)
+                .hasSizeGreaterThan(2)
+                .allSatisfy(cursor -> assertThat(read(pages, cursor, 2_000)).isEqualTo(expected(revision, 2_000)));
+        assertThat(files("").stream().mapToLong(file -> file.toFile().length()).sum())
+                .isBetween(diskBytes / 2, diskBytes);
+    }
+
+    @Test
+    void aFailingDiskRefusesFirstPagesUntilItIsBack() throws IOException {
+        AnswerPages pages = pages(AMPLE_BYTES);
+        Revision revision = grown(LISTING, 5_000);
+        String cursor = pin(pages, revision);
+
+        Files.delete(folder);
+        assertThat(pages.first("q", revision.answer(), 0)).isEmpty();
+        Files.createDirectory(folder);
+        elapsed.addAndGet(Mover.RETRY_MILLIS);
+
+        assertThat(pages.first("q", revision.answer(), 0)).isPresent();
+        awaitCollection();
+        assertThat(read(pages, cursor, 2_000)).isEqualTo(expected(revision, 2_000));
+    }
+
+    @Test
+    void aDamagedFileGivesNoRows() throws IOException {
+        AnswerPages pages = pages(AMPLE_BYTES);
+        String cursor = pin(pages, grown(LISTING, 5_000));
+        pages.tidy();
+        awaitCollection();
+
+        Path keys = files(".keys").getFirst();
+        byte[] bytes = Files.readAllBytes(keys);
+        bytes[5] ^= 1;
+        Files.write(keys, bytes);
+
+        assertThatThrownBy(() -> read(pages, cursor, 10)).isInstanceOf(CorruptException.class);
+    }
+
+    @Test
+    void aPageThatIsReadSlowlyKeepsItsFilesAndItsCursorButNoMemory() throws IOException {
+        AnswerPages pages = pages(AMPLE_BYTES);
+        Revision revision = grown(LISTING, 30_000);
+        Page page = pages.next("q", pin(pages, revision), 25_000);
+        var slow = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int from, int length) {
+                elapsed.addAndGet(2 * Pins.HOLD_MILLIS);
+                pages.tidy();
+                awaitCollection();
+                super.write(bytes, from, length);
+            }
+        };
+
+        page.writeTo(slow);
+
+        elapsed.addAndGet(30_000);
+        String rest = text(
+                pages.next("q", Web.json(slow.toString(UTF_8)).get("cursor").asText(), 25_000));
+        assertThat(List.of(withoutPin(slow.toString(UTF_8)), withoutPin(rest))).isEqualTo(expected(revision, 25_000));
+    }
+
+    private AnswerPages pages(long diskBytes) throws IOException {
+        return new AnswerPages(MEMORY_BYTES, new Shelf(folder, diskBytes), elapsed::get);
+    }
+
+    private Revision grown(String sql, int moreKeys) {
+        var random = new SplittableRandom(board.size());
+        for (int added = 0; added < moreKeys; added++) {
+            board.add(new Key().text("/é" + Long.toHexString(random.nextLong())).toArray());
+        }
+        return new Revision(sql, board.snapshot(), false);
+    }
+
+    /** Gives a cursor at the first row. */
+    private String pin(AnswerPages pages, Revision revision) {
+        Answer answer = revision.answer();
+        handedOver.add(new WeakReference<>(answer.rows()));
+        return cursorOf(pages.first("q", answer, 0).orElseThrow());
+    }
+
+    /** Shows that nothing keeps the rows in memory, so that pages can only come from the disk. */
+    private void awaitCollection() {
+        for (int tries = 0; tries < 5 && !handedOver.stream().allMatch(rows -> rows.refersTo(null)); tries++) {
+            System.gc();
+        }
+        assertThat(handedOver).allMatch(rows -> rows.refersTo(null));
+    }
+
+    private List<String> expected(Revision revision, int limit) throws IOException {
+        var pages = new AnswerPages(AMPLE_BYTES, new Shelf(unused, 0), () -> 0);
+        return read(pages, cursorOf(pages.first("q", revision.answer(), 0).orElseThrow()), limit);
+    }
+
+    private List<Path> files(String ending) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.toString().endsWith(ending)).toList();
+        }
+    }
+
+    private static List<String> read(AnswerPages pages, String firstCursor, int limit) {
+        var texts = new ArrayList<String>();
+        for (String cursor = firstCursor; cursor != null; ) {
+            String text = text(pages.next("q", cursor, limit));
+            texts.add(withoutPin(text));
+            cursor = Web.json(text).get("cursor").textValue();
+        }
+        return texts;
+    }
+
+    private static String withoutPin(String page) {
+        return page.replaceFirst("\"cursor\":\"\\w+", "\"cursor\":\"");
+    }
+
+    private static String cursorOf(Page page) {
+        return Web.json(text(page)).get("cursor").asText();
+    }
+
+    private static String text(Page page) {
+        var out = new ByteArrayOutputStream();
+        try {
+            page.writeTo(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return out.toString(UTF_8);
+    }
+}

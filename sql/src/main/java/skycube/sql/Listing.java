@@ -1,0 +1,93 @@
+package skycube.sql;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import skycube.cube.Keys;
+
+/**
+ * All that it takes to give an answer's rows again: the groups that it lists, in some order, and which of them are in
+ * doubt. Nothing in it changes, so it is safe for any thread.
+ */
+public final class Listing {
+    final CompiledPlan plan;
+    final Groups groups;
+    /** By place, the row of {@link #groups}. */
+    final int[] rows;
+    /** By row of {@link #groups}. */
+    final BitSet maybe;
+
+    Listing(CompiledPlan plan, Groups groups, int[] rows, BitSet maybe) {
+        this.plan = plan;
+        this.groups = groups;
+        this.rows = rows;
+        this.maybe = maybe;
+    }
+
+    public int count() {
+        return rows.length;
+    }
+
+    /** Those of all the groups that the rows were chosen from. */
+    public Keys keys() {
+        return groups.keys();
+    }
+
+    /** In the answer's order. */
+    public Listing sorted() {
+        return inOrderOf(
+                Selection.first(rows.length, rows, new Ordering(plan, groups, rows).by(Ordering.Case.ESTIMATED)));
+    }
+
+    /** A copy of those places, which keeps no other group alive. */
+    public Listing part(int from, int to) {
+        int[] kept = Arrays.copyOfRange(rows, from, to);
+        long keyBytes = IntStream.of(kept).mapToLong(keys()::length).sum();
+        Keys keys = Keys.listed(kept.length, keyBytes, place -> keys().get(kept[place]));
+        long[][] low = new long[groups.low().length][];
+        long[][] high = new long[low.length][];
+        for (int slot = 0; slot < low.length; slot++) {
+            low[slot] = pick(groups.low()[slot], kept);
+            high[slot] = hasOneEnd(slot) ? low[slot] : pick(groups.high()[slot], kept);
+        }
+        int[] places = IntStream.range(0, kept.length).toArray();
+        var doubtful = new BitSet();
+        IntStream.of(places).filter(place -> maybe.get(kept[place])).forEach(doubtful::set);
+        return new Listing(plan, new Groups(keys, low, high, null), places, doubtful);
+    }
+
+    /** In this listing's order, which is the answer's only if it is {@link #sorted}. */
+    public List<Row> page(int offset, int limit) {
+        var cursor = new Cursor(plan, groups);
+        return IntStream.range(offset, (int) Math.min(rows.length, (long) offset + limit))
+                .mapToObj(place -> row(cursor, rows[place]))
+                .toList();
+    }
+
+    /** The keys count in full. Revisions share them with their board, but may be all that keeps them. */
+    long memoryBytes() {
+        long ends = IntStream.range(0, groups.low().length)
+                .map(slot -> hasOneEnd(slot) ? 1 : 2)
+                .sum();
+        return keys().memoryBytes() + Long.BYTES * ends * keys().size() + (long) Integer.BYTES * rows.length;
+    }
+
+    Listing inOrderOf(int[] someRows) {
+        return new Listing(plan, groups, someRows, maybe);
+    }
+
+    /** Whether the slot is exact in all rows, and so shares one array. */
+    boolean hasOneEnd(int slot) {
+        return groups.low()[slot] == groups.high()[slot];
+    }
+
+    private Row row(Cursor cursor, int row) {
+        return new Row(
+                plan.select().stream().map(output -> output.of(cursor.at(row))).toList(), maybe.get(row));
+    }
+
+    private static long[] pick(long[] column, int[] rows) {
+        return IntStream.of(rows).mapToLong(row -> column[row]).toArray();
+    }
+}

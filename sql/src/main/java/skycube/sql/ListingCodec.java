@@ -1,0 +1,87 @@
+package skycube.sql;
+
+import java.util.BitSet;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Keys;
+
+/**
+ * The totals of a listing and of its parts as blocks of bytes, without their keys. It keeps no row alive. The bytes mean
+ * something only to the codec that wrote them, so they have no version.
+ *
+ * <pre>
+ * block  the number of places; for each, twice the step from the row before, plus one if it is in doubt;
+ *        then slot after slot: for each place its low end, and unless the slot is exact, how far above that the high one is
+ * </pre>
+ */
+public final class ListingCodec {
+    private final CompiledPlan plan;
+    private final int slots;
+    private final BitSet oneEnded = new BitSet();
+
+    public ListingCodec(Listing listing) {
+        plan = listing.plan;
+        slots = listing.groups.low().length;
+        IntStream.range(0, slots).filter(listing::hasOneEnd).forEach(oneEnded::set);
+    }
+
+    public byte[] encode(Listing listing, int from, int to) {
+        int[] rows = listing.rows;
+        var out = new ByteWriter((to - from) * (1 + 4 * slots)).varint(to - from);
+        for (int place = from, before = 0; place < to; before = rows[place++]) {
+            out.signed(2L * (rows[place] - before) + (listing.maybe.get(rows[place]) ? 1 : 0));
+        }
+        for (int slot = 0; slot < slots; slot++) {
+            long[] low = listing.groups.low()[slot];
+            long[] high = listing.groups.high()[slot];
+            boolean hasHigh = !oneEnded.get(slot);
+            for (int place = from; place < to; place++) {
+                out.signed(low[rows[place]]);
+                if (hasHigh) {
+                    out.signed(high[rows[place]] - low[rows[place]]);
+                }
+            }
+        }
+        return out.toArray();
+    }
+
+    /** Takes blocks until it has that many places. */
+    public Listing decode(Keys keys, int count, Supplier<byte[]> blocks) {
+        long[][] low = new long[slots][keys.size()];
+        long[][] high = IntStream.range(0, slots)
+                .mapToObj(slot -> oneEnded.get(slot) ? low[slot] : new long[keys.size()])
+                .toArray(long[][]::new);
+        var listing = new Listing(plan, new Groups(keys, low, high, null), new int[count], new BitSet());
+        for (int place = 0; place < count; ) {
+            place = decodeInto(listing, place, new ByteReader(blocks.get()));
+        }
+        return listing;
+    }
+
+    /** Returns the place after the block's last. */
+    private int decodeInto(Listing listing, int from, ByteReader in) {
+        int[] rows = listing.rows;
+        int to = from + in.count();
+        for (int place = from, before = 0; place < to; before = rows[place++]) {
+            long step = in.signed();
+            rows[place] = before + (int) (step >> 1);
+            if ((step & 1) != 0) {
+                listing.maybe.set(rows[place]);
+            }
+        }
+        for (int slot = 0; slot < slots; slot++) {
+            long[] low = listing.groups.low()[slot];
+            long[] high = listing.groups.high()[slot];
+            boolean hasHigh = !oneEnded.get(slot);
+            for (int place = from; place < to; place++) {
+                low[rows[place]] = in.signed();
+                if (hasHigh) {
+                    high[rows[place]] = low[rows[place]] + in.signed();
+                }
+            }
+        }
+        return to;
+    }
+}
