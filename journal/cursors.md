@@ -2,7 +2,7 @@
 
 A cursor must work for 30 s, and every event of a stream carries one if the answer has more than a page. So a hub holds
 each streamed revision of each long answer for half a minute, whether or not anyone pages on. In a flood one revision can
-have millions of rows, and a new one comes every few seconds. The options were weighed by arithmetic, not by benchmark.
+have millions of rows, and a new one comes every few seconds. At first we weighed the options by arithmetic alone.
 
 | option | why not |
 | --- | --- |
@@ -10,14 +10,13 @@ have millions of rows, and a new one comes every few seconds. The options were w
 | render the rest to disk | sorts and writes every row of every revision, for cursors that are almost never used |
 | compute the revision again on demand | the hub keeps only the newest facts, on purpose |
 
-**Chosen: hold the answer, and refuse at the door.** `Pins` may use a quarter of the heap. When that is full, a *first*
-page that would need a cursor is 503, and a stream waits and then sends the newest revision. No cursor dies early.
+**First chosen: hold the answer, and refuse at the door.** `Pins` could use a quarter of the heap. When that was full, a
+*first* page that needed a cursor was 503. To put that off, a stream of a large answer paused for up to 6 s a round.
 
-Refusal alone would let one huge query fill the budget in a burst and then stall all others for 30 s, twice the promised
-freshness. So the last quarter of the budget is for small answers only, and a stream of a large answer paces itself to
-an eighth of it, by up to 3 s a round, or 6 s if it would otherwise use up all of it. Revisions that share their rows are charged once.
+Both broke the contract. On heaps of 512 MB a flood's listings were refused for seconds on end (`lab/check/run deluge`, seeds
+2 and 9), and at sixty sites a listing of 1.6 million rows, whose stream paused so, missed the 15 s.
 
-## The charge was wrong twice
+## The charge was wrong three times
 
 A hub of 512 MB died when three sites were flooded (`lab/check/run deluge --seed 2`). The charge had been 16 bytes for each
 value listed, which left out the places that ORDER BY keeps for each row. We corrected that, and the hub died again.
@@ -26,8 +25,50 @@ The larger hole was one that this page had listed as harmless. A top 100 kept al
 was charged for 100 rows. That needs only a reader whose `limit` is under the query's LIMIT, and a listing that shares the
 view and so brings a flood's keys: 12 MB a revision. Such an answer now takes its rows along and nothing else (`ListedRows`).
 
+The third was the keys, which had been charged a few bytes a row because revisions share them with their board. But a pin
+also keeps the slabs that the board has outgrown, and the whole board once it is final. A flood's path has 200 bytes, and
+with `site` in GROUP BY each revision has its own copy. A site's top 100 for `/v1/sql` still kept all its groups too. An answer
+is now charged for all the keys and groups that it can reach. That is too much for shared ones, which only makes them move sooner.
+
+## Moving revisions to disk
+
+Once a quarter of the budget is used, the `Mover` writes the oldest revisions to files. A request that finds no room moves
+some itself. Streams no longer pause, and a refusal is left only for a disk that is full or fails.
+
+One revision of 2 million rows, with keys of 33 bytes and two counts with bounds. The writing thread's CPU time, in five
+turns on a busy machine, from a throwaway loop around these classes:
+
+| what is written | ms | MB | CPU for a second page |
+| --- | ---: | ---: | --- |
+| the rows, sorted and as JSON | 6,200 to 7,100 | 209 | a read, not measured |
+| the raw arrays and all keys | 135 to 171 | 128 | not built |
+| the raw arrays, without keys | 46 to 59 | 63 | not built |
+| **varints, and only the keys that are new** | 44 to 78 | 14 | 2.4 to 3.9 s, once |
+| nothing: it stays on the heap | | | 2.0 to 2.4 s, once |
+
+We had expected raw arrays to be the cheapest. Varints cost the same, since what they take to code they save in the write,
+and the hub syncs its frames on that disk. With such a revision every 2.5 s for a minute on a heap of 2 GB, moving took 4%
+of a core and 289 MB of disk, nothing was refused, and no first page waited more than 8 ms.
+
+- **The order is left to the reader.** The first one loads the revision, sorts it as the heap would have, and writes it back
+  in order. Later pages read only their blocks: 100,000 rows in 50 ms.
+- **Files are read and not mapped,** so they add nothing to resident memory.
+- **A moved revision is still read from memory while the hub has it anyway,** as it has the newest of each window. So of the
+  hundreds that move in a run of `deluge`, only a few are read from disk.
+
+## What else keeps a revision
+
+A `Page` did, for as long as its reader was slow, and also after the pin had expired. It now has only the pin's rows, which
+can move under it, and the pin lasts until the page is written. `RowText` keeps text, under weak keys. A `Question` keeps
+what it has shown and what it holds back, and `Showcase` and each `Mailbox` keep the same object as the former. So those
+cost two revisions for each open window of each plan, whatever the number of readers. They are in no budget.
+
 ## What is weak
 
-The charge is still an estimate. An answer larger than half the budget is charged half, so that it can be read at all, one
-revision at a time. On a small heap a flood's listings use up the budget, and their first pages are refused for seconds
-on end. Writing a revision to disk only when there is no room for it would mend that, and is not built.
+- The first reader of a moved revision takes all of it into memory for the sort, outside the budget, and large keys
+  go into a mapped `Slab` until the next collection. A node sorts one at a time, so such readers queue.
+  If the disk has no room for the sorted copy, each of their pages sorts again.
+- With `site` or `region` in GROUP BY, revisions do not share keys, and each writes its own.
+- Answers under 16 kB never move, nor does a revision's heading, with its sites and rollups. Some tens of thousands of them
+  in 35 s would still fill the budget of a small heap.
+- An answer larger than half the budget is charged half, so that it can be read at all.
