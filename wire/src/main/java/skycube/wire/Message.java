@@ -120,4 +120,14 @@ public sealed interface Message {
 
     /** @param bytes empty if the hub does not have it */
     record FinalPart(long plan, Span window, int part, byte[] bytes) implements Message {}
+
+    /**
+     * Between hubs: asks for all that is known of one site in one window. A hub that cannot give it says nothing.
+     *
+     * @param askedAt tells the parts of two copies of one sheet apart
+     */
+    record SheetWanted(long view, Span window, String site, long askedAt) implements Message {}
+
+    /** The parts of one sheet come in their order, and before any of the next sheet. */
+    record SheetPart(SheetWanted sheet, int part, boolean isLast, byte[] bytes) implements Message {}
 }

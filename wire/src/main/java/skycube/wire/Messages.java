@@ -21,6 +21,8 @@ import skycube.wire.Message.Progress;
 import skycube.wire.Message.Pulse;
 import skycube.wire.Message.Relayed;
 import skycube.wire.Message.Role;
+import skycube.wire.Message.SheetPart;
+import skycube.wire.Message.SheetWanted;
 import skycube.wire.Message.Stored;
 import skycube.wire.Message.Taken;
 
@@ -70,6 +72,9 @@ public final class Messages {
                 write(plan, window, out.oneByte(12)).varint(part);
             case FinalPart(long plan, Span window, int part, byte[] bytes) ->
                 write(plan, window, out.oneByte(13)).varint(part).bytes(bytes);
+            case SheetWanted sheet -> write(sheet, out.oneByte(14));
+            case SheetPart(SheetWanted sheet, int part, boolean isLast, byte[] bytes) ->
+                write(sheet, out.oneByte(15)).varint(part).flag(isLast).bytes(bytes);
         };
     }
 
@@ -90,6 +95,8 @@ public final class Messages {
             case 11 -> new Taken(in.varint());
             case 12 -> new FinalWanted(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE));
             case 13 -> new FinalPart(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE), in.bytes());
+            case 14 -> readSheetWanted(in);
+            case 15 -> new SheetPart(readSheetWanted(in), in.below(Integer.MAX_VALUE), in.flag(), in.bytes());
             default -> throw new CorruptException("no message has the tag " + tag + " here");
         };
     }
@@ -131,6 +138,14 @@ public final class Messages {
         long position = in.varint();
         long sealedBefore = in.signed() * Span.SLICE_MILLIS;
         return new Progress(position, sealedBefore, sealedBefore + 1_000 * in.signed(), in.varint(), in.varint());
+    }
+
+    private static ByteWriter write(SheetWanted sheet, ByteWriter out) {
+        return write(sheet.view(), sheet.window(), out).text(sheet.site()).signed(sheet.askedAt());
+    }
+
+    private static SheetWanted readSheetWanted(ByteReader in) {
+        return new SheetWanted(in.fixed(), Plain.readSpan(in), in.text(), in.signed());
     }
 
     private static ByteWriter begin(int tag, Chain chain, ByteWriter out) {

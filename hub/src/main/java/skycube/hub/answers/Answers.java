@@ -27,6 +27,8 @@ import skycube.wire.Definition;
 import skycube.wire.Message;
 import skycube.wire.Message.FinalPart;
 import skycube.wire.Message.FinalWanted;
+import skycube.wire.Message.SheetPart;
+import skycube.wire.Message.SheetWanted;
 
 /** Keeps every question moving, and serves those who read. Only what has changed and is needed gets evaluated. */
 public final class Answers implements Links.Listener {
@@ -45,6 +47,7 @@ public final class Answers implements Links.Listener {
     private final Finals finals;
     private final Topics topics;
     private final Copier copier;
+    private final SheetCopier sheets;
     private final Chaser chaser;
     private final Evaluator evaluator;
     private final Map<String, List<Object>> siteStates = new HashMap<>();
@@ -62,7 +65,8 @@ public final class Answers implements Links.Listener {
         finals = new Finals(parts.store());
         topics = new Topics(parts.layout(), parts.store(), finals);
         copier = new Copier(finals, links.peer());
-        chaser = new Chaser(links, ledger, copier);
+        sheets = new SheetCopier(ledger, links.peer());
+        chaser = new Chaser(links, ledger, copier, sheets);
         evaluator = new Evaluator(parts.layout(), ledger, links, crew, finals);
     }
 
@@ -94,6 +98,8 @@ public final class Answers implements Links.Listener {
         switch (message) {
             case FinalWanted wanted -> copier.onWanted(wanted);
             case FinalPart part -> copier.onPart(part, now).ifPresent(evaluator::finish);
+            case SheetWanted wanted -> sheets.onWanted(wanted);
+            case SheetPart part -> sheets.onPart(part, now);
             default ->
                 throw new CorruptException(
                         "a hub does not send " + message.getClass().getSimpleName());
@@ -103,6 +109,7 @@ public final class Answers implements Links.Listener {
     /** @param clusterTime what time the sites hold it to be */
     public void poll(long clusterTime, Now now) {
         time = clusterTime;
+        sheets.poll(this::onNews, now);
         copier.poll(now);
         if (now.since(sweptAt) >= SWEEP_MILLIS) {
             sweptAt = now.elapsed();

@@ -28,11 +28,13 @@ final class Chaser {
     private final Links links;
     private final Ledger ledger;
     private final Copier copier;
+    private final SheetCopier sheets;
 
-    Chaser(Links links, Ledger ledger, Copier copier) {
+    Chaser(Links links, Ledger ledger, Copier copier, SheetCopier sheets) {
         this.links = links;
         this.ledger = ledger;
         this.copier = copier;
+        this.sheets = sheets;
     }
 
     void chase(Topic topic, long time, Now now) {
@@ -42,6 +44,7 @@ final class Chaser {
             if ((overdue || question.awaitsPeer()) && question.isCopyDue(now) && copier.begin(question, now)) {
                 question.onCopyTried(now);
             }
+            makeUpForLacks(question, now);
             if ((time < question.window().end() && !question.isSharpened(now)) || copier.isCopying(question)) {
                 continue;
             }
@@ -59,6 +62,21 @@ final class Chaser {
                 }
             });
         }
+    }
+
+    /** Frames that a reader waits for, and that will not come: the other hub has them, or else the sites must send all. */
+    private void makeUpForLacks(Question question, Now now) {
+        question.lacks(now).entrySet().removeIf(lack -> {
+            SiteLine line = links.line(lack.getKey());
+            Sheet sheet = sheetOf(line, question);
+            if (sheet != null && lack.getValue().stream().allMatch(source -> sheet.getsTo(source, line.chain()))) {
+                return true;
+            }
+            if (sheet == null || !sheets.fetch(question.board(), lack.getKey(), now)) {
+                question.sharpen(now);
+            }
+            return false;
+        });
     }
 
     /**

@@ -166,7 +166,7 @@ final class Query {
             Question awaited =
                     feed.after == null ? null : topic.questions().get(windows().window(feed.after.start()));
             if (awaited != null) {
-                awaited.sharpenFor(requireNonNull(feed.after), now);
+                awaited.await(requireNonNull(feed.after), now);
             }
         }
     }

@@ -14,6 +14,7 @@ import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.asks.Focus.Blur;
 import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.Source;
 import skycube.wire.Message.Ask;
 
 /** One window of one plan, until its answer is final: when to evaluate it, what was last shown, and who waits. */
@@ -50,6 +51,7 @@ final class Question {
     private final Topic topic;
     private final Span window;
     private final List<Reader> readers = new ArrayList<>();
+    private final Map<String, List<Source>> lacks = new TreeMap<>();
     private Map<String, Want> wants = Map.of();
     private @Nullable Shown shown;
     private @Nullable Shown held;
@@ -61,6 +63,7 @@ final class Question {
     private long tricklesUntil = Now.LONG_AGO;
     private long restsUntil = Now.LONG_AGO;
     private long sharpensUntil = Now.LONG_AGO;
+    private long awaitedAt = Now.LONG_AGO;
     private long copyAt = Now.LONG_AGO;
     private long workMillis;
     private long evaluatedAt = Now.LONG_AGO;
@@ -198,14 +201,28 @@ final class Question {
         return reader.reply;
     }
 
-    /**
-     * Where this hub has the coverage but not the frames behind a revision, only exact totals are sure not to regress.
-     */
-    void sharpenFor(Revision after, Now now) {
-        if (shown != null
-                && shown.revision().covers(after.without(shown.answer().writtenOff()))
-                && !shown.follows(after)
-                && !isSharpened(now)) {
+    /** A reader waits for an answer that follows that revision. Notes the frames that it needs, once it is covered. */
+    void await(Revision after, Now now) {
+        if (shown != null && !shown.follows(after)) {
+            Revision owed = after.without(shown.answer().writtenOff());
+            if (shown.revision().covers(owed)) {
+                shown.revision().lacking(owed).forEach(lacks::putIfAbsent);
+                awaitedAt = now.elapsed();
+            }
+        }
+    }
+
+    /** By site, the frames that readers have lately waited for. The caller removes those that are no longer missed. */
+    Map<String, List<Source>> lacks(Now now) {
+        if (now.since(awaitedAt) > SHARPEN_MILLIS) {
+            lacks.clear();
+        }
+        return lacks;
+    }
+
+    /** Without the frames behind a revision, only exact totals are sure not to regress from it. */
+    void sharpen(Now now) {
+        if (!isSharpened(now)) {
             sharpensUntil = now.elapsed() + SHARPEN_MILLIS;
             stale = true;
         }
@@ -270,7 +287,7 @@ final class Question {
         if (result.follows(reader.after)) {
             reader.reply.complete(new Hub.Found(result.answer()));
         } else {
-            sharpenFor(requireNonNull(reader.after), now);
+            await(requireNonNull(reader.after), now);
             reader.reply.complete(new Hub.NotYet("this hub has not yet caught up with that revision"));
         }
     }

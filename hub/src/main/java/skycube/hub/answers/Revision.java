@@ -26,6 +26,10 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
      * @param outdone how many of the first sources no longer matter to the answer, and are not written either
      */
     record Knowledge(long through, long wholeAt, List<Source> sources, int outdone) {
+        boolean includes(Source other) {
+            return sources.stream().anyMatch(source -> source.includes(other));
+        }
+
         List<Source> essential() {
             return sources.subList(outdone, sources.size());
         }
@@ -110,17 +114,25 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
         if (isFinal || !covers(other)) {
             return isFinal;
         }
-        boolean isLater =
-                sites.entrySet().stream().anyMatch(site -> site.getValue().through > other.through(site.getKey()));
-        return exact
-                || (isLater && rowsExact)
-                || other.sites.entrySet().stream().allMatch(site -> {
-                    Knowledge mine = requireNonNull(sites.get(site.getKey()));
-                    return (isLater && mine.wholeAt >= site.getValue().through)
-                            || site.getValue().sources.stream()
-                                    .allMatch(theirs ->
-                                            mine.sources.stream().anyMatch(source -> source.includes(theirs)));
-                });
+        return exact || (isLaterThan(other) && rowsExact) || lacking(other).isEmpty();
+    }
+
+    /** By site, the sources of a revision that this one covers, wherever it may know less. */
+    SortedMap<String, List<Source>> lacking(Revision other) {
+        boolean isLater = isLaterThan(other);
+        var lacks = new TreeMap<String, List<Source>>();
+        other.sites.forEach((site, theirs) -> {
+            Knowledge mine = requireNonNull(sites.get(site));
+            if (!(isLater && mine.wholeAt >= theirs.through)
+                    && !theirs.sources.stream().allMatch(mine::includes)) {
+                lacks.put(site, theirs.sources);
+            }
+        });
+        return lacks;
+    }
+
+    private boolean isLaterThan(Revision other) {
+        return sites.entrySet().stream().anyMatch(site -> site.getValue().through > other.through(site.getKey()));
     }
 
     private long through(String site) {

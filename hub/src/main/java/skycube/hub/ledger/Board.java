@@ -1,10 +1,12 @@
 package skycube.hub.ledger;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -33,6 +35,9 @@ import skycube.wire.Report.Withheld;
  * update  0, chain, frame, advances, status if any; for each block its groups (row, totals) and buckets (cell, count)
  * sheet   1, the whole sheet; a run of these replaces the entries so far, once they have grown long
  * tail    2, the sheet's {@link Tail}, which has grown by a run
+ * lesson  3, the row here of each of the other hub's groups, and its whole sheet
+ *
+ * copy    records, shape, the keys of the sheet's groups, the whole sheet; this is for the other hub
  * </pre>
  */
 public final class Board {
@@ -135,6 +140,45 @@ public final class Board {
                 .toList();
     }
 
+    /** Empty if there is no such sheet, or if it would take more than about that many bytes. */
+    Optional<byte[]> copyOf(String site, long mostBytes) {
+        Sheet sheet = sheets.get(site);
+        if (sheet == null
+                || sheet.groups().size() * keys.keyBytes() / Math.max(1, keys.size()) + sheet.memoryBytes() / 2
+                        > mostBytes) {
+            return Optional.empty();
+        }
+        var out = new ByteWriter().varint(sheet.total(0));
+        Plain.write(shape, out);
+        out.varint(sheet.groups().size());
+        for (int row = 0; row < sheet.groups().size(); row++) {
+            out.bytes(keys.get((int) sheet.groups().number(row)));
+        }
+        sheet.write(out);
+        return Optional.of(out.toArray());
+    }
+
+    /** Returns what must be written for it to last, or nothing if the copy is about records that have yet to come here. */
+    Optional<Store.Change> learnFrom(String site, byte[] copy) {
+        Sheet sheet = sheets.get(site);
+        var in = new ByteReader(copy);
+        if (sheet == null
+                || in.varint() > sheet.total(0)
+                || !Plain.readShape(in).equals(shape)) {
+            return Optional.empty();
+        }
+        int knownKeys = keys.size();
+        int groups = in.count();
+        var body = new ByteWriter().oneByte(3).varint(groups);
+        for (int row = 0; row < groups; row++) {
+            body.varint(keys.add(in.bytes()));
+        }
+        byte[] bytes =
+                body.raw(copy, copy.length - in.remaining(), in.remaining()).toArray();
+        replayBody(site, new ByteReader(bytes));
+        return Optional.of(entry(site, knownKeys, bytes));
+    }
+
     private Store.Put extend(Tail tail, Update update, List<Store.Change> runs) {
         runs.addAll(Run.write(Run.key(id, update.site(), tail.endRun()), shape, update.blocks()));
         var body = new ByteWriter().oneByte(2);
@@ -159,20 +203,24 @@ public final class Board {
     }
 
     /**
-     * A start over with the very same records voids nothing, wherever in the log it is. Going by the position alone,
-     * two hubs with the same frames would differ if only one had heard the old chain say that nothing was new.
+     * A report about the very same records voids nothing, wherever in the log it is. Going by the position alone, two
+     * hubs with the same frames would differ if only one had heard that nothing was new, or had learned from a copy.
      */
     private boolean voidsCaps(Update update) {
         Sheet sheet = sheets.get(update.site());
         boolean isRepeat = sheet != null
                 && update.status() instanceof Status status
-                && status.fresh()
-                && sheet.total(0) == recordsIn(update.blocks(), status);
+                && recordsIn(update.blocks(), status)
+                        == (status.fresh() ? sheet.total(0) : withheldRecords(sheet.withheld()));
         return update.advances() && !isRepeat;
     }
 
+    private static long withheldRecords(@Nullable Withheld withheld) {
+        return withheld == null ? 0 : withheld.totals()[0];
+    }
+
     private static long recordsIn(List<Partial> blocks, Status status) {
-        long records = status.withheld() == null ? 0 : status.withheld().totals()[0];
+        long records = withheldRecords(status.withheld());
         for (Partial block : blocks) {
             for (int row = 0; row < block.groups().size(); row++) {
                 records += block.groups().get(row, 0);
@@ -237,6 +285,7 @@ public final class Board {
         switch (in.oneByte()) {
             case 1 -> sheet.read(in);
             case 2 -> sheet.readTail(in);
+            case 3 -> replayLesson(sheet, in);
             default -> replayUpdate(sheet, in);
         }
         sheetBytes += sheet.memoryBytes();
@@ -247,6 +296,14 @@ public final class Board {
         } else {
             pressed.remove(site);
         }
+    }
+
+    private void replayLesson(Sheet sheet, ByteReader in) {
+        int[] groupOfRow = new int[in.count()];
+        Arrays.setAll(groupOfRow, _ -> in.below(keys.size()));
+        var other = new Sheet(shape, id.window());
+        other.read(in);
+        sheet.learnFrom(other, groupOfRow);
     }
 
     private void replayUpdate(Sheet sheet, ByteReader in) {

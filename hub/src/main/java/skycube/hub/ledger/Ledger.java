@@ -122,6 +122,22 @@ public final class Ledger {
         return new SortedGroups(store, board, witnesses);
     }
 
+    /** One site's sheet, for the other hub to {@link #learnFrom}. Empty if there is none of at most that size. */
+    public Optional<byte[]> copyOf(BoardId id, String site, long mostBytes) {
+        return Optional.ofNullable(shelf.find(id)).flatMap(board -> board.copyOf(site, mostBytes));
+    }
+
+    /** Syncs what it has learned. Empty if the copy is ahead of this hub's sheet, and must be offered again later. */
+    public Optional<News> learnFrom(BoardId id, String site, byte[] copy) {
+        return Optional.ofNullable(shelf.find(id))
+                .flatMap(board -> board.learnFrom(site, copy))
+                .map(change -> {
+                    store.write(List.of(change));
+                    store.sync();
+                    return new News(site, id.view(), Set.of(id.window()), false, Long.MAX_VALUE);
+                });
+    }
+
     /**
      * Applies the frames and syncs them.
      *

@@ -154,6 +154,15 @@ public final class Sheet {
         return !sources.isEmpty() && sources.getLast().chain().equals(chain);
     }
 
+    /** Whether it has learned from those frames, or is sure to as the chain that is speaking goes on. */
+    public boolean getsTo(Source source, Chain speaking) {
+        return sources.stream().anyMatch(mine -> mine.includes(source))
+                || (source.chain().equals(speaking)
+                        && follows(speaking)
+                        && sources.getLast().firstFrame() <= source.firstFrame()
+                        && !tail.exists());
+    }
+
     public long cells() {
         return groups.size() + histograms.stream().mapToLong(Tally::size).sum();
     }
@@ -167,7 +176,8 @@ public final class Sheet {
     /** Comes before the update's cells. */
     void begin(Chain chain, long frame, boolean advances, @Nullable Status news) {
         boolean replacesCaps = (advances && !isComplete()) || sources.isEmpty();
-        sources.add(new Source(chain, follows(chain) ? sources.removeLast().firstFrame() : frame, frame));
+        var source = new Source(chain, frame, frame);
+        sources.add(follows(chain) ? sources.removeLast().joinedWith(source) : source);
         if (news == null) {
             return;
         }
@@ -200,6 +210,39 @@ public final class Sheet {
     void addBucket(int distribution, long cell, long count) {
         Tally histogram = histograms.get(distribution);
         histogram.add(histogram.row(cell), 0, count);
+    }
+
+    /**
+     * Comes to know all that the other hub's sheet does. That must be about no more records than this one, so that its
+     * lower bounds hold here. If it is about as many, they are the same records, and its upper bounds hold too.
+     *
+     * @param groupOfRow for each row of the other's groups, that group's row in this board's keys
+     */
+    void learnFrom(Sheet other, int[] groupOfRow) {
+        int knownRows = groups.size();
+        int[] rows = Arrays.stream(groupOfRow).map(groups::row).toArray();
+        Totals bounds = presentCeilings();
+        for (int row = knownRows; caps != null && row < groups.size(); row++) {
+            for (int measure = 0; measure < shape.width(); measure++) {
+                bounds.set(row, measure, caps[measure]);
+            }
+        }
+        for (int theirs = 0; theirs < rows.length; theirs++) {
+            groups.inherit(rows[theirs], other.groups, theirs);
+        }
+        for (int distribution = 0; distribution < histograms.size(); distribution++) {
+            Tally histogram = histograms.get(distribution);
+            Tally theirs = other.histogram(distribution);
+            for (int row = 0; row < theirs.size(); row++) {
+                int group = groupOfRow[other.groups.find(groupOf(theirs.number(row)))];
+                histogram.inherit(histogram.row(cellOf(group, bucketOf(theirs.number(row)))), theirs, row);
+            }
+        }
+        if (other.total(0) == total(0)) {
+            narrowTo(other, rows, bounds);
+        }
+        ceilings = bounds;
+        other.sources.forEach(this::addSource);
     }
 
     void write(ByteWriter out) {
@@ -238,6 +281,36 @@ public final class Sheet {
 
     void readTail(ByteReader in) {
         tail = Tail.read(in);
+    }
+
+    /** @param rows for each row of the other's groups, the same group's row here */
+    private void narrowTo(Sheet other, int[] rows, Totals bounds) {
+        var shared = new BitSet();
+        for (int theirs = 0; theirs < rows.length; theirs++) {
+            int row = rows[theirs];
+            shared.set(row);
+            current.set(row, current.get(row) || other.current.get(theirs));
+            for (int measure = 0; measure < shape.width(); measure++) {
+                bounds.set(row, measure, nearer(measure, bounds.get(row, measure), other.furthest(theirs, measure)));
+            }
+        }
+        for (int row = shared.nextClearBit(0);
+                other.caps != null && row < groups.size();
+                row = shared.nextClearBit(row + 1)) {
+            for (int measure = 0; measure < shape.width(); measure++) {
+                bounds.set(row, measure, nearer(measure, bounds.get(row, measure), other.caps[measure]));
+            }
+        }
+        caps = tighter(caps, other.caps);
+        splits.putAll(other.splits);
+    }
+
+    /** The last source stays that of the chain which this sheet follows. */
+    private void addSource(Source source) {
+        if (sources.stream().noneMatch(source::overlaps)) {
+            sources.addFirst(source);
+        }
+        sources.replaceAll(mine -> mine.overlaps(source) ? mine.joinedWith(source) : mine);
     }
 
     /** At equal coverage both are true, since what is known has only grown. */

@@ -40,7 +40,8 @@ public final class SortedGroups {
             onBoard.ensure(onBoard.size());
         }
         for (Witness witness : witnesses) {
-            Tail tail = witness.tail();
+            // A sheet that a copy has made exact may be left with part of a tail.
+            Tail tail = witness.caps() == null ? Tail.NONE : witness.tail();
             add(requireNonNull(witness.sheet()).groups(), tail.exists());
             for (int run = tail.firstRun(); run < tail.endRun(); run++) {
                 tails.add(stored(Run.key(board.id(), witness.site(), run)));

@@ -12,6 +12,15 @@ public record Source(Chain chain, long firstFrame, long lastFrame) {
         return chain.equals(other.chain) && firstFrame <= other.firstFrame && lastFrame >= other.lastFrame;
     }
 
+    boolean overlaps(Source other) {
+        return chain.equals(other.chain) && firstFrame <= other.lastFrame && lastFrame >= other.firstFrame;
+    }
+
+    /** All the frames from the first of either to the last. */
+    Source joinedWith(Source other) {
+        return new Source(chain, Math.min(firstFrame, other.firstFrame), Math.max(lastFrame, other.lastFrame));
+    }
+
     public void write(ByteWriter out) {
         chain.write(out);
         out.varint(firstFrame).varint(lastFrame - firstFrame);

@@ -73,6 +73,18 @@ public final class Tally {
         own.merge(row, measure, total);
     }
 
+    /** Takes what a row of another hub's tally knows as a lower bound. */
+    void inherit(int row, Tally other, int otherRow) {
+        inherited = inherited == null ? new Totals(folds) : inherited;
+        while (inherited.size() <= row) {
+            inherited.ensure(inherited.size());
+        }
+        for (int measure = 0; measure < folds.size(); measure++) {
+            inherited.set(
+                    row, measure, folds.get(measure).furthest(known(row, measure), other.known(otherRow, measure)));
+        }
+    }
+
     void startOver() {
         var kept = new Totals(folds);
         var empty = new Totals(folds);

@@ -33,6 +33,7 @@ import skycube.wire.Message.FinalPart;
 import skycube.wire.Message.Outlook;
 import skycube.wire.Message.Relayed;
 import skycube.wire.Message.Role;
+import skycube.wire.Message.SheetPart;
 import skycube.wire.Message.Taken;
 import skycube.wire.Messages;
 import skycube.wire.Session;
@@ -65,7 +66,7 @@ public final class Links {
     public interface Listener {
         void onGone(String site, BoardId board);
 
-        /** A message about final answers, from the other hub. */
+        /** A message about final answers or sheets, from the other hub. */
         void onPeerMessage(Message message, Now now);
     }
 
@@ -274,7 +275,12 @@ public final class Links {
             }
             case Taken taken -> peer.onTaken(taken, now);
             default -> {
-                peer.onBulk(message instanceof FinalPart part ? part.bytes().length : 0);
+                peer.onBulk(
+                        switch (message) {
+                            case FinalPart part -> part.bytes().length;
+                            case SheetPart part -> part.bytes().length;
+                            default -> 0;
+                        });
                 listener.onPeerMessage(message, now);
             }
         }

@@ -30,6 +30,7 @@ final class BoardTest {
 
     private final SortedMap<byte[], byte[]> disk = new TreeMap<>(Arrays::compareUnsigned);
     private final Board board = new Board(ID, SHAPE);
+    private final Board theirs = new Board(ID, SHAPE);
 
     @Test
     void aNewChainNeitherCountsTwiceNorLowersABound() {
@@ -100,6 +101,52 @@ final class BoardTest {
     }
 
     @Test
+    void aCopyAboutFewerRecordsRaisesOnlyLowerBoundsAndIsNotCountedTwice() {
+        beginAtTheOtherHub(5, 50, Map.of("b", 40L, "a", 100L));
+        report(NEW, true, true, 60, Map.of("a", 102L));
+
+        learn();
+
+        assertThat(Stream.of("a", "b").map(key -> known(board, key))).containsExactly(102L, 40L);
+        assertThat(furthest("b")).isEqualTo(60);
+        assertThat(board.sheet("fra").sources()).extracting(Source::chain).containsExactly(OLD, NEW);
+
+        report(NEW, false, false, 7, 556, Map.of("b", 44L));
+        var reread = new Board(ID, SHAPE);
+        reread.load(store());
+
+        assertThat(known(reread, "b")).isEqualTo(44);
+        assertThat(reread.sheet("fra").sources()).isEqualTo(board.sheet("fra").sources());
+    }
+
+    @Test
+    void aCopyAboutTheSameRecordsNarrowsUpperBoundsUntilMoreRecordsCome() {
+        beginAtTheOtherHub(5, 10, Map.of("b", 40L, "a", 100L));
+        report(new Chain(0, 0), true, true, 0, Map.of("c", 2L));
+        report(NEW, true, true, 40, 50, Map.of("a", 100L));
+
+        learn();
+        report(NEW, false, true, 40, 50, Map.of());
+
+        assertThat(Stream.of("b", "c").map(this::furthest)).containsExactly(40L, 5L);
+        assertThat(board.sheet("fra").caps()).containsExactly(5);
+
+        report(NEW, false, true, 41, 51, Map.of());
+
+        assertThat(Stream.of("b", "c").map(this::furthest)).containsExactly(41L, 41L);
+    }
+
+    @Test
+    void aCopyAboutRecordsThatHaveYetToComeIsNotTaken() {
+        beginAtTheOtherHub(0, 0, Map.of("a", 101L));
+        report(OLD, true, true, 0, Map.of("a", 100L));
+
+        assertThat(board.learnFrom("fra", theirs.copyOf("fra", 10_000).orElseThrow()))
+                .isEmpty();
+        assertThat(known(board, "a")).isEqualTo(100);
+    }
+
+    @Test
     void incrementsOfAChainWhoseBeginningWasMissedAreIgnored() {
         report(OLD, true, true, 5, Map.of("a", 100L));
         report(NEW, false, true, 0, Map.of("a", 3L));
@@ -147,11 +194,26 @@ final class BoardTest {
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
+        store().write(board.apply(List.of(update(chain, fresh, advances, cap, held, counts)), false));
+    }
+
+    private void beginAtTheOtherHub(long cap, long held, Map<String, Long> counts) {
+        theirs.apply(List.of(update(OLD, true, true, cap, held, counts)), false);
+    }
+
+    private void learn() {
+        store().write(List.of(
+                board.learnFrom("fra", theirs.copyOf("fra", 10_000).orElseThrow())
+                        .orElseThrow()));
+    }
+
+    private static Update update(
+            Chain chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
         Partial block = Partial.empty(SHAPE);
         counts.forEach((key, count) -> block.groups().set(block.groups().row(new Key().text(key)), 0, count));
         Withheld withheld = cap == 0 ? null : new Withheld(new long[] {cap}, new long[] {held}, false, null);
         var status = new Status(ID.window(), fresh, Status.OPEN, 0, withheld, List.of());
-        store().write(board.apply(List.of(new Update("fra", chain, 0, advances, status, List.of(block))), false));
+        return new Update("fra", chain, 0, advances, status, List.of(block));
     }
 
     private long furthest(String key) {

@@ -93,6 +93,31 @@ class HubCapacityTest {
                 .noneMatch(seen -> seen.answer().rows() instanceof Result);
     }
 
+    /** The tails take minutes after the flood, on links that have room. So a client that changes hub is owed its answer. */
+    @Test
+    @Execution(CONCURRENT)
+    void aHubThatMissedPartOfAFloodFollowsTheOtherLongBeforeTheSitesHaveSentItAgain() {
+        Scenario scenario = Scenario.calm(
+                        new Load(400, 300, 1.1, false, 150),
+                        StandingQuery.of(LISTING, 60),
+                        StandingQuery.of(LISTING, 60),
+                        StandingQuery.of(LISTING, 120))
+                .with(KILL_HUB, 0, 90, 10, 0);
+        for (int site = 0; site < scenario.sites(); site++) {
+            scenario = scenario.with(FLOOD, site, 70, 50, 100).with(STARVE, site, 70, 50, 5_000);
+        }
+
+        var run = Recording.of(scenario, hubsOf(new Hub.Capacity(1_000_000, 15_000)));
+
+        assertThat(run.seen().stream()
+                        .filter(seen -> seen.answer().window().start() == Timeline.EPOCH + 60_000
+                                && !seen.answer().exact())
+                        .mapToLong(Recording.Seen::second)
+                        .max()
+                        .orElseThrow())
+                .isGreaterThan(180);
+    }
+
     private static Seams hubsOf(Hub.Capacity capacity) {
         return new Seams() {
             @Override
