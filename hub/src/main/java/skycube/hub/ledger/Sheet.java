@@ -177,7 +177,8 @@ public final class Sheet {
     void begin(Chain chain, long frame, boolean advances, @Nullable Status news) {
         boolean replacesCaps = (advances && !isComplete()) || sources.isEmpty();
         var source = new Source(chain, frame, frame);
-        sources.add(follows(chain) ? sources.removeLast().joinedWith(source) : source);
+        // The frames that went into a tail taught the sheet nothing, so its sources must not span them.
+        sources.add(follows(chain) && !tail.exists() ? sources.removeLast().joinedWith(source) : source);
         if (news == null) {
             return;
         }

@@ -2,12 +2,8 @@ package skycube.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,7 +13,7 @@ import skycube.cube.Key;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
-import skycube.hub.Store;
+import skycube.hub.MemoryStore;
 import skycube.wire.Chain;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
@@ -28,7 +24,7 @@ final class BoardTest {
     private static final Chain OLD = new Chain(1, 0);
     private static final Chain NEW = new Chain(2, 0);
 
-    private final SortedMap<byte[], byte[]> disk = new TreeMap<>(Arrays::compareUnsigned);
+    private final MemoryStore disk = new MemoryStore();
     private final Board board = new Board(ID, SHAPE);
     private final Board theirs = new Board(ID, SHAPE);
 
@@ -113,7 +109,7 @@ final class BoardTest {
 
         report(NEW, false, false, 7, 556, Map.of("b", 44L));
         var reread = new Board(ID, SHAPE);
-        reread.load(store());
+        reread.load(disk);
 
         assertThat(known(reread, "b")).isEqualTo(44);
         assertThat(reread.sheet("fra").sources()).isEqualTo(board.sheet("fra").sources());
@@ -162,7 +158,7 @@ final class BoardTest {
         IntStream.range(0, 20_000).forEach(_ -> report(NEW, false, true, 5, Map.of("a", 2L, "c", 1L)));
 
         var reread = new Board(ID, SHAPE);
-        reread.load(store());
+        reread.load(disk);
 
         assertThat(disk.size()).isLessThan(10_000);
         assertThat(Stream.of("a", "b", "c").map(key -> known(reread, key))).containsExactly(1_000_000L, 10L, 20_000L);
@@ -181,12 +177,28 @@ final class BoardTest {
         assertThat(board.outgrows(100)).isTrue();
     }
 
+    @Test
+    void aSheetDoesNotClaimTheFramesOfATailThatWasDropped() {
+        reportSealed(1, true);
+        reportSealed(2, false);
+        reportSealed(3, true);
+
+        assertThat(board.sheet("fra").sources()).containsExactly(new Source(OLD, 1, 1), new Source(OLD, 3, 3));
+    }
+
+    /** To a board that is full. */
+    private void reportSealed(long frame, boolean fresh) {
+        var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
+        var status = new Status(ID.window(), fresh, 7, 0, withheld, List.of());
+        disk.write(board.apply(List.of(new Update("fra", OLD, frame, false, status, List.of())), true));
+    }
+
     private void reportPressed(int site) {
         Partial block = Partial.empty(SHAPE);
         block.groups().set(block.groups().row(new Key().text("name" + site)), 0, 1);
         var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
         var status = new Status(ID.window(), true, Status.OPEN, 0, withheld, List.of());
-        store().write(board.apply(List.of(new Update("s" + site, OLD, 0, true, status, List.of(block))), false));
+        disk.write(board.apply(List.of(new Update("s" + site, OLD, 0, true, status, List.of(block))), false));
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {
@@ -194,7 +206,7 @@ final class BoardTest {
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
-        store().write(board.apply(List.of(update(chain, fresh, advances, cap, held, counts)), false));
+        disk.write(board.apply(List.of(update(chain, fresh, advances, cap, held, counts)), false));
     }
 
     private void beginAtTheOtherHub(long cap, long held, Map<String, Long> counts) {
@@ -202,9 +214,8 @@ final class BoardTest {
     }
 
     private void learn() {
-        store().write(List.of(
-                board.learnFrom("fra", theirs.copyOf("fra", 10_000).orElseThrow())
-                        .orElseThrow()));
+        disk.write(List.of(board.learnFrom("fra", theirs.copyOf("fra", 10_000).orElseThrow())
+                .orElseThrow()));
     }
 
     private static Update update(
@@ -228,33 +239,5 @@ final class BoardTest {
     private static long known(Board board, String key) {
         Tally groups = board.sheet("fra").groups();
         return groups.known(groups.find(row(board, key)), 0);
-    }
-
-    /** It holds one board, so every prefix is all of it. */
-    private Store store() {
-        return new Store() {
-            @Override
-            public byte[] get(byte[] key) {
-                return disk.get(key);
-            }
-
-            @Override
-            public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
-                disk.forEach(visitor);
-            }
-
-            @Override
-            public void write(List<Change> changes) {
-                for (Change change : changes) {
-                    switch (change) {
-                        case Put(byte[] key, byte[] value) -> disk.put(key, value);
-                        case Delete(var _) -> disk.clear();
-                    }
-                }
-            }
-
-            @Override
-            public void sync() {}
-        };
     }
 }

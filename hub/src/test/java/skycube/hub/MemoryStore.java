@@ -1,0 +1,51 @@
+package skycube.hub;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/** A store that can lose all that was not synced. */
+public final class MemoryStore implements Store {
+    private SortedMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+    private SortedMap<byte[], byte[]> synced = new TreeMap<>(entries);
+
+    public int size() {
+        return entries.size();
+    }
+
+    public void losePower() {
+        entries = new TreeMap<>(synced);
+    }
+
+    @Override
+    public byte[] get(byte[] key) {
+        return entries.get(key);
+    }
+
+    @Override
+    public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+        entries.keySet().stream().filter(beginsWith(prefix)).forEach(key -> visitor.accept(key, entries.get(key)));
+    }
+
+    @Override
+    public void write(List<Change> changes) {
+        for (Change change : changes) {
+            switch (change) {
+                case Put(byte[] key, byte[] value) -> entries.put(key, value);
+                case Delete(byte[] prefix) -> entries.keySet().removeIf(beginsWith(prefix));
+            }
+        }
+    }
+
+    @Override
+    public void sync() {
+        synced = new TreeMap<>(entries);
+    }
+
+    private static Predicate<byte[]> beginsWith(byte[] prefix) {
+        return key -> key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+    }
+}
