@@ -52,6 +52,10 @@ The merge had run for 4 more, and was not done, when the run's time was up.
   Rates still fall to 20 to 200 kB/s when a flood begins, and come back with the first tail.
 - **A heap over the keys' first eight bytes** merged 8,000 runs in 0.93 to 1.16 µs a row, and the plain one in 1.06. Dropped.
 - **An idle uplink spent two fifths of its time weighing its outboxes,** 25 times a second. It now does so every 2 s.
+- **A review found three faults that the simulator had not.** A merged answer was handed out before it was synced, so a
+  power loss could take it back. A merge that a write-off had overtaken still wrote its last rows, over those of the
+  answer without that site; now only the hub's thread writes them. And a sheet that started over within one chain
+  claimed the frames of its dropped tail, and so could seem to follow the other hub's better answer.
 
 ## Beyond sixty sites and 400 queries
 

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
+import skycube.cube.Span;
 import skycube.hub.Answer.Coverage;
 import skycube.hub.Crew;
 import skycube.hub.ledger.Board;
@@ -17,7 +19,6 @@ import skycube.hub.ledger.Ledger;
 import skycube.hub.ledger.SortedGroups;
 import skycube.hub.ledger.Witness;
 import skycube.sql.Groups;
-import skycube.sql.Plan;
 import skycube.sql.Result;
 
 /**
@@ -28,6 +29,8 @@ final class Assembler {
     private static final int ROWS_AT_ONCE = 32 * Finals.ROWS_IN_PART;
 
     private record Job(Question question, Evaluation.Roll roll, List<Coverage> sites, SortedGroups groups) {}
+
+    private record Lot(int rows, List<byte[]> parts) {}
 
     private final Ledger ledger;
     private final Crew crew;
@@ -68,38 +71,45 @@ final class Assembler {
         isAbandoned = true;
     }
 
+    /** Only the hub's thread writes, so a job that was overtaken cannot spoil the answer that took its place. */
     private void goOn(Job job, int done) {
-        crew.later(() -> putRows(job, done), (put, _) -> {
-            Question question = job.question;
-            if (put.isEmpty() || isAbandoned || !question.isOpen()) {
+        crew.later(() -> nextLot(job, done), (lot, _) -> {
+            if (lot.isEmpty() || isAbandoned || !job.question.isOpen()) {
                 end();
-            } else if (put.getAsInt() == ROWS_AT_ONCE) {
-                goOn(job, done + ROWS_AT_ONCE);
             } else {
-                finals.putHeading(
-                        question.topic().plan(),
-                        question.window(),
-                        done + put.getAsInt(),
-                        job.sites,
-                        job.roll.writtenOff());
-                onFinal.accept(question);
-                end();
+                put(job, done, lot.get());
             }
         });
     }
 
-    /** Returns how many there were, or nothing if there can be no final answer. */
-    private OptionalInt putRows(Job job, int done) {
+    private void put(Job job, int done, Lot lot) {
+        long plan = job.question.topic().plan().fingerprint();
+        Span window = job.question.window();
+        for (int part = 0; part < lot.parts.size(); part++) {
+            finals.putPart(plan, window, 1 + done / Finals.ROWS_IN_PART + part, lot.parts.get(part));
+        }
+        if (lot.rows == ROWS_AT_ONCE) {
+            goOn(job, done + ROWS_AT_ONCE);
+        } else {
+            finals.putLastingHeading(plan, window, Finals.heading(done + lot.rows, job.sites, job.roll.writtenOff()));
+            onFinal.accept(job.question);
+            end();
+        }
+    }
+
+    /** Empty if there can be no final answer. */
+    private static Optional<Lot> nextLot(Job job, int done) {
         try {
-            Plan plan = job.question.topic().plan();
-            Result rows = plan.evaluate(exactly(job.groups.next(ROWS_AT_ONCE)));
+            Result rows = job.question.topic().plan().evaluate(exactly(job.groups.next(ROWS_AT_ONCE)));
             if (!rows.exact() || done > Integer.MAX_VALUE - 2 * ROWS_AT_ONCE) {
-                return OptionalInt.empty();
+                return Optional.empty();
             }
-            finals.putRows(plan, job.question.window(), done, rows);
-            return OptionalInt.of(rows.count());
+            List<byte[]> parts = IntStream.range(0, Math.ceilDiv(rows.count(), Finals.ROWS_IN_PART))
+                    .mapToObj(part -> Finals.partFrom(rows, part * Finals.ROWS_IN_PART))
+                    .toList();
+            return Optional.of(new Lot(rows.count(), parts));
         } catch (NoSuchElementException boardIsGone) {
-            return OptionalInt.empty();
+            return Optional.empty();
         }
     }
 

@@ -89,7 +89,7 @@ final class Copier {
             ask(key, now);
             return Optional.empty();
         }
-        finals.putCopiedHeading(key.plan, key.window, copy.heading);
+        finals.putLastingHeading(key.plan, key.window, copy.heading);
         copies.remove(key);
         return Optional.of(copy.question);
     }

@@ -56,8 +56,8 @@ final class Finals {
         store.write(List.of(new Store.Put(key(plan, window, part), bytes)));
     }
 
-    /** Completes an answer that was copied. The ledger could not make it again, so it must outlast a crash. */
-    void putCopiedHeading(long plan, Span window, byte[] heading) {
+    /** Completes an answer that the ledger could not give again at once, and that must therefore outlast a crash. */
+    void putLastingHeading(long plan, Span window, byte[] heading) {
         putPart(plan, window, 0, heading);
         store.sync();
     }
@@ -68,34 +68,26 @@ final class Finals {
     }
 
     void put(Plan plan, Answer answer) {
-        putRows(plan, answer.window(), 0, answer.rows());
-        putHeading(plan, answer.window(), answer.rows().count(), answer.sites(), answer.writtenOff());
-    }
-
-    /** @param offset how many rows come before these, a multiple of {@link #ROWS_IN_PART} */
-    void putRows(Plan plan, Span window, int offset, Rows rows) {
-        for (int first = 0; first < rows.count(); first += ROWS_IN_PART) {
-            putPart(
-                    plan.fingerprint(),
-                    window,
-                    1 + (offset + first) / ROWS_IN_PART,
-                    encode(rows.page(first, ROWS_IN_PART)));
+        for (int first = 0; first < answer.rows().count(); first += ROWS_IN_PART) {
+            putPart(plan.fingerprint(), answer.window(), 1 + first / ROWS_IN_PART, partFrom(answer.rows(), first));
+        }
+        byte[] heading = heading(answer.rows().count(), answer.sites(), answer.writtenOff());
+        if (answer.writtenOff().isEmpty()) {
+            putPart(plan.fingerprint(), answer.window(), 0, heading);
+        } else {
+            // After a crash it would wait for the other hub.
+            putLastingHeading(plan.fingerprint(), answer.window(), heading);
         }
     }
 
-    void putHeading(Plan plan, Span window, int rows, List<Coverage> sites, List<String> writtenOff) {
-        var heading = new ByteWriter().varint(rows);
-        heading.list(
-                sites, site -> heading.text(site.site()).varint(site.through()).varint(site.late()));
-        putPart(
-                plan.fingerprint(),
-                window,
-                0,
-                heading.list(writtenOff, heading::text).toArray());
-        // After a crash the ledger gives any other answer again at once, but this one would wait for the other hub.
-        if (!writtenOff.isEmpty()) {
-            store.sync();
-        }
+    static byte[] heading(int rows, List<Coverage> sites, List<String> writtenOff) {
+        var out = new ByteWriter().varint(rows);
+        out.list(sites, site -> out.text(site.site()).varint(site.through()).varint(site.late()));
+        return out.list(writtenOff, out::text).toArray();
+    }
+
+    static byte[] partFrom(Rows rows, int first) {
+        return encode(rows.page(first, ROWS_IN_PART));
     }
 
     /** Its rows are read when they are asked for. */

@@ -1,0 +1,263 @@
+package skycube.hub.answers;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.hub.MemoryStore;
+import skycube.hub.SteppedCrew;
+import skycube.hub.ledger.Board;
+import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.Witness;
+import skycube.sql.Plan;
+import skycube.sql.Row;
+import skycube.sql.Rows;
+import skycube.wire.Chain;
+import skycube.wire.Frame;
+import skycube.wire.Layout;
+import skycube.wire.Message.Progress;
+import skycube.wire.Report;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
+
+/** Final answers that are merged from a board and its tails, against a plain map of the records. */
+final class AssemblerTest {
+    private static final Plan PLAN = Plan.compile(
+            Schema.CDN, "SELECT domain, count(*), sum(bytes), min(bytes), max(bytes) FROM requests GROUP BY domain");
+    private static final Shape SHAPE = PLAN.view().shape();
+    private static final Span WINDOW = new Span(0, 60_000);
+    private static final long SEALED_AT = 7;
+    private static final Now NOW = new Now(0, 0);
+    private static final Chain OLD = new Chain(1, 0);
+    private static final Chain NEW = new Chain(2, 0);
+
+    private record Hit(String domain, long bytes) {}
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final MemoryStore store = new MemoryStore();
+    private final Finals finals = new Finals(store);
+    private final Topic topic = new Topic(PLAN, new Layout(Schema.CDN, List.of("east"), List.of()));
+    private final Question question = topic.questions().computeIfAbsent(WINDOW, window -> new Question(topic, window));
+    private final List<Question> finished = new ArrayList<>();
+    private SteppedCrew crew;
+    private Ledger ledger;
+    private Assembler assembler;
+
+    AssemblerTest() {
+        start();
+    }
+
+    /** A run's piece holds 512 groups, an answer's part 2,048 rows, and the merge takes 65,536 at a time. */
+    @ParameterizedTest(name = "{0} groups")
+    @ValueSource(ints = {2, 511, 512, 513, 1_024, 2_048, 2_049, 65_535, 65_536, 65_537, 131_072})
+    void theAnswerIsThatOfThePlainRecords(int groups) {
+        List<Hit> head = someOf(hits(groups), 0.1);
+        List<Hit> everyGroup = hits(groups);
+        List<Hit> some = someOf(hits(groups), 0.5);
+        List<Hit> exactSite = someOf(hits(groups), 0.3);
+        List<Hit> otherHead = hits(1);
+        List<Hit> otherTail = hits(groups);
+        send("fra", OLD, head, everyGroup, List.of(), some);
+        send("gru", OLD, exactSite);
+        send("syd", OLD, otherHead, otherTail);
+
+        assemble("fra", "gru", "syd");
+
+        assertThat(finished).containsExactly(question);
+        assertAnswerIsOf(List.of(head, everyGroup, some, exactSite, otherHead, otherTail));
+    }
+
+    @Test
+    void nothingIsFinalWhileATailIsUnfinished() {
+        report("fra", OLD, true, true, hits(10));
+        report("fra", OLD, false, true, hits(600));
+
+        assemble("fra");
+
+        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+    }
+
+    @Test
+    void aSiteThatStartsOverCountsNeitherItsOldSheetNorItsOldTailAgain() {
+        List<Hit> first = hits(100);
+        List<Hit> second = hits(900);
+        List<Hit> third = hits(600);
+        report("fra", OLD, true, true, first);
+        report("fra", OLD, false, true, second);
+        send("fra", NEW, third.subList(0, 50), first, third.subList(50, 600), second);
+
+        assemble("fra");
+
+        assertAnswerIsOf(List.of(first, second, third));
+    }
+
+    @Test
+    void aSiteThatIsLeftOutLeavesNoGroupBehind() {
+        List<Hit> head = hits(10);
+        List<Hit> tail = hits(600);
+        send("fra", OLD, head, tail);
+        send("syd", OLD, hits(700), hits(800));
+
+        assemble("fra");
+
+        assertAnswerIsOf(List.of(head, tail));
+    }
+
+    @Test
+    void aMergeThatAPowerLossCutShortIsDoneAgainFromTheDisk() {
+        List<Hit> head = hits(10);
+        List<Hit> tail = hits(70_000);
+        send("fra", OLD, head, tail);
+        consider("fra");
+        crew.step();
+        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+
+        store.losePower();
+        start();
+        assemble("fra");
+
+        assertAnswerIsOf(List.of(head, tail));
+    }
+
+    @Test
+    void anAnswerThatWasHandedOutOutlastsAPowerLoss() {
+        List<Hit> head = hits(10);
+        List<Hit> tail = hits(600);
+        send("fra", OLD, head, tail);
+        assemble("fra");
+
+        store.losePower();
+
+        assertAnswerIsOf(List.of(head, tail));
+    }
+
+    @Test
+    void aMergeThatAWriteOffOvertookDoesNotWriteOverTheAnswerWithoutThatSite() {
+        List<Hit> kept = hits(10);
+        send("fra", OLD, kept);
+        send("syd", OLD, hits(10), hits(600));
+        consider("fra", "syd");
+
+        assembler.abandon();
+        Evaluation.gather(question, Schema.CDN, ledger.board(question.board()), roll("fra"), true)
+                .conclude(finals);
+        crew.finish();
+
+        assertThat(finished).isEmpty();
+        assertAnswerIsOf(List.of(kept));
+    }
+
+    @Test
+    void aMergeStopsWhenItsQueryIsDeletedAndItsBoardIsThrownAway() {
+        send("fra", OLD, hits(10), hits(600));
+        consider("fra");
+
+        topic.questions().clear();
+        ledger.tidy(_ -> false, _ -> OptionalLong.empty(), 0, new Now(Ledger.LINGER_MILLIS, 0));
+        crew.finish();
+
+        assertThat(finished).isEmpty();
+        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+    }
+
+    /** Its boards are full from their first group on. */
+    private void start() {
+        crew = new SteppedCrew();
+        ledger = new Ledger(store, crew.crew(), 0, NOW);
+        assembler = new Assembler(ledger, crew.crew(), finals, finished::add);
+    }
+
+    /** One for each of the first so many names. Their order is not that of the names, and some begin with others. */
+    private List<Hit> hits(int groups) {
+        return IntStream.range(0, groups)
+                .mapToObj(group -> new Hit((group % 3 == 0 ? "é" : "d") + group, random.nextLong(1L << 40)))
+                .toList();
+    }
+
+    private List<Hit> someOf(List<Hit> hits, double share) {
+        return hits.stream()
+                .filter(hit -> hit == hits.getFirst() || random.nextDouble() < share)
+                .toList();
+    }
+
+    /** A sealed window in several reports, of which the first goes on the board. */
+    @SafeVarargs
+    private void send(String site, Chain chain, List<Hit>... reports) {
+        for (int report = 0; report < reports.length; report++) {
+            report(site, chain, report == 0, report < reports.length - 1, reports[report]);
+        }
+    }
+
+    private void report(String site, Chain chain, boolean fresh, boolean withholds, List<Hit> hits) {
+        Partial totals = Partial.empty(SHAPE);
+        for (Hit hit : hits) {
+            int row = totals.groups().row(new Key().text(hit.domain));
+            for (int measure = 0; measure < SHAPE.width(); measure++) {
+                totals.groups().merge(row, measure, SHAPE.folds().get(measure) == Fold.COUNT ? 1 : hit.bytes);
+            }
+        }
+        long[] caps = SHAPE.folds().stream()
+                .mapToLong(fold -> fold == Fold.MIN ? 0 : 1L << 50)
+                .toArray();
+        var status = new Status(
+                WINDOW, fresh, SEALED_AT, 0, withholds ? new Withheld(caps, caps, true, null) : null, List.of());
+        List<Block> blocks = hits.isEmpty() ? List.of() : List.of(new Block(List.of(WINDOW), totals));
+        var report = new Report(topic.view(), SHAPE, SEALED_AT, List.of(), false, blocks, List.of(status));
+        var progress = new Progress(SEALED_AT, WINDOW.end(), 0, 0, 0);
+        ledger.commit(List.of(new Ledger.Arrival(site, chain, 0, progress, 0, new Frame(List.of(report)))), _ -> true);
+    }
+
+    private Evaluation.Roll roll(String... sites) {
+        Board board = ledger.board(question.board());
+        List<Witness> witnesses = Stream.of(sites)
+                .map(site -> ledger.witness(new Place(site, "europe"), question.board(), board)
+                        .orElseThrow())
+                .toList();
+        return new Evaluation.Roll(witnesses, List.of(), List.of(), List.of());
+    }
+
+    private void consider(String... sites) {
+        assembler.consider(question, ledger.board(question.board()), roll(sites));
+    }
+
+    private void assemble(String... sites) {
+        consider(sites);
+        crew.finish();
+    }
+
+    private void assertAnswerIsOf(List<List<Hit>> hits) {
+        Map<String, LongSummaryStatistics> truth = hits.stream()
+                .flatMap(List::stream)
+                .collect(groupingBy(Hit::domain, TreeMap::new, summarizingLong(Hit::bytes)));
+        assertThat(finals.get(PLAN, WINDOW)).isPresent();
+        Rows rows = finals.get(PLAN, WINDOW).orElseThrow().rows();
+        assertThat(rows.count()).isEqualTo(truth.size());
+        Iterator<Row> found = rows.page(0, rows.count()).iterator();
+        truth.forEach((domain, bytes) -> assertThat(found.next().values())
+                .isEqualTo(Stream.of(domain, bytes.getCount(), bytes.getSum(), bytes.getMin(), bytes.getMax())
+                        .map(Row.Exact::new)
+                        .toList()));
+    }
+}
