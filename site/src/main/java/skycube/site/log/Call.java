@@ -22,7 +22,7 @@ enum Call {
     /** Nothing, for a {@link Status}. */
     STATUS(_ -> Duration.ofSeconds(1)),
     /** A command, for its outcome. */
-    FORWARD(Intake::patience),
+    FORWARD(Admission::patience),
     /** An offset, for a chunk of the checkpoint. */
     CHECKPOINT(_ -> Duration.ofSeconds(5)),
     /** A segment's name and an offset, for a chunk of it. */

@@ -64,7 +64,7 @@ public final class ReplicatedLog implements SiteLog {
     private final SegmentStore store;
     private final List<Peer> peers;
     private final Hint hint;
-    private final Intake intake;
+    private final Admission admission;
     private final Proposer proposer = new Proposer(this::proposeEntry);
     private final Sealer sealer;
     private final Replica replica;
@@ -86,7 +86,7 @@ public final class ReplicatedLog implements SiteLog {
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
         mender = new Mender(store, segments, () -> List.copyOf(reachablePeers()));
-        intake = new Intake(surroundings.maxWaitingBytes(), deadlines);
+        admission = new Admission(surroundings.maxWaitingBytes(), deadlines);
         sealer = new Sealer(config, proposer);
         replica = new Replica(config.schema(), (producer, batch) -> sealer.onBatch(producer, batch, siteNow()));
         hint = new Hint(surroundings.hints(), config.folder());
@@ -203,7 +203,7 @@ public final class ReplicatedLog implements SiteLog {
                 summary.position(),
                 summary.sealedBefore(),
                 store.bytes(),
-                intake.waitingBytes(),
+                admission.waitingBytes(),
                 reachablePeers().size(),
                 segments.suspectCount(),
                 mender.mended());
@@ -255,10 +255,10 @@ public final class ReplicatedLog implements SiteLog {
                         .map(Peer::name)
                         .findFirst();
         return full.isPresent()
-                ? Intake.refuse(
+                ? Admission.refuse(
                         Trouble.DISK_FULL,
                         "the disk of " + full.get() + " is full; make room, or shorten the retention")
-                : intake.admit(command, route);
+                : admission.admit(command, route);
     }
 
     private CompletableFuture<byte[]> route(byte[] command) {

@@ -9,7 +9,7 @@ import skycube.site.SiteLog.Trouble;
 import skycube.site.log.state.Outcomes;
 
 /** Bounds the memory of the batches that are on their way into the log, and the time that their senders wait. */
-final class Intake {
+final class Admission {
 
     /** Futures, a gRPC call and the like. */
     private static final int OVERHEAD_BYTES = 2_048;
@@ -21,7 +21,7 @@ final class Intake {
     private final Deadlines deadlines;
     private final AtomicLong bytes = new AtomicLong();
 
-    Intake(long maxBytes, Deadlines deadlines) {
+    Admission(long maxBytes, Deadlines deadlines) {
         this.deadlines = deadlines;
         this.maxBytes = maxBytes;
     }
