@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import skycube.cube.Disk;
 
 /**
@@ -93,8 +92,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     private static String label(String owner) {
-        var checksum = new CRC32C();
-        checksum.update(owner.getBytes(UTF_8));
-        return "skycube 1 %s %08x\n".formatted(owner, checksum.getValue());
+        byte[] bytes = owner.getBytes(UTF_8);
+        return "skycube 1 %s %08x\n".formatted(owner, Disk.checksum(bytes, 0, bytes.length));
     }
 }

@@ -5,7 +5,6 @@ import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 import skycube.cube.PackedColumns.Packed;
 
 /**
@@ -162,9 +161,7 @@ public final class BatchCodec {
     }
 
     private static int checksum(byte[] bytes) {
-        var crc = new CRC32C();
-        crc.update(bytes, 0, bytes.length - Integer.BYTES);
-        return (int) crc.getValue();
+        return Disk.checksum(bytes, 0, bytes.length - Integer.BYTES);
     }
 
     private static long within(long value, long least, long most) {

@@ -22,7 +22,7 @@ record QueryHandlers(Desk desk, Schema schema) {
     private static final long MAX_WINDOW_MILLIS = Times.duration("24h");
     private static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since"};
     private static final long MAX_SLIDES = 60;
-    private static final String UNCONFIRMED =
+    static final String UNCONFIRMED =
             "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
 
     void put(Call call) throws IOException {

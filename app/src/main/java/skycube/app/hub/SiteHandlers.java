@@ -51,8 +51,7 @@ record SiteHandlers(Desk desk, Node node) {
         Setting body = call.json("from");
         long from = Problem.ifInvalid(() -> body.get("from").as(Times::instant));
         if (!desk.<Boolean>await((hub, now) -> hub.writeOff(site, from, now))) {
-            throw new Problem(
-                    503, "no second machine has confirmed it yet. It may still take effect, and asking again is safe");
+            throw new Problem(503, QueryHandlers.UNCONFIRMED);
         }
         call.reply(200, Json.object().put("site", site).put("from", from));
     }

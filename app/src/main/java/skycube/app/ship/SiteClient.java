@@ -1,25 +1,18 @@
 package skycube.app.ship;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Failure;
+import skycube.app.security.Tls;
 
 /** Posts batches to one node of a site over HTTP. */
 record SiteClient(HttpClient http, URI url, String token) implements Courier.Destination {
@@ -29,7 +22,7 @@ record SiteClient(HttpClient http, URI url, String token) implements Courier.Des
     static List<Courier.Destination> connect(List<URI> nodes, String token, @Nullable Path authority) {
         var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
         if (authority != null) {
-            http.sslContext(trusting(authority));
+            http.sslContext(Tls.forClients(authority));
         }
         HttpClient shared = http.build();
         return nodes.stream()
@@ -65,21 +58,5 @@ record SiteClient(HttpClient http, URI url, String token) implements Courier.Des
             throw new Failure("--to: expected a URL such as https://fra-1.example:7010, found " + node);
         }
         return node.resolve("/v1/records");
-    }
-
-    private static SSLContext trusting(Path authority) {
-        try (InputStream pem = Files.newInputStream(authority)) {
-            var store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null, null);
-            store.setCertificateEntry(
-                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(store);
-            var context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            return context;
-        } catch (IOException | GeneralSecurityException e) {
-            throw new Failure("--ca: cannot read a certificate from " + authority + ": " + e);
-        }
     }
 }

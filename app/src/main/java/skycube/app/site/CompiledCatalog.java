@@ -44,11 +44,7 @@ final class CompiledCatalog implements CatalogKeeper {
 
     @Override
     public void remember(List<Definition> definitions) {
-        List<Definition> news =
-                definitions.stream().filter(each -> !log.catalog().has(each)).toList();
-        if (!news.isEmpty()) {
-            log.remember(news);
-        }
+        log.remember(definitions);
     }
 
     Optional<Demand> demandOf(Definition definition) {

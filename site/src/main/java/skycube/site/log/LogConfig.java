@@ -38,8 +38,6 @@ public record LogConfig(
         SiteLog.Listener listener,
         PaneSource panes,
         Consumer<Throwable> onFatal) {
-    public static final Duration DEFAULT_LATENESS = Duration.ofSeconds(2);
-
     /** A node, and the address of its log port. */
     public record Member(String name, String host, int port) {}
 

@@ -54,7 +54,7 @@ final class NodeMain implements SiteLog.Listener {
                 Files.exists(site.resolve("narrow" + number)) ? NARROW : Schema.CDN,
                 tls.keys(),
                 tls.trust(),
-                LogConfig.DEFAULT_LATENESS,
+                Duration.ofSeconds(2),
                 Duration.ofSeconds(Long.getLong("retention", 86_400)),
                 () -> neededFrom,
                 this,
