@@ -63,6 +63,9 @@ can move under it, and the pin lasts until the page is written. `RowText` keeps 
 what it has shown and what it holds back, and `Showcase` and each `Mailbox` keep the same object as the former. So those
 cost two revisions for each open window of each plan, whatever the number of readers. They are in no budget.
 
+Four heap histograms of a hub in `deluge` bear that out. It had 16 to 30 open questions and 17 to 37 evaluations alive, pinned
+ones included, while 48 to 92 revisions were on disk. At most 196 of its 512 MB were live.
+
 ## What is weak
 
 - The first reader of a moved revision takes all of it into memory for the sort, outside the budget, and large keys
