@@ -15,12 +15,15 @@ import skycube.cube.Now;
 
 /** Lends the hub's one thread more hands. Results come back to that thread, in an order that timing does not change. */
 public final class Crew {
-    private static final int MOST_HELPERS = 7;
+    /** The caller does all the work. */
+    public static final Crew NONE = new Crew(Runnable::run);
+
+    private static final int MOST_HELPERS = 15;
 
     private final Executor workers;
     private final Queue<Consumer<Now>> finished = new ConcurrentLinkedQueue<>();
 
-    Crew(Executor workers) {
+    public Crew(Executor workers) {
         this.workers = workers;
     }
 
@@ -43,6 +46,13 @@ public final class Crew {
         }
         hand.run();
         return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    public <T> void forEach(List<T> items, Consumer<T> work) {
+        map(items, item -> {
+            work.accept(item);
+            return item;
+        });
     }
 
     /** Does the work in the background. Its result, or its failure, comes up in a later {@link #collect}. */

@@ -188,6 +188,10 @@ public final class Hub implements Endpoint {
     @Override
     public void poll(Now time) {
         now = time;
+        if (links.acknowledge(now)) {
+            // What a turn sends leaves when it ends, so any more work would make the waits that they report untrue.
+            return;
+        }
         registrar.learn(links.arrivedDefinitions());
         links.receive(answers::takesTails, now).forEach(answers::onNews);
         links.reply(now);
@@ -195,11 +199,15 @@ public final class Hub implements Endpoint {
         if (waitingFor.isEmpty()) {
             crew.collect(now);
             answers.poll(ClusterTime.of(links.lines(), now), now);
-            crew.collect(now);
             links.reply(now);
         }
         links.poll(registry.catalog(), answers.neededFrom(), now);
         registrar.poll(now);
+    }
+
+    @Override
+    public boolean hasWork() {
+        return links.owesAcknowledgements() || links.hasFrames();
     }
 
     /** While {@code waitingFor} is present, no other question may be put. */

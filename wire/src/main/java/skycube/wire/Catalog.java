@@ -24,6 +24,11 @@ public final class Catalog {
 
     private final long digest;
 
+    /** A hub asks the same for each of its sites. */
+    private volatile @Nullable Excess lastExcess;
+
+    private record Excess(long overDigest, List<Definition> definitions) {}
+
     private Catalog(SortedMap<Long, Definition> byId) {
         List<Definition> lookBacks = byId.values().stream()
                 .filter(Definition::isLookBack)
@@ -59,6 +64,18 @@ public final class Catalog {
         return known == null
                 ? horizon != null && definition.isLookBack() && BY_AGE.compare(definition, horizon) < 0
                 : known.deleted() || !definition.deleted();
+    }
+
+    /** What that catalog lacks of this one. */
+    public List<Definition> beyond(Catalog other) {
+        Excess excess = lastExcess;
+        if (excess == null || excess.overDigest != other.digest) {
+            excess = new Excess(
+                    other.digest,
+                    byId.values().stream().filter(one -> !other.has(one)).toList());
+            lastExcess = excess;
+        }
+        return excess.definitions;
     }
 
     /** This very catalog, if none of them is news. */

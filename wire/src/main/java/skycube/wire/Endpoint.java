@@ -15,4 +15,9 @@ public interface Endpoint {
 
     /** Does what is due. Call it after each round of other calls, and at least every 50 ms. */
     void poll(Now now);
+
+    /** Whether the next poll should come at once. */
+    default boolean hasWork() {
+        return false;
+    }
 }

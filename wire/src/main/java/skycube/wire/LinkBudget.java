@@ -107,7 +107,7 @@ public final class LinkBudget implements LinkControl {
             onDelivered(flight, now);
         } else {
             inFlight -= flight.bytes();
-            // Or a rate that has once fallen would stay down for as long as the far end is busy.
+            // Or a rate that has once fallen would stay down for as long as this end is busy.
             rate = Math.clamp(sampleOf(flight, now), rate, 2 * rate);
         }
     }

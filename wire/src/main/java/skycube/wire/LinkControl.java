@@ -8,7 +8,12 @@ import skycube.cube.Now;
  */
 public interface LinkControl {
     /** One message on its way. */
-    record Flight(long bytes, long bytesAhead, long sentAt) {}
+    record Flight(long bytes, long bytesAhead, long sentAt) {
+        /** As if it had left that much later, because it spent that time waiting at one end. */
+        public Flight without(long waitedMillis) {
+            return new Flight(bytes, bytesAhead, sentAt + Math.max(0, waitedMillis));
+        }
+    }
 
     /** What messages should be sized to. */
     long bytesPerSecond();
@@ -25,7 +30,7 @@ public interface LinkControl {
 
     void onDelivered(Flight flight, Now now);
 
-    /** As {@link #onDelivered}, but one end kept it waiting, so the link is at least as fast as it seems. */
+    /** As {@link #onDelivered}, but the news may have lain unread, so the link is at least as fast as it seems. */
     default void onDeliveredLate(Flight flight, Now now) {
         onDelivered(flight, now);
     }

@@ -58,11 +58,11 @@ public sealed interface Message {
      * The hub has all frames before {@code next} on its disk.
      *
      * @param gap whether it has since been sent a later one, so that some were lost on the way
-     * @param busy whether the frame had to wait at the hub, so that its delay says little about the link
+     * @param waitedMillis how long ago the last of them reached the hub, which is no delay of the link's
      */
-    record Ack(Chain chain, long next, boolean gap, boolean busy) implements ToSite {
+    record Ack(Chain chain, long next, boolean gap, long waitedMillis) implements ToSite {
         public Ack(Chain chain, long next, boolean gap) {
-            this(chain, next, gap, false);
+            this(chain, next, gap, 0);
         }
     }
 
@@ -112,8 +112,8 @@ public sealed interface Message {
     /** Between hubs: a message of a site, or one for it. */
     record Relayed(String site, Message message) implements Message {}
 
-    /** Between hubs: how many bytes of this session have been dealt with. */
-    record Taken(long bytes) implements Message {}
+    /** Between hubs: how many bytes of this session have been dealt with, and how long ago the last of them came. */
+    record Taken(long bytes, long waitedMillis) implements Message {}
 
     /** Between hubs: asks for one part of a final answer. */
     record FinalWanted(long plan, Span window, int part) implements Message {}

@@ -31,7 +31,7 @@ import skycube.wire.Message.Taken;
  * {@link Hello} carries the protocol's version. Lists of definitions and orders are compressed.
  */
 public final class Messages {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     private Messages() {}
 
@@ -55,8 +55,8 @@ public final class Messages {
             case Stored(long messages) -> out.oneByte(3).varint(messages);
             case Facts facts -> write(facts, begin(4, facts.chain(), out));
             case Gone(long view, Span window) -> write(view, window, out.oneByte(5));
-            case Ack(Chain chain, long next, boolean gap, boolean busy) ->
-                begin(6, chain, out).varint(next).flag(gap).flag(busy);
+            case Ack(Chain chain, long next, boolean gap, long waited) ->
+                begin(6, chain, out).varint(next).flag(gap).varint(waited);
             case Lost(Chain chain) -> begin(7, chain, out);
             case Orders orders -> pack(begin(8, orders.chain(), out), body -> OrderFormat.write(orders, body));
             case Outlook(boolean relays, long neededFrom, long pace, var full) ->
@@ -67,7 +67,7 @@ public final class Messages {
                         .list(full, one -> write(one.view(), one.window(), out));
             case Relayed(String site, Message inner) ->
                 write(inner, out.oneByte(10).text(site));
-            case Taken(long bytes) -> out.oneByte(11).varint(bytes);
+            case Taken(long bytes, long waited) -> out.oneByte(11).varint(bytes).varint(waited);
             case FinalWanted(long plan, Span window, int part) ->
                 write(plan, window, out.oneByte(12)).varint(part);
             case FinalPart(long plan, Span window, int part, byte[] bytes) ->
@@ -86,13 +86,13 @@ public final class Messages {
             case 3 -> new Stored(in.varint());
             case 4 -> readFacts(in);
             case 5 -> new Gone(in.fixed(), Plain.readSpan(in));
-            case 6 -> new Ack(Chain.read(in), in.varint(), in.flag(), in.flag());
+            case 6 -> new Ack(Chain.read(in), in.varint(), in.flag(), in.varint());
             case 7 -> new Lost(Chain.read(in));
             case 8 -> OrderFormat.read(Chain.read(in), unpack(in));
             case 9 ->
                 new Outlook(
                         in.flag(), in.signed(), in.varint(), in.list(() -> new Full(in.fixed(), Plain.readSpan(in))));
-            case 11 -> new Taken(in.varint());
+            case 11 -> new Taken(in.varint(), in.varint());
             case 12 -> new FinalWanted(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE));
             case 13 -> new FinalPart(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE), in.bytes());
             case 14 -> readSheetWanted(in);

@@ -24,8 +24,8 @@ public final class Session {
     private final Deque<Catalog> unconfirmed = new ArrayDeque<>();
 
     private @Nullable Hello greeting;
-    /** What the peer has or is being sent, and what it surely has on disk. */
-    private Catalog theirs = Catalog.EMPTY;
+    /** The peer has on disk what it sent, and what it has confirmed. What was offered may be on its way. */
+    private Catalog heard = Catalog.EMPTY;
 
     private Catalog confirmed = Catalog.EMPTY;
     private @Nullable Catalog offered;
@@ -63,7 +63,7 @@ public final class Session {
     }
 
     public boolean peerHasStored(Definition definition) {
-        return confirmed.has(definition);
+        return confirmed.has(definition) || heard.has(definition);
     }
 
     /** What has arrived and is not yet known to be on this end's disk. */
@@ -87,14 +87,13 @@ public final class Session {
             case Hello hello -> onHello(hello);
             case Pulse() -> {}
             case Definitions(var definitions) -> {
-                theirs = theirs.with(definitions);
-                confirmed = confirmed.with(definitions);
+                heard = heard.with(definitions);
                 unstored.add(definitions);
                 hasTheirCatalog = true;
             }
             case Stored(long messages) -> {
                 for (; confirmedMessages < messages && !unconfirmed.isEmpty(); confirmedMessages++) {
-                    confirmed = confirmed.with(unconfirmed.remove().all());
+                    confirmed = unconfirmed.remove();
                 }
             }
             default -> {
@@ -120,13 +119,13 @@ public final class Session {
         if (greeting == null || durable == offered) {
             return;
         }
-        List<Definition> news =
-                durable.all().stream().filter(one -> !theirs.has(one)).toList();
+        List<Definition> news = durable.beyond(offered == null ? Catalog.EMPTY : offered).stream()
+                .filter(one -> !heard.has(one))
+                .toList();
         // A peer whose catalog differed waits for one message, even an empty one, to know that it has ours.
         if (!news.isEmpty() || offered == null) {
             send(new Definitions(news), now);
-            unconfirmed.add(Catalog.EMPTY.with(news));
-            theirs = theirs.with(news);
+            unconfirmed.add(durable);
         }
         offered = durable;
     }
@@ -140,7 +139,7 @@ public final class Session {
     private void onHello(Hello hello) {
         greeting = hello;
         if (hello.catalogDigest() == greetedWith.digest()) {
-            theirs = greetedWith;
+
             confirmed = greetedWith;
             offered = greetedWith;
             hasTheirCatalog = true;

@@ -63,7 +63,7 @@ record HubProcess(HttpServer http) {
     private static Hub.Parts parts(Node node, LinkLoop loop, Store store) {
         var runtime = Runtime.getRuntime();
         var workers = Executors.newFixedThreadPool(
-                Math.clamp(runtime.availableProcessors() / 2, 2, 16),
+                Math.clamp(runtime.availableProcessors() - 1, 2, 15),
                 Thread.ofPlatform().name("answers-", 0).daemon().factory());
         return new Hub.Parts(
                 node.topology().layout(),

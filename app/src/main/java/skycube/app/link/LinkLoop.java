@@ -93,7 +93,7 @@ public final class LinkLoop implements AutoCloseable {
     }
 
     private void turn(Endpoint endpoint) throws InterruptedException {
-        Event event = events.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
+        Event event = events.poll(endpoint.hasWork() ? 0 : POLL_MILLIS, TimeUnit.MILLISECONDS);
         Now began = Clock.now();
         Now now = began;
         while (event != null) {

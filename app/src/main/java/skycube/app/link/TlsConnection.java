@@ -23,7 +23,7 @@ import skycube.wire.Connection;
 final class TlsConnection implements Connection {
     static final int MAX_MESSAGE_BYTES = 32 << 20;
     /** The reader stops, and so TCP stops the peer, while this much waits for the loop. */
-    private static final int MAX_WAITING_BYTES = 1 << 20;
+    private static final int MAX_WAITING_BYTES = 4 << 20;
     /** What a waiting message is charged beyond its length, so that empty ones are bounded too. */
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
     /** The protocol leaves far less unacknowledged. A peer that makes it queue more is dropped. */

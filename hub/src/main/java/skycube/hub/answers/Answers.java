@@ -111,6 +111,7 @@ public final class Answers implements Links.Listener {
         time = clusterTime;
         sheets.poll(this::onNews, now);
         copier.poll(now);
+        evaluator.act(now);
         if (now.since(sweptAt) >= SWEEP_MILLIS) {
             sweptAt = now.elapsed();
             sweep(now);

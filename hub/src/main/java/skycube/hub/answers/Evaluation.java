@@ -119,6 +119,14 @@ final class Evaluation {
         return question;
     }
 
+    Roll roll() {
+        return roll;
+    }
+
+    boolean mayBeFinal() {
+        return mayBeFinal;
+    }
+
     long workMillis() {
         return cells / CELLS_PER_MILLISECOND;
     }

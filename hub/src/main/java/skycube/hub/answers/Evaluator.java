@@ -16,11 +16,14 @@ import skycube.hub.Answer;
 import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.asks.Focus.Blur;
+import skycube.hub.asks.Steering;
 import skycube.hub.ledger.Board;
 import skycube.hub.ledger.Ledger;
 import skycube.hub.ledger.Witness;
 import skycube.hub.links.Links;
+import skycube.hub.links.SiteLine;
 import skycube.wire.Layout;
+import skycube.wire.Message.Ask;
 
 /** Has the crew evaluate questions, and acts on each result: shows it, steers the sites by it, or makes it final. */
 final class Evaluator {
@@ -35,12 +38,18 @@ final class Evaluator {
     private static final long OLD_WORK_MILLIS = 100;
     private static final long CHEAP_MILLIS = 3;
 
+    private record Concluded(Evaluation evaluation, Evaluation.Conclusion conclusion) {}
+
+    /** Both by site. */
+    private record Advice(Concluded on, Map<String, Steering.Wish> wishes, Map<String, Ask> asks) {}
+
     private final Layout layout;
     private final Ledger ledger;
     private final Links links;
     private final Crew crew;
     private final Finals finals;
     private final Assembler assembler;
+    private final List<Concluded> concluded = new ArrayList<>();
     private Map<String, WriteOff> writeOffs = Map.of();
     private int evaluating;
     private long beganAt = Now.LONG_AGO;
@@ -98,19 +107,43 @@ final class Evaluator {
     private void begin(List<Question> questions, Now now) {
         var gatherings = new ArrayList<Supplier<Evaluation>>();
         for (Question question : questions) {
-            Board found = ledger.board(question.board());
-            Board board = found != null && found.shape().equals(question.topic().shape()) ? found : null;
-            Evaluation.Roll roll = callRoll(question, board, now);
-            boolean mayBeFinal = mayBeFinal(question, roll);
-            if (mayBeFinal && board != null) {
-                assembler.consider(question, board, roll);
-            }
+            Board board = boardOf(question);
             question.onEvaluating();
-            gatherings.add(() -> Evaluation.gather(question, layout.schema(), board, roll, mayBeFinal));
+            gatherings.add(() -> {
+                Evaluation.Roll roll = callRoll(question, board, now);
+                return Evaluation.gather(question, layout.schema(), board, roll, mayBeFinal(question, roll));
+            });
         }
         for (Evaluation evaluation : crew.map(gatherings, Supplier::get)) {
+            if (evaluation.mayBeFinal() && boardOf(evaluation.question()) instanceof Board board) {
+                assembler.consider(evaluation.question(), board, evaluation.roll());
+            }
             evaluating++;
-            crew.later(() -> evaluation.conclude(finals), (conclusion, later) -> act(evaluation, conclusion, later));
+            crew.later(() -> new Concluded(evaluation, evaluation.conclude(finals)), (one, _) -> concluded.add(one));
+        }
+    }
+
+    private @Nullable Board boardOf(Question question) {
+        Board board = ledger.board(question.board());
+        return board != null && board.shape().equals(question.topic().shape()) ? board : null;
+    }
+
+    /** Acts on the results that the crew has handed back. */
+    void act(Now now) {
+        var open = new ArrayList<Concluded>();
+        for (Concluded one : concluded) {
+            if (one.conclusion.shown().answer().isFinal()) {
+                finish(one.evaluation.question());
+            } else if (one.evaluation.question().isOpen()) {
+                open.add(one);
+            }
+        }
+        evaluating -= concluded.size();
+        concluded.clear();
+        if (!open.isEmpty()) {
+            List<Advice> advice = crew.map(open, one -> advise(one, now));
+            crew.forEach(links.lines().stream().filter(SiteLine::leads).toList(), line -> steer(line, advice, now));
+            advice.forEach(one -> show(one, now));
         }
     }
 
@@ -154,22 +187,26 @@ final class Evaluator {
         return roll;
     }
 
-    private void act(Evaluation evaluation, Evaluation.Conclusion conclusion, Now now) {
-        evaluating--;
-        Question question = evaluation.question();
-        if (!question.isOpen()) {
-            return;
-        }
-        if (conclusion.shown().answer().isFinal()) {
-            finish(question);
-            return;
-        }
-        evaluation.wishes(conclusion).forEach((site, wish) -> {
-            if (links.line(site).leads()) {
-                links.line(site).orders().steer(wish, now);
+    private Advice advise(Concluded one, Now now) {
+        return new Advice(
+                one,
+                one.evaluation.wishes(one.conclusion),
+                one.evaluation.asks(one.conclusion, one.evaluation.question().isSharpened(now)));
+    }
+
+    private static void steer(SiteLine line, List<Advice> advice, Now now) {
+        for (Advice one : advice) {
+            if (one.wishes.get(line.site().name()) instanceof Steering.Wish wish) {
+                line.orders().steer(wish, now);
             }
-        });
-        question.want(evaluation.asks(conclusion, question.isSharpened(now)), now);
+        }
+    }
+
+    private void show(Advice advice, Now now) {
+        Evaluation evaluation = advice.on.evaluation;
+        Evaluation.Conclusion conclusion = advice.on.conclusion;
+        Question question = evaluation.question();
+        question.want(advice.asks, now);
         boolean wasExact =
                 question.latest().filter(shown -> shown.answer().exact()).isPresent();
         Blur blur = conclusion.focus().blur();

@@ -60,6 +60,10 @@ public final class OrderBook {
         }
     }
 
+    public boolean hasNews() {
+        return !touched.isEmpty() || !asks.isEmpty();
+    }
+
     public Optional<Orders> take(Chain chain, long seen, Now now) {
         List<Steer> steers =
                 touched.stream().flatMap(orders -> orders.news(now).stream()).toList();

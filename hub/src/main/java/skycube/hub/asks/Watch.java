@@ -19,7 +19,7 @@ public final class Watch {
         return names;
     }
 
-    List<Name> beyond(List<Name> earlier) {
+    synchronized List<Name> beyond(List<Name> earlier) {
         return newsSince.computeIfAbsent(earlier, _ -> {
             var known = new HashSet<>(earlier);
             return names.stream().filter(name -> !known.contains(name)).toList();

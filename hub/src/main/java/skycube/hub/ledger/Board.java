@@ -1,7 +1,10 @@
 package skycube.hub.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,11 +16,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.cube.Cells;
-import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
+import skycube.hub.Crew;
 import skycube.hub.Store;
 import skycube.wire.Chain;
 import skycube.wire.Plain;
@@ -42,6 +44,9 @@ import skycube.wire.Report.Withheld;
  */
 public final class Board {
     static final char TABLE = 'b';
+
+    /** Too few to be worth handing to other threads. */
+    private static final long FEW_CELLS = 20_000;
 
     private final BoardId id;
     private final Shape shape;
@@ -119,23 +124,27 @@ public final class Board {
      *
      * @param overflows whether what sites have left of a sealed window is to go into tails
      */
-    List<Store.Change> apply(List<Update> updates, boolean overflows) {
+    List<Store.Change> apply(List<Update> updates, boolean overflows, Crew crew) {
         var changes = new ArrayList<Store.Change>();
         var runs = new ArrayList<Store.Change>();
-        for (Update update : updates) {
-            Sheet sheet = sheets.get(update.site());
-            Status status = update.status();
-            if (status != null && status.fresh()) {
-                changes.add(record(update));
-            } else if (sheet != null && sheet.follows(update.chain())) {
-                // Without the window's beginning in this chain, its increments would mean nothing.
-                boolean isTail = sheet.tail().exists() || (overflows && sheet.isComplete() && sheet.caps() != null);
-                changes.add(isTail ? extend(sheet.tail(), update, runs) : record(update));
+        for (List<Update> wave : inWaves(updates)) {
+            var recorded = new ArrayList<Update>();
+            for (Update update : wave) {
+                Sheet sheet = sheets.get(update.site());
+                if (update.status() instanceof Status status && status.fresh()) {
+                    recorded.add(update);
+                } else if (sheet == null || !sheet.follows(update.chain())) {
+                    // Without the window's beginning in this chain, its increments would mean nothing.
+                    continue;
+                } else if (sheet.tail().exists() || (overflows && sheet.isComplete() && sheet.caps() != null)) {
+                    changes.add(extend(sheet.tail(), update, runs));
+                } else {
+                    recorded.add(update);
+                }
             }
+            changes.addAll(record(recorded, crew));
         }
-        long wholeBytes = keys.memoryBytes() / 2
-                + 8 * sheets.values().stream().mapToLong(Sheet::cells).sum();
-        boolean isLong = entryBytes > 3 * wholeBytes + 100_000L * sheets.size();
+        boolean isLong = entryBytes > 2 * memoryBytes() + 100_000L * sheets.size();
         return Stream.concat((isLong ? rewrite() : changes).stream(), runs.stream())
                 .toList();
     }
@@ -179,6 +188,20 @@ public final class Board {
         return Optional.of(entry(site, knownKeys, bytes));
     }
 
+    /** Each site's first update, then each one's second, and so on. */
+    private static List<List<Update>> inWaves(List<Update> updates) {
+        var waves = new ArrayList<List<Update>>();
+        var counts = new HashMap<String, Integer>();
+        for (Update update : updates) {
+            int wave = counts.merge(update.site(), 1, Integer::sum) - 1;
+            if (wave == waves.size()) {
+                waves.add(new ArrayList<>());
+            }
+            waves.get(wave).add(update);
+        }
+        return waves;
+    }
+
     private Store.Put extend(Tail tail, Update update, List<Store.Change> runs) {
         runs.addAll(Run.write(Run.key(id, update.site(), tail.endRun()), shape, update.blocks()));
         var body = new ByteWriter().oneByte(2);
@@ -188,28 +211,43 @@ public final class Board {
         return entry(update.site(), keys.size(), body.toArray());
     }
 
-    private Store.Put record(Update update) {
-        int knownKeys = keys.size();
+    /** Sheets share only the keys, so all but adding new ones is done side by side. */
+    private List<Store.Put> record(List<Update> wave, Crew crew) {
+        Crew hands = wave.stream().mapToLong(Update::cells).sum() > FEW_CELLS ? crew : Crew.NONE;
+        List<Posting> postings = hands.map(wave, update -> new Posting(update, shape, keys));
+        int firstNewKey = keys.size();
+        postings.forEach(posting -> posting.addNewGroups(keys));
+        List<Sheet> posted = wave.stream().map(update -> takeOut(update.site())).toList();
+        List<byte[]> bodies = hands.map(postings, this::post);
+        var puts = new ArrayList<Store.Put>();
+        for (int i = 0; i < wave.size(); i++) {
+            putBack(wave.get(i).site(), posted.get(i));
+            puts.add(entry(wave.get(i).site(), i == 0 ? firstNewKey : keys.size(), bodies.get(i)));
+        }
+        return puts;
+    }
+
+    private byte[] post(Posting posting) {
+        Update update = posting.update();
+        Sheet sheet = requireNonNull(sheets.get(update.site()));
         var body = new ByteWriter().oneByte(0);
         update.chain().write(body);
-        body.varint(update.frame()).flag(voidsCaps(update)).flag(update.status() != null);
+        body.varint(update.frame()).flag(voidsCaps(update, sheet)).flag(update.status() != null);
         if (update.status() != null) {
             Plain.write(update.status(), body);
         }
-        body.list(update.blocks(), block -> write(block, body));
+        posting.writeBlocks(body);
         byte[] bytes = body.toArray();
-        replayBody(update.site(), new ByteReader(bytes));
-        return entry(update.site(), knownKeys, bytes);
+        replayOn(sheet, new ByteReader(bytes));
+        return bytes;
     }
 
     /**
      * A report about the very same records voids nothing, wherever in the log it is. Going by the position alone, two
      * hubs with the same frames would differ if only one had heard that nothing was new, or had learned from a copy.
      */
-    private boolean voidsCaps(Update update) {
-        Sheet sheet = sheets.get(update.site());
-        boolean isRepeat = sheet != null
-                && update.status() instanceof Status status
+    private static boolean voidsCaps(Update update, Sheet sheet) {
+        boolean isRepeat = update.status() instanceof Status status
                 && recordsIn(update.blocks(), status)
                         == (status.fresh() ? sheet.total(0) : withheldRecords(sheet.withheld()));
         return update.advances() && !isRepeat;
@@ -251,26 +289,6 @@ public final class Board {
         return new Store.Put(id.key(TABLE).fixed(entries++).toArray(), out.toArray());
     }
 
-    private void write(Partial block, ByteWriter out) {
-        Cells groups = block.groups();
-        out.varint(groups.size());
-        for (int row = 0; row < groups.size(); row++) {
-            out.varint(keys.add(groups.keys(), row));
-            for (int measure = 0; measure < groups.width(); measure++) {
-                out.varint(groups.get(row, measure));
-            }
-        }
-        for (Cells histogram : block.histograms()) {
-            out.varint(histogram.size());
-            for (int row = 0; row < histogram.size(); row++) {
-                byte[] key = histogram.keys().get(row);
-                int end = Key.skip(shape.keys(), key);
-                out.varint(Sheet.cellOf(keys.add(key, 0, end), (int) Key.integerAt(key, end)))
-                        .varint(histogram.get(row, 0));
-            }
-        }
-    }
-
     private void replay(ByteReader in) {
         String site = in.text();
         for (int left = in.count(); left > 0; left--) {
@@ -280,14 +298,27 @@ public final class Board {
     }
 
     private void replayBody(String site, ByteReader in) {
-        sheetBytes -= sheets.get(site) instanceof Sheet old ? old.memoryBytes() : 0;
-        Sheet sheet = sheets.computeIfAbsent(site, _ -> new Sheet(shape, id.window()));
+        Sheet sheet = takeOut(site);
+        replayOn(sheet, in);
+        putBack(site, sheet);
+    }
+
+    private void replayOn(Sheet sheet, ByteReader in) {
         switch (in.oneByte()) {
             case 1 -> sheet.read(in);
             case 2 -> sheet.readTail(in);
             case 3 -> replayLesson(sheet, in);
             default -> replayUpdate(sheet, in);
         }
+    }
+
+    /** A sheet that is about to change leaves the board's accounts, until it is {@linkplain #putBack put back}. */
+    private Sheet takeOut(String site) {
+        sheetBytes -= sheets.get(site) instanceof Sheet old ? old.memoryBytes() : 0;
+        return sheets.computeIfAbsent(site, _ -> new Sheet(shape, id.window()));
+    }
+
+    private void putBack(String site, Sheet sheet) {
         sheetBytes += sheet.memoryBytes();
         if (sheet.withheld() instanceof Withheld withheld
                 && withheld.pressed()

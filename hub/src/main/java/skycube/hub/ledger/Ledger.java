@@ -160,7 +160,7 @@ public final class Ledger {
                 .collect(Collectors.toSet());
         crew.map(
                         List.copyOf(updates.entrySet()),
-                        entry -> entry.getKey().apply(entry.getValue(), overflowing.contains(entry.getKey())))
+                        entry -> entry.getKey().apply(entry.getValue(), overflowing.contains(entry.getKey()), crew))
                 .forEach(changes::addAll);
         updates.keySet().stream().filter(board -> board.outgrows(boardKeys)).forEach(board -> full.add(board.id()));
         store.write(changes);

@@ -17,4 +17,8 @@ record Update(
         long frame,
         boolean advances,
         @Nullable Status status,
-        List<Partial> blocks) {}
+        List<Partial> blocks) {
+    long cells() {
+        return blocks.stream().mapToLong(Partial::size).sum();
+    }
+}

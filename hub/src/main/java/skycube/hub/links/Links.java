@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,15 +53,7 @@ public final class Links {
     private static final long SENDER_SILENCE_MILLIS = 7_500;
 
     /** So that a burst of frames does not keep the hub from its readers. */
-    private static final int FRAMES_AT_ONCE = 16;
-
-    /** With more sites' frames than this at once, those that come in the next while wait for them and their answers. */
-    private static final int CROWD = 4;
-
-    private static final long CROWD_MILLIS = 2_500;
-
-    /** The backlogs of a crowd come one by one, and show only in how long the hub takes over a turn. */
-    private static final long LONG_TURN_MILLIS = 200;
+    private static final int FRAMES_AT_ONCE = 48;
 
     /** What the rest of the hub hears from the links. */
     public interface Listener {
@@ -97,8 +90,7 @@ public final class Links {
     private final Map<Connection, Caller> callers = new LinkedHashMap<>();
 
     private final Deque<SiteLine> withFrames = new ArrayDeque<>();
-    private long crowdedAt = Now.LONG_AGO;
-    private long turnAt;
+    private boolean owesAcknowledgements;
 
     public Links(Hub.Parts parts, Ledger ledger, Crew crew, Now now) {
         this.parts = parts;
@@ -150,10 +142,10 @@ public final class Links {
             } else if (session.handle(message)) {
                 peer.refresh();
             } else if (isPeer) {
-                onPeerMessage(message, listener, now);
+                onPeerMessage(message, from.heardAt(), listener, now);
             } else if (message instanceof Facts facts) {
                 requireNonNull(callers.get(from)).sentFactsAt = now.elapsed();
-                onFacts(line(from.peer()), facts, false, now);
+                onFacts(line(from.peer()), facts, false, from.heardAt(), now);
             } else if (message instanceof Message.Gone(long view, Span window)) {
                 listener.onGone(from.peer(), new BoardId(view, window));
             } else {
@@ -172,21 +164,34 @@ public final class Links {
         peer.onClose(connection, now);
     }
 
-    /** Applies some of the frames that have come, one from each site in turn, and acknowledges them. */
+    /** Applies some of the frames that have come, one from each site in turn. */
     public List<Ledger.News> receive(Predicate<BoardId> takesTails, Now now) {
         withFrames.removeIf(line -> !line.hasFrames());
         List<SiteLine> turn = Stream.generate(withFrames::poll)
                 .limit(Math.min(FRAMES_AT_ONCE, withFrames.size()))
                 .toList();
-        boolean isCrowded = turn.size() > CROWD || (now.since(turnAt) > LONG_TURN_MILLIS && sitesBehind(now) > CROWD);
-        crowdedAt = isCrowded ? now.elapsed() : crowdedAt;
-        turnAt = now.elapsed();
-        boolean isBusy = now.since(crowdedAt) < CROWD_MILLIS;
-        List<Ledger.Arrival> arrivals = crew.map(turn, line -> line.decode(isBusy, now)).stream()
+        owesAcknowledgements = !turn.isEmpty() || peer.hasUnconfirmed();
+        List<Ledger.Arrival> arrivals = crew.map(turn, line -> line.decode(now)).stream()
                 .flatMap(Optional::stream)
                 .toList();
         turn.stream().filter(SiteLine::hasFrames).forEach(withFrames::add);
         return arrivals.isEmpty() ? List.of() : ledger.commit(arrivals, takesTails);
+    }
+
+    public boolean owesAcknowledgements() {
+        return owesAcknowledgements;
+    }
+
+    /** Acknowledges what was last received, and returns whether there was any. */
+    public boolean acknowledge(Now now) {
+        if (!owesAcknowledgements) {
+            return false;
+        }
+        owesAcknowledgements = false;
+        lines.values().forEach(line -> line.acknowledge(now));
+        peer.confirm(now);
+        reply(now);
+        return true;
     }
 
     /** Whether frames are still waiting their turn. */
@@ -200,8 +205,12 @@ public final class Links {
     }
 
     public void reply(Now now) {
-        for (SiteLine line : lines.values()) {
-            for (Message.ToSite reply : line.takeReplies(now)) {
+        List<SiteLine> due =
+                lines.values().stream().filter(SiteLine::hasReplies).toList();
+        Iterator<List<Message.ToSite>> replies =
+                crew.map(due, line -> line.takeReplies(now)).iterator();
+        for (SiteLine line : due) {
+            for (Message.ToSite reply : replies.next()) {
                 if (line.isRelayed()) {
                     peer.send(new Relayed(line.site().name(), reply), now);
                 } else {
@@ -253,24 +262,24 @@ public final class Links {
                 .toList();
     }
 
-    private void onFacts(SiteLine line, Facts facts, boolean isRelayed, Now now) {
+    private void onFacts(SiteLine line, Facts facts, boolean isRelayed, long arrivedAt, Now now) {
         String site = line.site().name();
         if (!isRelayed && facts.role() == Role.LEAD_AND_RELAY) {
             peer.offer(new Relayed(site, facts), facts.frame().length, now);
         }
-        line.onFacts(facts, isRelayed, ledger.position(site), now);
+        line.onFacts(facts, isRelayed, ledger.position(site), arrivedAt, now);
         if (line.hasFrames() && !withFrames.contains(line)) {
             withFrames.add(line);
         }
     }
 
-    private void onPeerMessage(Message message, Listener listener, Now now) {
+    private void onPeerMessage(Message message, long arrivedAt, Listener listener, Now now) {
         switch (message) {
             case Relayed(String site, Message.ToSite reply) -> sendTo(site, new Relayed(site, reply), now);
             case Relayed(String site, Facts facts) -> {
-                peer.onBulk(facts.frame().length);
+                peer.onBulk(facts.frame().length, arrivedAt);
                 if (lines.containsKey(site)) {
-                    onFacts(line(site), facts, true, now);
+                    onFacts(line(site), facts, true, arrivedAt, now);
                 }
             }
             case Taken taken -> peer.onTaken(taken, now);
@@ -280,7 +289,8 @@ public final class Links {
                             case FinalPart part -> part.bytes().length;
                             case SheetPart part -> part.bytes().length;
                             default -> 0;
-                        });
+                        },
+                        arrivedAt);
                 listener.onPeerMessage(message, now);
             }
         }

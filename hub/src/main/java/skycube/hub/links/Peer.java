@@ -22,8 +22,10 @@ public final class Peer {
     /** What may wait on the link, in time at its present rate. All sites' frames come within the same moment. */
     private static final long QUEUE_MILLIS = 1_500;
 
-    /** A busy hub looks like a slow link, and a frame that is dropped for that crosses its site's thin link twice. */
+    /** Frames also wait for a busy hub, and one that is dropped for that crosses its site's thin link twice. */
     private static final long LEAST_ROOM_BYTES = 750_000;
+
+    private static final long ROOM_BYTES_PER_SITE = 12_500;
 
     private static final long REST_MILLIS = 5_000;
 
@@ -33,16 +35,20 @@ public final class Peer {
     private record Sent(long at, long upToBytes, LinkControl.Flight flight) {}
 
     private final @Nullable Dialing dialing;
+    private final long leastRoom;
     private final LinkBudget budget = new LinkBudget();
     private final Deque<Sent> inFlight = new ArrayDeque<>();
     private @Nullable Session session;
     private long sentBytes;
     private long takenBytes;
     private long receivedBytes;
+    private long receivedAt;
     private long confirmedBytes;
     private long overflowedAt = Now.LONG_AGO;
 
     Peer(Layout layout, String self, Connection.Dialer dialer) {
+        leastRoom =
+                Math.max(LEAST_ROOM_BYTES, ROOM_BYTES_PER_SITE * layout.sites().size());
         boolean dials = layout.hubs().size() > 1 && layout.hubs().getFirst().equals(self);
         dialing = dials ? new Dialing(dialer, layout.hubs().getLast()) : null;
     }
@@ -53,7 +59,7 @@ public final class Peer {
 
     private boolean hasRoom() {
         return session != null
-                && sentBytes - takenBytes < Math.max(LEAST_ROOM_BYTES, budget.bytesPerSecond() * QUEUE_MILLIS / 1_000);
+                && sentBytes - takenBytes < Math.max(leastRoom, budget.bytesPerSecond() * QUEUE_MILLIS / 1_000);
     }
 
     /** Whether there is room for what can wait, without crowding out the sites' frames. */
@@ -106,14 +112,26 @@ public final class Peer {
         return session;
     }
 
-    void onBulk(int bytes) {
+    void onBulk(int bytes, long arrivedAt) {
         receivedBytes += bytes;
+        receivedAt = bytes > 0 ? arrivedAt : receivedAt;
+    }
+
+    boolean hasUnconfirmed() {
+        return receivedBytes > confirmedBytes;
+    }
+
+    void confirm(Now now) {
+        if (hasUnconfirmed()) {
+            confirmedBytes = receivedBytes;
+            send(new Taken(receivedBytes, now.since(receivedAt)), now);
+        }
     }
 
     void onTaken(Taken taken, Now now) {
         takenBytes = taken.bytes();
         while (!inFlight.isEmpty() && inFlight.element().upToBytes <= takenBytes) {
-            budget.onDelivered(inFlight.remove().flight, now);
+            budget.onDelivered(inFlight.remove().flight.without(taken.waitedMillis()), now);
         }
     }
 
@@ -134,10 +152,6 @@ public final class Peer {
         }
         if (!inFlight.isEmpty() && now.since(inFlight.element().at) > OVERDUE_MILLIS) {
             overflowedAt = now.elapsed();
-        }
-        if (session != null && receivedBytes > confirmedBytes) {
-            confirmedBytes = receivedBytes;
-            session.send(new Taken(receivedBytes), now);
         }
     }
 

@@ -41,9 +41,11 @@ public final class SiteLine {
     /** An earlier term's chain is taken up only once the present one has gone quiet. */
     private static final long QUIET_MILLIS = 10_000;
 
+    private record Waiting(Facts facts, long since) {}
+
     private final Layout.Site site;
     private final FrameCodec codec;
-    private final Deque<Facts> inbox = new ArrayDeque<>();
+    private final Deque<Waiting> inbox = new ArrayDeque<>();
     private final List<Message.ToSite> replies = new ArrayList<>();
     private final Meter meter = new Meter();
     private final Backlog backlog = new Backlog();
@@ -55,6 +57,7 @@ public final class SiteLine {
     private long received;
 
     private long applied;
+    private @Nullable Waiting unacknowledged;
     private OrderBook orders = new OrderBook();
     private Progress progress = new Progress(0, Long.MIN_VALUE, 0, 0, 0);
     /** The least by which a frame's arrival has trailed the site's clock: the two clocks' difference, and no queue. */
@@ -152,7 +155,7 @@ public final class SiteLine {
     }
 
     /** @param knownPosition the furthest that any chain of this site has reported */
-    void onFacts(Facts facts, boolean isRelayed, long knownPosition, Now now) {
+    void onFacts(Facts facts, boolean isRelayed, long knownPosition, long arrivedAt, Now now) {
         int age = facts.chain().compareTo(chain);
         if (age < 0 && now.since(appliedAt) < QUIET_MILLIS) {
             return;
@@ -167,7 +170,7 @@ public final class SiteLine {
             replies.add(facts.number() == 0 || age == 0 ? new Lost(facts.chain()) : new Ack(facts.chain(), 0, true));
         } else if (facts.number() == received && facts.frame().length > 0) {
             lead(!isRelayed && facts.role() != Role.FOLLOW);
-            inbox.add(facts);
+            inbox.add(new Waiting(facts, arrivedAt));
             received++;
         } else if (inbox.isEmpty()) {
             replies.add(new Ack(chain, applied, facts.number() > received));
@@ -184,8 +187,9 @@ public final class SiteLine {
     }
 
     /** Decodes the next frame. Different sites' lines may do so at the same time. */
-    Optional<Ledger.Arrival> decode(boolean isBusy, Now now) {
-        Facts facts = inbox.remove();
+    Optional<Ledger.Arrival> decode(Now now) {
+        Waiting next = inbox.remove();
+        Facts facts = next.facts;
         try {
             Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()));
             account(frame, facts.frame().length, now);
@@ -197,7 +201,8 @@ public final class SiteLine {
             backlog.onFrame(progress, facts.frame().length, now);
             appliedAt = now.elapsed();
             behindAt = progress.backlogKilobytes() > 0 ? appliedAt : behindAt;
-            replies.add(new Ack(chain, ++applied, false, isBusy));
+            applied++;
+            unacknowledged = next;
             return Optional.of(new Ledger.Arrival(site.name(), chain, facts.number(), progress, cutAt, frame));
         } catch (CorruptException e) {
             LOG.warn(
@@ -213,7 +218,19 @@ public final class SiteLine {
         }
     }
 
-    /** Call it only when what was decoded is on disk. */
+    /** Call it when the frame that was decoded is on disk, and before the next. Any other replies are about later ones. */
+    void acknowledge(Now now) {
+        if (unacknowledged instanceof Waiting(Facts facts, long since)) {
+            replies.addFirst(new Ack(facts.chain(), facts.number() + 1, false, now.since(since)));
+            unacknowledged = null;
+        }
+    }
+
+    boolean hasReplies() {
+        return !replies.isEmpty() || orders.hasNews();
+    }
+
+    /** Call it only when what was decoded is on disk. Different sites' lines may do so at the same time. */
     List<Message.ToSite> takeReplies(Now now) {
         orders.take(chain, applied, now).ifPresent(replies::add);
         List<Message.ToSite> taken = List.copyOf(replies);

@@ -13,6 +13,7 @@ import skycube.cube.Key;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
+import skycube.hub.Crew;
 import skycube.hub.MemoryStore;
 import skycube.wire.Chain;
 import skycube.wire.Report.Status;
@@ -198,7 +199,7 @@ final class BoardTest {
         block.groups().set(block.groups().row(new Key().text("name" + site)), 0, 1);
         var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
         var status = new Status(ID.window(), true, Status.OPEN, 0, withheld, List.of());
-        disk.write(board.apply(List.of(new Update("s" + site, OLD, 0, true, status, List.of(block))), false));
+        disk.write(board.apply(List.of(new Update("s" + site, OLD, 0, true, status, List.of(block))), false, Crew.NONE));
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {
@@ -206,11 +207,11 @@ final class BoardTest {
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
-        disk.write(board.apply(List.of(update(chain, fresh, advances, cap, held, counts)), false));
+        disk.write(board.apply(List.of(update(chain, fresh, advances, cap, held, counts)), false, Crew.NONE));
     }
 
     private void beginAtTheOtherHub(long cap, long held, Map<String, Long> counts) {
-        theirs.apply(List.of(update(OLD, true, true, cap, held, counts)), false);
+        theirs.apply(List.of(update(OLD, true, true, cap, held, counts)), false, Crew.NONE);
     }
 
     private void learn() {

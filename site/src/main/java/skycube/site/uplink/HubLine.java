@@ -18,18 +18,12 @@ import skycube.wire.Session;
 final class HubLine {
     private static final long PULSE_MILLIS = 5_500;
 
-    /** All sites' frames reach a hub together. Only a longer wait than that explains means that less should be sent. */
-    private static final long BUSY_MILLIS = 3_000;
-
     /** A turn of the site's own loop that takes longer keeps frames from leaving, and acknowledgements unread. */
     private static final long LONG_TURN_MILLIS = 200;
 
     private record Sent(Chain chain, long number, LinkControl.Flight flight) {
         Sent noSoonerThan(long time) {
-            return new Sent(
-                    chain,
-                    number,
-                    new LinkControl.Flight(flight.bytes(), flight.bytesAhead(), Math.max(flight.sentAt(), time)));
+            return new Sent(chain, number, flight.without(time - flight.sentAt()));
         }
     }
 
@@ -108,16 +102,15 @@ final class HubLine {
     }
 
     /** The hub has answered for that chain's frames before {@code next}, and so for all that were sent before them. */
-    void onDelivered(Chain chain, long next, boolean wasBusy, Now now) {
+    void onDelivered(Chain chain, long next, long waitedMillis, Now now) {
         while (!inFlight.isEmpty()) {
             Sent sent = inFlight.getFirst();
             int age = sent.chain().compareTo(chain);
             if (age > 0 || (age == 0 && sent.number() >= next)) {
                 return;
             }
-            LinkControl.Flight flight = inFlight.removeFirst().flight();
-            boolean wasUnread = now.since(polledAt) > LONG_TURN_MILLIS;
-            if (wasUnread || (wasBusy && now.since(flight.sentAt()) < BUSY_MILLIS)) {
+            LinkControl.Flight flight = inFlight.removeFirst().flight().without(waitedMillis);
+            if (now.since(polledAt) > LONG_TURN_MILLIS) {
                 budget.onDeliveredLate(flight, now);
             } else {
                 budget.onDelivered(flight, now);

@@ -173,7 +173,7 @@ public final class Uplink implements Endpoint {
     private void onReply(HubLine hub, Message.ToSite reply, Now now) {
         switch (reply) {
             case Ack ack -> {
-                hub.onDelivered(ack.chain(), ack.next(), ack.busy(), now);
+                hub.onDelivered(ack.chain(), ack.next(), ack.waitedMillis(), now);
                 if (ack.gap() && inChain(ack.chain()).isEmpty()) {
                     hub.abandon(ack.chain());
                 }

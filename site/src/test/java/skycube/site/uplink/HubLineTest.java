@@ -19,6 +19,7 @@ final class HubLineTest implements Connection {
     private final long firstRate = budget.bytesPerSecond();
     private final HubLine line = new HubLine("east", _ -> this, budget);
     private long time;
+    private long waitAtHub;
 
     @BeforeEach
     void greet() {
@@ -48,6 +49,22 @@ final class HubLineTest implements Connection {
         assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
     }
 
+    @Test
+    void norIsTheTimeThatAFrameWaitedAtTheHub() {
+        waitAtHub = 3_400;
+        sendFrames(0, 3_500, 0);
+
+        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+    }
+
+    @Test
+    void aBusyHubDoesNotHideASlowLink() {
+        waitAtHub = 500;
+        sendFrames(0, 2_500, 0);
+
+        assertThat(budget.bytesPerSecond()).isLessThan(firstRate / 10);
+    }
+
     private void sendFrames(long buildMillis, long linkMillis, long unreadMillis) {
         var progress = new Message.Progress(0, 0, 0, 0, 0);
         for (int number = 0; number < 10; number++) {
@@ -57,7 +74,7 @@ final class HubLineTest implements Connection {
                 turn(50);
             }
             time += unreadMillis;
-            line.onDelivered(CHAIN, number + 1, false, now());
+            line.onDelivered(CHAIN, number + 1, waitAtHub, now());
             turn(0);
         }
     }

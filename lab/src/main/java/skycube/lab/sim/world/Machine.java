@@ -97,7 +97,9 @@ public final class Machine {
         post(delayMillis, () -> {
             if (endpoint instanceof Endpoint running) {
                 call.accept(running);
-                running.poll(now());
+                do {
+                    running.poll(now());
+                } while (running.hasWork());
             }
         });
     }
