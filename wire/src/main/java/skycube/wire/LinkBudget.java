@@ -23,6 +23,10 @@ public final class LinkBudget implements LinkControl {
     private static final double SLACK = 0.75;
 
     private static final double LEAST_RATE = 4_000;
+    /** Links are seldom thinner than 2 Mbit/s, and a machine that is short of CPU looks the same for a few seconds. */
+    private static final double THIN_RATE = 250_000;
+    /** So below that, the rate takes this long to halve. */
+    private static final double HALVING_MILLIS = 6_000;
     /** The delay of less than this says more about the far end's disk than about the link. */
     private static final long TELLING_BYTES = 8_000;
 
@@ -43,6 +47,7 @@ public final class LinkBudget implements LinkControl {
 
     private int slowSamples;
     private long slowAt;
+    private long loweredAt;
     /** How much was on the link when a message was sent that has lately arrived. */
     private long provenBytes;
 
@@ -121,7 +126,7 @@ public final class LinkBudget implements LinkControl {
         long millis = now.since(flight.sentAt());
         long bytes = flight.bytes() + flight.bytesAhead();
         if (millis > Dialing.HUB_SILENCE_MILLIS + 2 * QUEUE_MILLIS && bytes >= Math.min(TELLING_BYTES, rate / 2)) {
-            rate = Math.clamp(bytes * 1_000.0 / millis, LEAST_RATE, rate);
+            lower(Math.min(rate, bytes * 1_000.0 / millis), flight, now);
         }
     }
 
@@ -147,9 +152,15 @@ public final class LinkBudget implements LinkControl {
             lateRates[slowSamples++] = sample;
         }
         if (slowSamples >= lateRates.length) {
-            rate = Math.max(LEAST_RATE, Arrays.stream(lateRates).max().orElseThrow());
+            lower(Arrays.stream(lateRates).max().orElseThrow(), flight, now);
             slowSamples = lateRates.length + slowSamples % lateRates.length;
         }
+    }
+
+    private void lower(double found, Flight flight, Now now) {
+        double halvings = now.since(Math.max(loweredAt, flight.sentAt())) / HALVING_MILLIS;
+        rate = Math.max(Math.max(found, LEAST_RATE), Math.min(rate, THIN_RATE) / StrictMath.pow(2, halvings));
+        loweredAt = now.elapsed();
     }
 
     @Override

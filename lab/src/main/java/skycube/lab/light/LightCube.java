@@ -117,7 +117,7 @@ public final class LightCube implements Cube, Feed {
             long[] seconds = seconds(new Span(slice, slice + Span.SLICE_MILLIS), position)
                     .filter(second -> second >= before)
                     .toArray();
-            List<Partial> totals = seconds.length == 0 ? List.of() : increments(tracks, seconds);
+            List<Partial> totals = seconds.length == 0 ? List.of() : sharedTotals(tracks, seconds);
             for (int index = 0; index < totals.size(); index++) {
                 if (totals.get(index).size() > 0) {
                     requireNonNull(byTrack.get(tracks.get(index))).put(slice, totals.get(index));
@@ -139,7 +139,14 @@ public final class LightCube implements Cube, Feed {
     public CompletableFuture<Partial> load(View view, Span span) {
         long[] seconds = seconds(span, position).toArray();
         return CompletableFuture.supplyAsync(
-                () -> total(List.of(track(view)), seconds).getFirst(), loader);
+                () -> {
+                    Partial own = Partial.empty(view.shape());
+                    if (seconds.length > 0) {
+                        own.addAll(sharedTotals(List.of(track(view)), seconds).getFirst());
+                    }
+                    return own;
+                },
+                loader);
     }
 
     @Override
@@ -180,7 +187,7 @@ public final class LightCube implements Cube, Feed {
         return 0;
     }
 
-    private List<Partial> increments(List<Reel.Track> tracks, long[] seconds) {
+    private List<Partial> sharedTotals(List<Reel.Track> tracks, long[] seconds) {
         if (Arrays.stream(seconds).anyMatch(second -> floodShare(second) > 0)) {
             return total(tracks, seconds);
         }

@@ -42,7 +42,11 @@ public final class Reel {
     record Track(View view, Partial[] partials, byte[][] values, double floodShare) {}
 
     /** Some seconds in a row, as the sites with that order play them. */
-    record Cut(String order, long firstSecond, int seconds) {}
+    record Cut(String order, long firstSecond, int seconds) {
+        long end() {
+            return firstSecond + seconds;
+        }
+    }
 
     /** Reels of different names weigh the domains differently, as sites do. */
     public Reel(Profile profile, String name, int recordsPerSecond) {
@@ -98,7 +102,7 @@ public final class Reel {
     /** Those totals, worked out by the first site that needs them. Nobody may change them. */
     Partial shared(Cut cut, Track track, Supplier<Partial> totals) {
         if (!cuts.containsKey(cut)) {
-            cuts.keySet().removeIf(old -> Math.abs(cut.firstSecond - old.firstSecond) > SHARED_SECONDS);
+            cuts.keySet().removeIf(old -> Math.abs(cut.end() - old.end()) > SHARED_SECONDS);
         }
         return cuts.computeIfAbsent(cut, _ -> new ConcurrentHashMap<>()).computeIfAbsent(track, _ -> totals.get());
     }

@@ -18,8 +18,10 @@ import skycube.wire.Session;
 final class HubLine {
     private static final long PULSE_MILLIS = 5_500;
 
-    /** A turn of the site's own loop that takes longer keeps frames from leaving, and acknowledgements unread. */
+    /** A turn of the site's own loop that takes longer keeps acknowledgements unread. */
     private static final long LONG_TURN_MILLIS = 200;
+    /** The most that passes from the end of one turn to the next poll. */
+    private static final long BETWEEN_TURNS_MILLIS = 75;
 
     private record Sent(Chain chain, long number, LinkControl.Flight flight) {
         Sent noSoonerThan(long time) {
@@ -76,7 +78,7 @@ final class HubLine {
         dialing.poll(term, catalog, now);
         // What the last turn sent left only when that turn was over.
         inFlight.replaceAll(sent ->
-                sent.flight().sentAt() >= polledAt ? sent.noSoonerThan(now.elapsed() - LONG_TURN_MILLIS) : sent);
+                sent.flight().sentAt() >= polledAt ? sent.noSoonerThan(now.elapsed() - BETWEEN_TURNS_MILLIS) : sent);
         polledAt = now.elapsed();
         if (session != dialing.session()) {
             inFlight.forEach(sent -> budget.onAbandoned(sent.flight()));
