@@ -88,12 +88,15 @@ final class RocksStore implements Store, AutoCloseable {
     @Override
     public synchronized void write(List<Change> changes) {
         var written = new TreeSet<byte[]>(Arrays::compareUnsigned);
+        boolean deletes = changes.stream().anyMatch(Delete.class::isInstance);
         try (var batch = new WriteBatch()) {
             for (Change change : changes) {
                 switch (change) {
                     case Put(byte[] key, byte[] value) -> {
                         batch.put(key, value);
-                        written.add(key);
+                        if (deletes) {
+                            written.add(key);
+                        }
                     }
                     case Delete(byte[] prefix) -> delete(prefix, written, batch);
                 }

@@ -27,8 +27,8 @@ import skycube.wire.Message.Ask;
 
 /** Has the crew evaluate questions, and acts on each result: shows it, steers the sites by it, or makes it final. */
 final class Evaluator {
-    /** Gathering holds up the hub's thread, and each result holds memory until it is taken. */
-    private static final int EVALUATIONS_AT_ONCE = 256;
+    /** Each holds memory until its result is taken. */
+    private static final int COSTLY_AT_ONCE = 256;
 
     private static final long YIELD_MILLIS = 1_000;
     /** A window counts as live until this long after its end. The others have a smaller share of each turn. */
@@ -36,6 +36,7 @@ final class Evaluator {
 
     private static final long LIVE_WORK_MILLIS = 300;
     private static final long OLD_WORK_MILLIS = 100;
+    private static final int OLD_AT_ONCE = 256;
     private static final long CHEAP_MILLIS = 3;
 
     private record Concluded(Evaluation evaluation, Evaluation.Conclusion conclusion) {}
@@ -51,7 +52,7 @@ final class Evaluator {
     private final Assembler assembler;
     private final List<Concluded> concluded = new ArrayList<>();
     private Map<String, WriteOff> writeOffs = Map.of();
-    private int evaluating;
+    private int inBackground;
     private long beganAt = Now.LONG_AGO;
 
     Evaluator(Layout layout, Ledger ledger, Links links, Crew crew, Finals finals) {
@@ -82,16 +83,17 @@ final class Evaluator {
         beganAt = now.elapsed();
         List<Question> chosen = Stream.concat(
                         share(due, question -> question.window().end() > time - LIVE_MILLIS, LIVE_WORK_MILLIS),
-                        share(due, question -> question.window().end() <= time - LIVE_MILLIS, OLD_WORK_MILLIS))
-                .limit(EVALUATIONS_AT_ONCE - evaluating)
+                        share(due, question -> question.window().end() <= time - LIVE_MILLIS, OLD_WORK_MILLIS)
+                                .limit(OLD_AT_ONCE))
                 .toList();
         begin(chosen, now);
+        act(now);
     }
 
     /** Those that have waited longest, up to that much work. Cheap ones hardly count, so costly ones do not hold them up. */
-    private static Stream<Question> share(List<Question> due, Predicate<Question> kind, long workMillis) {
+    private Stream<Question> share(List<Question> due, Predicate<Question> kind, long workMillis) {
         var chosen = new ArrayList<Question>();
-        long left = workMillis;
+        long left = inBackground < COSTLY_AT_ONCE ? workMillis : 0;
         for (Question question : due.stream()
                 .filter(kind)
                 .sorted(Comparator.comparingLong(Question::evaluatedAt))
@@ -114,13 +116,31 @@ final class Evaluator {
                 return Evaluation.gather(question, layout.schema(), board, roll, mayBeFinal(question, roll));
             });
         }
+        var cheap = new ArrayList<Evaluation>();
         for (Evaluation evaluation : crew.map(gatherings, Supplier::get)) {
             if (evaluation.mayBeFinal() && boardOf(evaluation.question()) instanceof Board board) {
                 assembler.consider(evaluation.question(), board, evaluation.roll());
             }
-            evaluating++;
-            crew.later(() -> new Concluded(evaluation, evaluation.conclude(finals)), (one, _) -> concluded.add(one));
+            if (evaluation.workMillis() <= CHEAP_MILLIS) {
+                cheap.add(evaluation);
+            } else {
+                concludeLater(evaluation);
+            }
         }
+        // In the background they would wait for the turn after the next, behind its frames.
+        concluded.addAll(crew.map(cheap, this::conclude));
+    }
+
+    private void concludeLater(Evaluation evaluation) {
+        inBackground++;
+        crew.later(() -> conclude(evaluation), (one, _) -> {
+            inBackground--;
+            concluded.add(one);
+        });
+    }
+
+    private Concluded conclude(Evaluation evaluation) {
+        return new Concluded(evaluation, evaluation.conclude(finals));
     }
 
     private @Nullable Board boardOf(Question question) {
@@ -138,7 +158,7 @@ final class Evaluator {
                 open.add(one);
             }
         }
-        evaluating -= concluded.size();
+
         concluded.clear();
         if (!open.isEmpty()) {
             List<Advice> advice = crew.map(open, one -> advise(one, now));

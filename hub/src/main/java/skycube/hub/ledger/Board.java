@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +27,7 @@ import skycube.wire.Report.Withheld;
 /**
  * All sites' sheets for one window of one view, over one set of keys, so that merging them is arithmetic on arrays.
  *
- * <p>On disk a board is a run of entries, and in memory it is what replaying them gives: an update is applied by
+ * <p>On disk a board is a run of entries, one or more to a value, and in memory it is what replaying them gives: an update is applied by
  * writing its entry and reading that back, so the two cannot differ.
  *
  * <pre>
@@ -53,9 +51,10 @@ public final class Board {
     private final Keys keys = new Keys();
     private final Map<String, Sheet> sheets = new TreeMap<>();
 
-    /** Like {@link #sheetBytes}, kept as the sheets change: thousands of boards are asked for it again and again. */
-    private final Set<String> pressed = new HashSet<>();
+    /** These three are kept as the sheets change: thousands of boards are asked for them again and again. */
+    private int pressed;
 
+    private int withholding;
     private long sheetBytes;
     private long entries;
     private long entryBytes;
@@ -82,11 +81,11 @@ public final class Board {
     }
 
     boolean isPressed() {
-        return !pressed.isEmpty();
+        return pressed > 0;
     }
 
     boolean withholds() {
-        return sheets.values().stream().anyMatch(sheet -> sheet.caps() != null);
+        return withholding > 0;
     }
 
     /**
@@ -113,7 +112,9 @@ public final class Board {
 
     void load(Store store) {
         store.scan(id.key(TABLE).toArray(), (_, entry) -> {
-            replay(new ByteReader(entry));
+            for (var in = new ByteReader(entry); in.remaining() > 0; ) {
+                replay(in);
+            }
             entries++;
             entryBytes += entry.length;
         });
@@ -142,7 +143,9 @@ public final class Board {
                     recorded.add(update);
                 }
             }
-            changes.addAll(record(recorded, crew));
+            if (!recorded.isEmpty()) {
+                changes.add(record(recorded, crew));
+            }
         }
         boolean isLong = entryBytes > 2 * memoryBytes() + 100_000L * sheets.size();
         return Stream.concat((isLong ? rewrite() : changes).stream(), runs.stream())
@@ -212,19 +215,19 @@ public final class Board {
     }
 
     /** Sheets share only the keys, so all but adding new ones is done side by side. */
-    private List<Store.Put> record(List<Update> wave, Crew crew) {
+    private Store.Put record(List<Update> wave, Crew crew) {
         Crew hands = wave.stream().mapToLong(Update::cells).sum() > FEW_CELLS ? crew : Crew.NONE;
         List<Posting> postings = hands.map(wave, update -> new Posting(update, shape, keys));
         int firstNewKey = keys.size();
         postings.forEach(posting -> posting.addNewGroups(keys));
         List<Sheet> posted = wave.stream().map(update -> takeOut(update.site())).toList();
         List<byte[]> bodies = hands.map(postings, this::post);
-        var puts = new ArrayList<Store.Put>();
+        posted.forEach(sheet -> count(sheet, 1));
+        var out = new ByteWriter();
         for (int i = 0; i < wave.size(); i++) {
-            putBack(wave.get(i).site(), posted.get(i));
-            puts.add(entry(wave.get(i).site(), i == 0 ? firstNewKey : keys.size(), bodies.get(i)));
+            writeEntry(wave.get(i).site(), i == 0 ? firstNewKey : keys.size(), bodies.get(i), out);
         }
-        return puts;
+        return put(out);
     }
 
     private byte[] post(Posting posting) {
@@ -281,11 +284,19 @@ public final class Board {
     }
 
     private Store.Put entry(String site, int firstNewKey, byte[] body) {
-        var out = new ByteWriter().text(site).varint(keys.size() - firstNewKey);
+        return put(writeEntry(site, firstNewKey, body, new ByteWriter()));
+    }
+
+    private ByteWriter writeEntry(String site, int firstNewKey, byte[] body, ByteWriter out) {
+        out.text(site).varint(keys.size() - firstNewKey);
         for (int row = firstNewKey; row < keys.size(); row++) {
             out.bytes(keys.get(row));
         }
-        entryBytes += out.raw(body, 0, body.length).size();
+        return out.raw(body, 0, body.length);
+    }
+
+    private Store.Put put(ByteWriter out) {
+        entryBytes += out.size();
         return new Store.Put(id.key(TABLE).fixed(entries++).toArray(), out.toArray());
     }
 
@@ -300,7 +311,7 @@ public final class Board {
     private void replayBody(String site, ByteReader in) {
         Sheet sheet = takeOut(site);
         replayOn(sheet, in);
-        putBack(site, sheet);
+        count(sheet, 1);
     }
 
     private void replayOn(Sheet sheet, ByteReader in) {
@@ -312,21 +323,21 @@ public final class Board {
         }
     }
 
-    /** A sheet that is about to change leaves the board's accounts, until it is {@linkplain #putBack put back}. */
+    /** A sheet leaves the board's accounts while it changes, and is then counted in again. */
     private Sheet takeOut(String site) {
-        sheetBytes -= sheets.get(site) instanceof Sheet old ? old.memoryBytes() : 0;
+        if (sheets.get(site) instanceof Sheet old) {
+            count(old, -1);
+        }
         return sheets.computeIfAbsent(site, _ -> new Sheet(shape, id.window()));
     }
 
-    private void putBack(String site, Sheet sheet) {
-        sheetBytes += sheet.memoryBytes();
-        if (sheet.withheld() instanceof Withheld withheld
+    private void count(Sheet sheet, int times) {
+        boolean isPressed = sheet.withheld() instanceof Withheld withheld
                 && withheld.pressed()
-                && !sheet.tail().isWhole()) {
-            pressed.add(site);
-        } else {
-            pressed.remove(site);
-        }
+                && !sheet.tail().isWhole();
+        pressed += isPressed ? times : 0;
+        withholding += sheet.caps() != null ? times : 0;
+        sheetBytes += times * sheet.memoryBytes();
     }
 
     private void replayLesson(Sheet sheet, ByteReader in) {

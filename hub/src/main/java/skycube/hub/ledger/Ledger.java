@@ -50,6 +50,10 @@ public final class Ledger {
      */
     public record News(String site, long view, Set<Span> named, boolean unfinished, long grownFrom) {}
 
+    private record Filed(Arrival arrival, Report report) {}
+
+    private record Applied(List<Store.Change> changes, List<News> news, Set<BoardId> outgrown) {}
+
     private final Store store;
     private final Crew crew;
     private final int boardKeys;
@@ -145,31 +149,27 @@ public final class Ledger {
      */
     public List<News> commit(List<Arrival> arrivals, Predicate<BoardId> takesTails) {
         var changes = new ArrayList<Store.Change>();
-        var updates = new LinkedHashMap<Board, List<Update>>();
-        var news = new ArrayList<News>();
+        var byView = new LinkedHashMap<Long, List<Filed>>();
         for (Arrival arrival : arrivals) {
-            arrival.frame().reports().forEach(report -> news.add(sort(arrival, report, updates, changes)));
+            for (Report report : arrival.frame().reports()) {
+                byView.computeIfAbsent(report.view(), _ -> new ArrayList<>()).add(new Filed(arrival, report));
+            }
             seals.put(arrival.site(), arrival.progress().sealedBefore());
             long position = positions.merge(arrival.site(), arrival.progress().position(), Math::max);
             changes.add(new Store.Put(
                     new ByteWriter().oneByte(POSITIONS).text(arrival.site()).toArray(),
                     new ByteWriter().text(arrival.site()).varint(position).toArray()));
         }
-        Set<Board> overflowing = updates.keySet().stream()
-                .filter(board -> full.contains(board.id()) && takesTails.test(board.id()))
-                .collect(Collectors.toSet());
-        crew.map(
-                        List.copyOf(updates.entrySet()),
-                        entry -> entry.getKey().apply(entry.getValue(), overflowing.contains(entry.getKey()), crew))
-                .forEach(changes::addAll);
-        updates.keySet().stream().filter(board -> board.outgrows(boardKeys)).forEach(board -> full.add(board.id()));
+        byView.keySet().forEach(view -> bookmarks.computeIfAbsent(view, _ -> new TreeMap<>()));
+        var news = new ArrayList<News>();
+        for (Applied view : crew.map(List.copyOf(byView.values()), reports -> apply(reports, takesTails))) {
+            changes.addAll(view.changes);
+            news.addAll(view.news);
+            full.addAll(view.outgrown);
+        }
         store.write(changes);
         store.sync();
-        Set<BoardId> pressed = updates.keySet().stream()
-                .filter(Board::isPressed)
-                .map(Board::id)
-                .collect(Collectors.toSet());
-        return news.stream().map(one -> inLightOf(pressed, one)).toList();
+        return news;
     }
 
     /**
@@ -197,6 +197,26 @@ public final class Ledger {
         if (!changes.isEmpty()) {
             store.write(changes);
         }
+    }
+
+    /** One view's reports. Views share no bookmarks and no boards, so they are applied side by side. */
+    private Applied apply(List<Filed> reports, Predicate<BoardId> takesTails) {
+        var changes = new ArrayList<Store.Change>();
+        var updates = new LinkedHashMap<Board, List<Update>>();
+        List<News> news = reports.stream()
+                .map(filed -> sort(filed.arrival, filed.report, updates, changes))
+                .toList();
+        updates.forEach((board, its) ->
+                changes.addAll(board.apply(its, full.contains(board.id()) && takesTails.test(board.id()), crew)));
+        Set<BoardId> pressed = idsOf(updates.keySet(), Board::isPressed);
+        return new Applied(
+                changes,
+                news.stream().map(one -> inLightOf(pressed, one)).toList(),
+                idsOf(updates.keySet(), board -> board.outgrows(boardKeys)));
+    }
+
+    private static Set<BoardId> idsOf(Set<Board> boards, Predicate<Board> kind) {
+        return boards.stream().filter(kind).map(Board::id).collect(Collectors.toSet());
     }
 
     /** That one site has finished a window changes little while another is still pressed for room. */
@@ -228,9 +248,7 @@ public final class Ledger {
 
     /** Sorts a report's contents by board, and moves the site's bookmarks. */
     private News sort(Arrival arrival, Report report, Map<Board, List<Update>> updates, List<Store.Change> changes) {
-        Bookmarks marks = bookmarks
-                .computeIfAbsent(report.view(), _ -> new TreeMap<>())
-                .computeIfAbsent(arrival.site(), _ -> new Bookmarks());
+        Bookmarks marks = marksOf(report.view()).computeIfAbsent(arrival.site(), _ -> new Bookmarks());
         var statuses = new TreeMap<Span, Status>();
         var blocks = new TreeMap<Span, List<Partial>>();
         for (Status status : report.statuses()) {

@@ -5,8 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -15,7 +14,7 @@ import skycube.cube.Shape;
 import skycube.hub.Store;
 import skycube.wire.Plain;
 
-/** The boards: all on disk, and the ones in use in memory too. */
+/** The boards: all on disk, and the ones in use in memory too. Several threads may find and add boards, each of its own view. */
 final class Shelf {
     private static final char INDEX = 'i';
     private static final long IDLE_MILLIS = 120_000;
@@ -34,7 +33,7 @@ final class Shelf {
     }
 
     private final Store store;
-    private final SortedMap<BoardId, Slot> slots = new TreeMap<>();
+    private final Map<BoardId, Slot> slots = new ConcurrentHashMap<>();
     private long now;
 
     Shelf(Store store, Now start) {
@@ -82,6 +81,7 @@ final class Shelf {
         return slots.entrySet().stream()
                 .filter(entry -> now - entry.getValue().usedAt >= millis)
                 .map(Map.Entry::getKey)
+                .sorted()
                 .toList();
     }
 

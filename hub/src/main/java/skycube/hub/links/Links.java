@@ -3,6 +3,7 @@ package skycube.hub.links;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.Iterator;
@@ -53,7 +54,7 @@ public final class Links {
     private static final long SENDER_SILENCE_MILLIS = 7_500;
 
     /** So that a burst of frames does not keep the hub from its readers. */
-    private static final int FRAMES_AT_ONCE = 48;
+    private static final int BYTES_AT_ONCE = 800_000;
 
     /** What the rest of the hub hears from the links. */
     public interface Listener {
@@ -167,9 +168,12 @@ public final class Links {
     /** Applies some of the frames that have come, one from each site in turn. */
     public List<Ledger.News> receive(Predicate<BoardId> takesTails, Now now) {
         withFrames.removeIf(line -> !line.hasFrames());
-        List<SiteLine> turn = Stream.generate(withFrames::poll)
-                .limit(Math.min(FRAMES_AT_ONCE, withFrames.size()))
-                .toList();
+        var turn = new ArrayList<SiteLine>();
+        for (long bytes = 0;
+                bytes < BYTES_AT_ONCE && !withFrames.isEmpty();
+                bytes += turn.getLast().nextFrameBytes()) {
+            turn.add(withFrames.remove());
+        }
         owesAcknowledgements = !turn.isEmpty() || peer.hasUnconfirmed();
         List<Ledger.Arrival> arrivals = crew.map(turn, line -> line.decode(now)).stream()
                 .flatMap(Optional::stream)

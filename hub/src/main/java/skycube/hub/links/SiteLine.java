@@ -186,6 +186,10 @@ public final class SiteLine {
         return !inbox.isEmpty();
     }
 
+    int nextFrameBytes() {
+        return inbox.element().facts.frame().length;
+    }
+
     /** Decodes the next frame. Different sites' lines may do so at the same time. */
     Optional<Ledger.Arrival> decode(Now now) {
         Waiting next = inbox.remove();
