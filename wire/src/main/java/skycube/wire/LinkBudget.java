@@ -23,10 +23,8 @@ public final class LinkBudget implements LinkControl {
     private static final double SLACK = 0.75;
 
     private static final double LEAST_RATE = 4_000;
-    /** Links are seldom thinner than 2 Mbit/s, and a machine that is short of CPU looks the same for a few seconds. */
+    /** Links are seldom thinner than 2 Mbit/s. A rate below that more often comes of a moment without CPU. */
     private static final double THIN_RATE = 250_000;
-    /** So below that, the rate takes this long to halve. */
-    private static final double HALVING_MILLIS = 6_000;
     /** The delay of less than this says more about the far end's disk than about the link. */
     private static final long TELLING_BYTES = 8_000;
 
@@ -47,7 +45,6 @@ public final class LinkBudget implements LinkControl {
 
     private int slowSamples;
     private long slowAt;
-    private long loweredAt;
     /** How much was on the link when a message was sent that has lately arrived. */
     private long provenBytes;
 
@@ -97,7 +94,7 @@ public final class LinkBudget implements LinkControl {
         long queued = millis - roundTripMillis;
         double sample = sampleOf(flight, now);
         if (queued <= QUEUE_MILLIS || sample >= SLACK * rate) {
-            rate = Math.clamp(sample, rate, 2 * rate);
+            raiseTo(sample);
             usualBytes = Math.max(flight.bytes(), usualBytes / (1 + now.since(usualAt) / FADE_MILLIS));
             usualAt = now.elapsed();
             slowSamples = bytes >= TELLING_BYTES ? 0 : slowSamples;
@@ -113,7 +110,7 @@ public final class LinkBudget implements LinkControl {
         } else {
             inFlight -= flight.bytes();
             // Or a rate that has once fallen would stay down for as long as this end is busy.
-            rate = Math.clamp(sampleOf(flight, now), rate, 2 * rate);
+            raiseTo(sampleOf(flight, now));
         }
     }
 
@@ -126,8 +123,12 @@ public final class LinkBudget implements LinkControl {
         long millis = now.since(flight.sentAt());
         long bytes = flight.bytes() + flight.bytesAhead();
         if (millis > Dialing.HUB_SILENCE_MILLIS + 2 * QUEUE_MILLIS && bytes >= Math.min(TELLING_BYTES, rate / 2)) {
-            lower(Math.min(rate, bytes * 1_000.0 / millis), flight, now);
+            rate = Math.clamp(bytes * 1_000.0 / millis, LEAST_RATE, rate);
         }
+    }
+
+    private void raiseTo(double sample) {
+        rate = Math.clamp(sample, rate, Math.max(2 * rate, THIN_RATE));
     }
 
     /** A lone message shows the rate once the round trip is taken out. Behind others, it shows the whole pipe's. */
@@ -152,15 +153,9 @@ public final class LinkBudget implements LinkControl {
             lateRates[slowSamples++] = sample;
         }
         if (slowSamples >= lateRates.length) {
-            lower(Arrays.stream(lateRates).max().orElseThrow(), flight, now);
+            rate = Math.max(LEAST_RATE, Arrays.stream(lateRates).max().orElseThrow());
             slowSamples = lateRates.length + slowSamples % lateRates.length;
         }
-    }
-
-    private void lower(double found, Flight flight, Now now) {
-        double halvings = now.since(Math.max(loweredAt, flight.sentAt())) / HALVING_MILLIS;
-        rate = Math.max(Math.max(found, LEAST_RATE), Math.min(rate, THIN_RATE) / StrictMath.pow(2, halvings));
-        loweredAt = now.elapsed();
     }
 
     @Override
