@@ -45,6 +45,8 @@ public final class LinkBudget implements LinkControl {
 
     private int slowSamples;
     private long slowAt;
+    /** Until the overdue message's acknowledgement says whether it was the link that kept it. */
+    private double rateBeforeWaiting;
     /** How much was on the link when a message was sent that has lately arrived. */
     private long provenBytes;
 
@@ -92,6 +94,8 @@ public final class LinkBudget implements LinkControl {
         // A small message on an idle link measures the round trip. Drifting up lets a longer path be learned.
         roundTripMillis = Math.min(millis, roundTripMillis + (bytes < TELLING_BYTES ? 10 : 0));
         long queued = millis - roundTripMillis;
+        rate = queued <= QUEUE_MILLIS ? Math.max(rate, rateBeforeWaiting) : rate;
+        rateBeforeWaiting = 0;
         double sample = sampleOf(flight, now);
         if (queued <= QUEUE_MILLIS || sample >= SLACK * rate) {
             raiseTo(sample);
@@ -123,6 +127,7 @@ public final class LinkBudget implements LinkControl {
         long millis = now.since(flight.sentAt());
         long bytes = flight.bytes() + flight.bytesAhead();
         if (millis > Dialing.HUB_SILENCE_MILLIS + 2 * QUEUE_MILLIS && bytes >= Math.min(TELLING_BYTES, rate / 2)) {
+            rateBeforeWaiting = Math.max(rateBeforeWaiting, rate);
             rate = Math.clamp(bytes * 1_000.0 / millis, LEAST_RATE, rate);
         }
     }
@@ -160,6 +165,7 @@ public final class LinkBudget implements LinkControl {
 
     @Override
     public void onAbandoned(Flight flight) {
+        rateBeforeWaiting = 0;
         inFlight -= flight.bytes();
     }
 }

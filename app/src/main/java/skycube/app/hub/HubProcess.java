@@ -3,6 +3,7 @@ package skycube.app.hub;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +24,9 @@ record HubProcess(HttpServer http) {
 
     static HubProcess start(Node node) throws IOException {
         var loop = new LinkLoop();
+        var rehearsal = CompletableFuture.runAsync(() -> Rehearsal.run(FrameCodec.STANDARD));
         Hub hub = recover(node, loop);
+        rehearsal.join();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls());
         loop.start(hub);

@@ -50,8 +50,8 @@ final class Assembler {
     /** Begins on the question if all its facts have come, and some of them lie in tails. */
     void consider(Question question, Board board, Evaluation.Roll roll) {
         List<Witness> witnesses = roll.witnesses();
-        if (witnesses.stream().noneMatch(witness -> witness.tail().exists())
-                || !question.topic().takesTails()
+        if (!question.topic().takesTails()
+                || witnesses.stream().noneMatch(witness -> witness.tail().exists())
                 || !roll.unheard().isEmpty()
                 || !witnesses.stream().allMatch(Assembler::hasSaidAll)) {
             return;

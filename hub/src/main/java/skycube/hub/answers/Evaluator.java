@@ -30,7 +30,7 @@ final class Evaluator {
     /** Each holds memory until its result is taken. */
     private static final int COSTLY_AT_ONCE = 256;
 
-    private static final long YIELD_MILLIS = 1_000;
+    private static final long YIELD_MILLIS_PER_SITE = 10;
     /** A window counts as live until this long after its end. The others have a smaller share of each turn. */
     private static final long LIVE_MILLIS = 15_000;
 
@@ -77,7 +77,7 @@ final class Evaluator {
     /** Begins on as many as there is time for. The rest stay due. */
     void evaluate(List<Question> due, long time, Now now) {
         // Frames that are waiting would make these answers stale at once, and their sites are waiting for the hub.
-        if (due.isEmpty() || (links.hasFrames() && now.since(beganAt) < YIELD_MILLIS)) {
+        if (due.isEmpty() || (links.hasFrames() && now.since(beganAt) < yieldMillis())) {
             return;
         }
         beganAt = now.elapsed();
@@ -88,6 +88,11 @@ final class Evaluator {
                 .toList();
         begin(chosen, now);
         act(now);
+    }
+
+    /** Work on an answer grows with its sites, and so does the time that all their frames take. */
+    private long yieldMillis() {
+        return Math.clamp(YIELD_MILLIS_PER_SITE * layout.sites().size(), 1_000, 2_500);
     }
 
     /** Those that have waited longest, up to that much work. Cheap ones hardly count, so costly ones do not hold them up. */

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Answer.Coverage;
@@ -157,7 +158,11 @@ final class Finals {
             for (int next = offset; next < count && page.size() < limit; next = offset + page.size()) {
                 byte[] part = requireNonNull(
                         part(plan.fingerprint(), window, 1 + next / ROWS_IN_PART), "the answer has expired");
-                decode(part, plan.outputs().size()).stream()
+                List<Row> rows = decode(part, plan.outputs().size());
+                if (rows.size() <= next % ROWS_IN_PART) {
+                    throw new CorruptException("a final answer has fewer rows than its heading says");
+                }
+                rows.stream()
                         .skip(next % ROWS_IN_PART)
                         .limit(limit - page.size())
                         .forEach(page::add);

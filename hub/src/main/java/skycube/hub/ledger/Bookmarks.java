@@ -90,6 +90,9 @@ final class Bookmarks {
 
     /** Drops the marks that say nothing, of windows from that start on, that a later mark does not outdo. */
     boolean prune(long neededFrom) {
+        if (marks.size() < 2) {
+            return false;
+        }
         List<Mark> all = List.copyOf(marks);
         return marks.removeIf(mark -> !isReported(mark)
                 && all.subList(all.indexOf(mark) + 1, all.size()).stream().anyMatch(later -> {

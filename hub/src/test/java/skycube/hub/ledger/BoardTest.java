@@ -191,7 +191,7 @@ final class BoardTest {
     private void reportSealed(long frame, boolean fresh) {
         var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
         var status = new Status(ID.window(), fresh, 7, 0, withheld, List.of());
-        disk.write(board.apply(List.of(new Update("fra", OLD, frame, false, status, List.of())), true));
+        disk.write(board.apply(List.of(new Update("fra", OLD, frame, false, status, List.of())), true, Crew.NONE));
     }
 
     private void reportPressed(int site) {
@@ -199,7 +199,8 @@ final class BoardTest {
         block.groups().set(block.groups().row(new Key().text("name" + site)), 0, 1);
         var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
         var status = new Status(ID.window(), true, Status.OPEN, 0, withheld, List.of());
-        disk.write(board.apply(List.of(new Update("s" + site, OLD, 0, true, status, List.of(block))), false, Crew.NONE));
+        disk.write(
+                board.apply(List.of(new Update("s" + site, OLD, 0, true, status, List.of(block))), false, Crew.NONE));
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {

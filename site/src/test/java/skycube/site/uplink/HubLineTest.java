@@ -58,6 +58,18 @@ final class HubLineTest implements Connection {
     }
 
     @Test
+    void aRateThatFellWhileTheHubKeptAFrameComesBack() {
+        line.send(frame(0), now());
+        for (int turn = 0; turn < 160; turn++) {
+            turn(50);
+        }
+        assertThat(budget.bytesPerSecond()).isLessThan(firstRate / 10);
+
+        line.onDelivered(CHAIN, 1, 7_900, now());
+        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+    }
+
+    @Test
     void aBusyHubDoesNotHideASlowLink() {
         waitAtHub = 500;
         sendFrames(0, 2_500, 0);
@@ -66,9 +78,9 @@ final class HubLineTest implements Connection {
     }
 
     private void sendFrames(long buildMillis, long linkMillis, long unreadMillis) {
-        var progress = new Message.Progress(0, 0, 0, 0, 0);
+
         for (int number = 0; number < 10; number++) {
-            line.send(new Message.Facts(CHAIN, number, Message.Role.LEAD, progress, new byte[100_000]), now());
+            line.send(frame(number), now());
             turn(buildMillis);
             for (long waited = 0; waited < linkMillis; waited += 50) {
                 turn(50);
@@ -77,6 +89,11 @@ final class HubLineTest implements Connection {
             line.onDelivered(CHAIN, number + 1, waitAtHub, now());
             turn(0);
         }
+    }
+
+    private static Message frame(int number) {
+        return new Message.Facts(
+                CHAIN, number, Message.Role.LEAD, new Message.Progress(0, 0, 0, 0, 0), new byte[100_000]);
     }
 
     private void turn(long afterMillis) {
