@@ -232,11 +232,9 @@ final class Evaluator {
         Evaluation.Conclusion conclusion = advice.on.conclusion;
         Question question = evaluation.question();
         question.want(advice.asks, now);
-        boolean wasExact =
-                question.latest().filter(shown -> shown.answer().exact()).isPresent();
         Blur blur = conclusion.focus().blur();
         if (blur == Blur.NONE
-                && wasExact
+                && question.wasExact()
                 && evaluation.isPressed()
                 && !conclusion.shown().answer().exact()) {
             blur = Blur.SLIGHT;

@@ -121,8 +121,9 @@ final class Question {
         return stale || evaluating || held != null ? Optional.empty() : Optional.ofNullable(shown);
     }
 
-    Optional<Shown> latest() {
-        return Optional.ofNullable(held != null ? held : shown);
+    /** Whether the answer that readers have is exact. */
+    boolean wasExact() {
+        return shown != null && shown.answer().exact();
     }
 
     boolean isDue(Now now) {
@@ -170,7 +171,8 @@ final class Question {
             holding = new Holding(shown == null ? Now.LONG_AGO : shown.staleSince(), now);
         }
         holding.onEvaluated(blur, held == null || !held.revision().covers(result.revision()), isBehindBacklog, now);
-        held = latest().map(result::remembering).orElse(result);
+        Shown latest = held != null ? held : shown;
+        held = latest == null ? result : result.remembering(latest);
         if (holding.isOver(now)) {
             release(now);
         }

@@ -49,17 +49,16 @@ final class Tampering {
 
     /** A hub that passes each report through that before it applies it. */
     static Hub.Parts decoding(Hub.Parts parts, UnaryOperator<Report> change) {
+        return decodingFrames(
+                parts, frame -> new Frame(frame.reports().stream().map(change).toList()));
+    }
+
+    static Hub.Parts decodingFrames(Hub.Parts parts, UnaryOperator<Frame> change) {
         return replace(
                 parts,
                 FrameCodec.class,
-                changing(
-                        FrameCodec.class,
-                        parts.codec(),
-                        "decoder",
-                        (FrameCodec.Decoder decoder) ->
-                                (FrameCodec.Decoder) bytes -> new Frame(decoder.decode(bytes).reports().stream()
-                                        .map(change)
-                                        .toList())));
+                changing(FrameCodec.class, parts.codec(), "decoder", (FrameCodec.Decoder decoder) ->
+                        (FrameCodec.Decoder) bytes -> change.apply(decoder.decode(bytes))));
     }
 
     private interface Reflective {

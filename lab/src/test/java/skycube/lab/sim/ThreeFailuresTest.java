@@ -8,12 +8,17 @@ import static skycube.lab.sim.Fault.Kind.OUTAGE;
 import static skycube.lab.sim.Fault.Kind.SQUEEZE;
 import static skycube.lab.sim.Fault.Kind.SQUEEZE_HUB_LINK;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.Answer;
+import skycube.hub.Hub;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.world.Seams;
+import skycube.wire.Frame;
+import skycube.wire.Report.Status;
 
 /**
  * The failures that Skycube was designed for, under the three headline queries. Every run checks all promises on every
@@ -90,6 +95,34 @@ class ThreeFailuresTest {
                 .with(KILL_LEADER, 0, back + 12, 10, 0));
 
         assertThat(run.outcome().backfillMillis()).isLessThan(THREE_MINUTES);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aNewChainBeginsAFloodsWindowWithAFewGroupsSoThatNoOtherQueryWaitsForIt() {
+        var openings = new ArrayList<Frame>();
+        var seams = new Seams() {
+            @Override
+            public Hub.Parts hub(Hub.Parts parts) {
+                return Tampering.decodingFrames(parts, frame -> {
+                    if (frame.reports().stream()
+                            .flatMap(report -> report.statuses().stream())
+                            .anyMatch(Status::fresh)) {
+                        openings.add(frame);
+                    }
+                    return frame;
+                });
+            }
+        };
+
+        Recording.of(Scenario.calm(QUIET, ERRORS).with(FLOOD, 0, 38, 10, 300).with(KILL_LEADER, 0, 48, 5, 0), seams);
+
+        assertThat(openings.stream()
+                        .flatMap(frame -> frame.reports().stream())
+                        .flatMap(report -> report.blocks().stream())
+                        .map(block -> block.totals().size()))
+                .isNotEmpty()
+                .allMatch(cells -> cells < 200);
     }
 
     private static Scenario headline(Load load) {

@@ -51,9 +51,18 @@ final class Channel {
         return windows;
     }
 
-    /** About what its last refresh would have cost, given room. */
+    /** About what a refresh would cost, given room: as much as the last, and the windows that have just loaded. */
     long wantedBytes() {
-        return wantedBytes;
+        return wantedBytes + openingBytes();
+    }
+
+    /** About what its open windows that have just loaded would cost. In a new chain that may be a whole flood. */
+    long openingBytes() {
+        long cells = 0;
+        for (Outbox outbox : windows.all()) {
+            cells += outbox.isSealed() ? 0 : outbox.openingCells();
+        }
+        return topUpPrice.bytesOf(cells);
     }
 
     void demand(List<Demand> demands, long sealedBefore) {

@@ -221,7 +221,8 @@ final class Feed {
     private void topUp(Draft draft, long maxBytes, boolean onlySmall, Now now) {
         for (Channel channel : channels.values()) {
             if (channel.hasNewSeries() && draft.room() > 0) {
-                channel.topUp(List.of(), draft.room(), draft, now);
+                // What cannot fit anyway begins with a few groups, so that the other views' answers do not wait for it.
+                channel.topUp(List.of(), channel.openingBytes() > maxBytes ? 0 : draft.room(), draft, now);
             }
         }
         List<Errand> errands = errands();

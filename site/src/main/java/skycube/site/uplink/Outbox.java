@@ -101,7 +101,12 @@ final class Outbox {
 
     /** About how many cells are wanted and not yet sent; 0 if there is nothing to say. */
     long backlog() {
-        return cellsWith(leftOver == null ? 0 : leftOver.size());
+        return leftOver == null ? Math.max(cellsWith(0), openingCells()) : cellsWith(leftOver.size());
+    }
+
+    /** About how many cells it has, if they are all wanted and it has yet to be reported at all; otherwise 0. */
+    long openingCells() {
+        return firstFrame < 0 && sieves().contains(Sieve.OPEN) ? cellsWith(withholding.groups()) : 0;
     }
 
     /** The part of the backlog that goes before any window's tail: what was asked for by name, and then heavy groups. */
