@@ -25,6 +25,9 @@ final class Chaser {
     /** A window that is not final this long after its end has met a fault, which the other hub may have been spared. */
     private static final long OVERDUE_MILLIS = 30_000;
 
+    /** Tails wait this long after their window's end for a site that is missing, whose large groups would stay wide. */
+    private static final long STRAGGLER_MILLIS = 60_000;
+
     private final Links links;
     private final Ledger ledger;
     private final Copier copier;
@@ -48,9 +51,13 @@ final class Chaser {
             if ((time < question.window().end() && !question.isSharpened(now)) || copier.isCopying(question)) {
                 continue;
             }
+            boolean tailsWait = awaitsStraggler(question, time);
             question.wants().forEach((site, want) -> {
                 SiteLine line = links.line(site);
                 if (line.isSpeaking(now)
+                        && !(tailsWait
+                                && !want.ask.restart()
+                                && !want.ask.sieves().isEmpty())
                         && isWorthAsking(line, question, want.ask)
                         && inWork.merge(site, 1, Integer::sum) <= WINDOWS_AT_ONCE) {
                     send(
@@ -62,6 +69,13 @@ final class Chaser {
                 }
             });
         }
+    }
+
+    private boolean awaitsStraggler(Question question, long time) {
+        return ledger.full().contains(question.board())
+                && question.topic().takesTails()
+                && time - question.window().end() < STRAGGLER_MILLIS
+                && question.wants().values().stream().anyMatch(want -> want.ask.restart());
     }
 
     /** Frames that a reader waits for, and that will not come: the other hub has them, or else the sites must send all. */

@@ -181,8 +181,12 @@ final class Evaluation {
         return Steering.of(question.board(), plan, evidence, conclusion.result, conclusion.focus);
     }
 
-    /** By site. A site that has yet to complete the window is asked for it, in case it is not about to by itself. */
-    Map<String, Ask> asks(Conclusion conclusion, boolean sharpen) {
+    /**
+     * By site. A site that has yet to complete the window is asked for it, in case it is not about to by itself.
+     *
+     * @param overflows whether the small groups will go into tails. A sheet then improves no more, so the large come first.
+     */
+    Map<String, Ask> asks(Conclusion conclusion, boolean sharpen, boolean overflows) {
         var asks = new TreeMap<String, Ask>();
         if (roll.isSettled() && !conclusion.result.exact()) {
             asks.putAll(Refinement.of(question.board(), plan, evidence, conclusion.result, conclusion.focus));
@@ -197,10 +201,14 @@ final class Evaluation {
                 List.of(),
                 List.of());
         roll.unheard.forEach(site -> asks.put(site, opening));
+        Map<String, Ask> large =
+                overflows ? Refinement.largeGroups(question.board(), plan, evidence, conclusion.focus) : Map.of();
         for (Witness witness : roll.witnesses) {
             Tail tail = question.topic().takesTails() ? witness.tail() : Tail.NONE;
             if (tail.isWhole()) {
                 asks.remove(witness.site());
+            } else if (!tail.exists() && large.get(witness.site()) instanceof Ask names) {
+                asks.put(witness.site(), names);
             } else if (tail.exists() || (sharpen && witness.caps() != null)) {
                 asks.put(
                         witness.site(),

@@ -213,10 +213,12 @@ final class Evaluator {
     }
 
     private Advice advise(Concluded one, Now now) {
+        Question question = one.evaluation.question();
+        boolean overflows = question.topic().takesTails() && ledger.full().contains(question.board());
         return new Advice(
                 one,
                 one.evaluation.wishes(one.conclusion),
-                one.evaluation.asks(one.conclusion, one.evaluation.question().isSharpened(now)));
+                one.evaluation.asks(one.conclusion, question.isSharpened(now), overflows));
     }
 
     private static void steer(SiteLine line, List<Advice> advice, Now now) {

@@ -76,6 +76,13 @@ public final class Refinement {
         return refinement.asks(id);
     }
 
+    /** For a listing: its large groups, from the sites that have sealed the window and not yet made them exact. */
+    public static Map<String, Ask> largeGroups(BoardId id, Plan plan, Evidence evidence, Focus focus) {
+        var refinement = new Refinement(plan, evidence, focus);
+        refinement.name(focus.watch(), false);
+        return refinement.asks(id);
+    }
+
     private Map<String, Ask> asks(BoardId id) {
         var asks = new TreeMap<String, Ask>();
         drafts.forEach((site, draft) -> asks.put(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
@@ -45,6 +46,9 @@ public final class Board {
 
     /** Too few to be worth handing to other threads. */
     private static final long FEW_CELLS = 20_000;
+
+    /** Of a site's records. It sends larger groups even to a full board, and there are at most 20,000 of those. */
+    private static final double SMALL_SHARE = 0.00005;
 
     private final BoardId id;
     private final Shape shape;
@@ -137,7 +141,7 @@ public final class Board {
                 } else if (sheet == null || !sheet.follows(update.chain())) {
                     // Without the window's beginning in this chain, its increments would mean nothing.
                     continue;
-                } else if (sheet.tail().exists() || (overflows && sheet.isComplete() && sheet.caps() != null)) {
+                } else if (sheet.tail().exists() || (overflows && beginsTail(sheet, update))) {
                     changes.add(extend(sheet.tail(), update, runs));
                 } else {
                     recorded.add(update);
@@ -203,6 +207,19 @@ public final class Board {
             waves.get(wave).add(update);
         }
         return waves;
+    }
+
+    /** Large groups and replies go on the sheet for as long as they can. A small group that is new here ends that. */
+    private boolean beginsTail(Sheet sheet, Update update) {
+        double small = Math.max(1, SMALL_SHARE * sheet.total(0));
+        return sheet.isComplete()
+                && sheet.caps() != null
+                && update.blocks().stream()
+                        .map(Partial::groups)
+                        .anyMatch(groups -> IntStream.range(0, groups.size())
+                                .anyMatch(row -> groups.get(row, 0) > 0
+                                        && groups.get(row, 0) <= small
+                                        && keys.find(groups.keys().get(row)) == Keys.ABSENT));
     }
 
     private Store.Put extend(Tail tail, Update update, List<Store.Change> runs) {

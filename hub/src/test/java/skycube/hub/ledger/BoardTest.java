@@ -187,11 +187,13 @@ final class BoardTest {
         assertThat(board.sheet("fra").sources()).containsExactly(new Source(OLD, 1, 1), new Source(OLD, 3, 3));
     }
 
-    /** To a board that is full. */
+    /** A small group that is new, to a board that is full. */
     private void reportSealed(long frame, boolean fresh) {
+        Partial block = Partial.empty(SHAPE);
+        block.groups().set(block.groups().row(new Key().text("name" + frame)), 0, 1);
         var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
         var status = new Status(ID.window(), fresh, 7, 0, withheld, List.of());
-        disk.write(board.apply(List.of(new Update("fra", OLD, frame, false, status, List.of())), true, Crew.NONE));
+        disk.write(board.apply(List.of(new Update("fra", OLD, frame, false, status, List.of(block))), true, Crew.NONE));
     }
 
     private void reportPressed(int site) {

@@ -5,17 +5,21 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.Fault.Kind.FLOOD;
 import static skycube.lab.sim.Fault.Kind.KILL_HUB;
 import static skycube.lab.sim.Fault.Kind.KILL_LEADER;
+import static skycube.lab.sim.Fault.Kind.OUTAGE;
 import static skycube.lab.sim.Fault.Kind.STARVE;
 
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.sql.Result;
+import skycube.sql.Row;
 
 /** Floods that bring many times what a hub can take. Every answer is checked against the records. */
 class HubCapacityTest {
@@ -116,6 +120,34 @@ class HubCapacityTest {
                         .max()
                         .orElseThrow())
                 .isGreaterThan(180);
+    }
+
+    /** The third site's own popular domains rise when it is heard again, just after the others have sealed. */
+    @Test
+    @Execution(CONCURRENT)
+    void aGroupThatRisesAtTheEndOfAFullBoardsWindowIsExactLongBeforeTheTailsHaveCome() {
+        Scenario scenario = Scenario.calm(new Load(400, 20_000, 1.1, false, 12), StandingQuery.of(LISTING, 10))
+                .with(FLOOD, 0, 20, 10, 3_000)
+                .with(FLOOD, 1, 20, 10, 3_000)
+                .with(OUTAGE, 2, 21, 14, 0);
+
+        var run = Recording.of(scenario, hubsOf(new Hub.Capacity(BOARD_KEYS, 9_000)));
+
+        List<Answer> waiting = run.seen().stream()
+                .filter(seen -> seen.second() > 45 && !seen.answer().isFinal())
+                .map(Recording.Seen::answer)
+                .filter(answer -> answer.window().start() == Timeline.EPOCH + 20_000)
+                .toList();
+        assertThat(waiting.stream().map(HubCapacityTest::wideLargeGroups))
+                .isNotEmpty()
+                .containsOnly(0L);
+    }
+
+    private static long wideLargeGroups(Answer answer) {
+        return answer.rows().page(0, answer.rows().count()).stream()
+                .map(row -> row.values().get(1))
+                .filter(hits -> hits instanceof Row.Bounded bounded && ((Number) bounded.low()).longValue() >= 15)
+                .count();
     }
 
     private static Seams hubsOf(Hub.Capacity capacity) {
