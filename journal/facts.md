@@ -35,7 +35,7 @@ it; a report takes rows out of it; the cap is the largest row that is left. The 
   any bookmark covers it.
 - **`after` across hubs.** Two hubs can hold different lower bounds at the same position, one inherited from a chain
   that the other never saw. A revision therefore names the frames behind it. A hub that lacks them can still answer once
-  its own rows are exact, and it asks the sites to make them so (`Revision.follows`).
+  it has the other's sheets, or its own rows are exact (`Revision.follows`).
 
 ## What it costs
 
@@ -47,4 +47,4 @@ avoid that, and was not built: every node would have to code every frame.
 A revision named every chain that its sheets had ever learned from. So a hub that had restarted refused `after` until its
 own answer was exact, which in a flood took 83 s (`lab/check/run deluge --seed 2`). A revision now leaves out the chains that
 the present one has outdone. That was only one cause: a later run was still refused for 75 s. Where the other hub holds
-totals that the sites have yet to send again, this one must wait for them. Copying the sheet between hubs is not built.
+totals that the sites have yet to send again, this one [copies them](missed-frames.md).

@@ -89,7 +89,9 @@ with the hubs' link at a tenth, and 9.3 and 18.5, with 205 misses, through a hub
 - Only a listing in the order of its keys takes tails. With ORDER BY, HAVING, percentiles, or `site` among its keys, a query
   that needs every group still fills its board, though at the pace.
 - The pace is a constant, not a measurement. A slower machine falls back on the sites' link budgets.
-- A sheet with a tail takes no more replies. A group that rises in a window's last seconds stays wide until the final
-  answer, and a client that changes hub with `after` may have to wait for that too.
+- A sheet with a tail takes no more replies: a site names a group that it has already sent with no records, and the hub
+  cannot tell that from a group that it never had. So a site is asked for its tail only when its large groups are exact,
+  and a missing site is awaited for a minute. What rises when a site returns later than that stays wide until the final
+  answer. So may a group of a board that fills only after its seal.
 - `ms_to_final` leaves out the merge. The other hub would copy such an answer at 2,048 rows a round trip.
 - The merge holds 16 kB for each report, so its memory still grows with the flood, by about a byte a key.

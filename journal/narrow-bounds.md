@@ -49,10 +49,25 @@ where the hundredth row has under fifty records, the cap must be zero, so a floo
 (133, 303 and 360 kB), and freshness p99 within 0.2 s. A chain's first report is now cut in two, which costs 20 kB once.
 With `--sites 2 --case 's0:flood@60+60 s0:squeeze@70+60'` the longest queue fell from 993 to 601 kB.
 
+## With every site flooded, and restarts
+
+`lab/check/run deluge` still had a wide top list in about one run of two. We had blamed the hub's restart, whose new chains
+lose the sites' watch lists. In the logs that cost one round of replies at most, and any refresh costs one or two, so
+carrying them over was not built. The two wide answers that we caught, with seeds 9 and 3, were at a leader's death and at
+the flood's onset. Each time the replies came one to three seconds too late. These were in their way:
+
+- **A new chain knew no view's cost.** So a top list's first report, of 2 to 15 kB, shared a frame with 130 to 210 kB of the
+  flood, which a new leader sends to both hubs. A window that cannot fit now begins with 32 groups, and counts as costly.
+- **A reader with `after` made the hub ask for everything,** the top list's whole flood too ([missed-frames](missed-frames.md)).
+- **The link's rate was overrated just after a restart,** at 1,100 kB/s for 250, and 600 kB went ahead of the replies. The
+  simulator shows it too, at 560. That was not mended here.
+- **Cold nodes on a busy machine** took 2 to 4 s over a flood's first frame, of which the link accounts for 0.7.
+
 ## What is left
 
 Freshness wins when the two promises collide. If a site cannot answer before a batch has gone uncovered for 12.5 s, the
 wide answer is shown. That can happen when a site is out of reach, and in the seconds after a full link drops tenfold.
-It did happen with every site flooded on a tenth of its link while a hub restarted (`lab/check/run deluge --seed 2`).
+It also happens where the hundredth row is no larger than a few of a flood's requests, so that thousands of its groups are
+candidates: in the simulator, with names of 400 random bytes on squeezed links and a hub's restart, in six runs of ten.
 An answer with none before it, such as a look back, is held for 2 s at most. A frame can still come out at several
 times its intended size when a view's names turn from known to new: 493 kB for 100 was the worst that we saw.
