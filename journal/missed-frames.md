@@ -13,8 +13,8 @@ We had suspected the tails, and taken the flood for a few megabytes. A log of ev
 - **A site cannot tell which those were.** Its new chain starts the window over in another order, so the hub had to wait
   until it had everything: 78,000 names of 150 random bytes, or 12 MB a site. A squeezed link carries that in 48 s, and
   had two other windows to serve first.
-- **The links' return helped little.** With 2.5 MB/s to be had, a site rated its link at 18 to 530 kB/s for the next 55 s.
-  Even at the full pace, 12 MB would have taken 18 s.
+- **The links' return helped little.** With 2.5 MB/s to be had, a site rated its link at 18 to 530 kB/s for the next 55 s,
+  since acknowledgements did not yet say how long a frame had waited at the hub. Even at the full pace, 12 MB would have taken 18 s.
 
 ## The options
 

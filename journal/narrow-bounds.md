@@ -59,8 +59,9 @@ the flood's onset. Each time the replies came one to three seconds too late. The
 - **A new chain knew no view's cost.** So a top list's first report, of 2 to 15 kB, shared a frame with 130 to 210 kB of the
   flood, which a new leader sends to both hubs. A window that cannot fit now begins with 32 groups, and counts as costly.
 - **A reader with `after` made the hub ask for everything,** the top list's whole flood too ([missed-frames](missed-frames.md)).
-- **The link's rate was overrated just after a restart,** at 1,100 kB/s for 250, and 600 kB went ahead of the replies. The
-  simulator shows it too, at 560. That was not mended here.
+- **A hub's return made the sites overrate their links,** at 1,100 and once 7,700 kB/s for 250, so that up to a megabyte went
+  ahead of the replies. The frames that it had missed went again through the other hub, whose next acknowledgement covered
+  them all at once. Such frames now hold the link for their expected time, and are no sample of it.
 - **Cold nodes on a busy machine** took 2 to 4 s over a flood's first frame, of which the link accounts for 0.7.
 
 ## What is left
@@ -68,6 +69,7 @@ the flood's onset. Each time the replies came one to three seconds too late. The
 Freshness wins when the two promises collide. If a site cannot answer before a batch has gone uncovered for 12.5 s, the
 wide answer is shown. That can happen when a site is out of reach, and in the seconds after a full link drops tenfold.
 It also happens where the hundredth row is no larger than a few of a flood's requests, so that thousands of its groups are
-candidates: in the simulator, with names of 400 random bytes on squeezed links and a hub's restart, in six runs of ten.
+candidates: in the simulator, with names of 400 random bytes on squeezed links and a hub's restart, in six runs of nine
+before these changes. That was not measured again.
 An answer with none before it, such as a look back, is held for 2 s at most. A frame can still come out at several
 times its intended size when a view's names turn from known to new: 493 kB for 100 was the worst that we saw.

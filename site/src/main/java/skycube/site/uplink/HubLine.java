@@ -29,10 +29,19 @@ final class HubLine {
         }
     }
 
+    /** @param crossedAt when it should have left the link */
+    private record Repeat(LinkControl.Flight flight, long crossedAt) {}
+
     private final String hub;
     private final Dialing dialing;
     private final LinkControl budget;
     private final List<Sent> inFlight = new ArrayList<>();
+    private final List<Repeat> repeats = new ArrayList<>();
+
+    /** The frames of that chain before that number have been sent in this session, or acknowledged. */
+    private Chain knownChain = Chain.NONE;
+
+    private long knownBefore;
     private @Nullable Session session;
     private long polledAt;
     private Outlook outlook = new Outlook(false, Long.MIN_VALUE, Long.MAX_VALUE, List.of());
@@ -83,7 +92,11 @@ final class HubLine {
         if (session != dialing.session()) {
             inFlight.forEach(sent -> budget.onAbandoned(sent.flight()));
             inFlight.clear();
+            knownChain = Chain.NONE;
             session = dialing.session();
+        }
+        while (!repeats.isEmpty() && now.elapsed() >= repeats.getFirst().crossedAt()) {
+            budget.onAbandoned(repeats.removeFirst().flight());
         }
         if (session != null) {
             session.keepAlive(PULSE_MILLIS, now);
@@ -99,12 +112,23 @@ final class HubLine {
         }
         session.send(message, now);
         if (message instanceof Facts facts && facts.frame().length > 0) {
-            inFlight.add(new Sent(facts.chain(), facts.number(), budget.onSent(facts.frame().length, now)));
+            LinkControl.Flight flight = budget.onSent(facts.frame().length, now);
+            // A frame that goes again, for the other hub, has no acknowledgement of its own. The next one that came
+            // would
+            // seem to say that it had crossed in no time.
+            if (facts.chain().equals(knownChain) && facts.number() < knownBefore) {
+                long millis = 1_000 * (flight.bytesAhead() + flight.bytes()) / budget.bytesPerSecond();
+                repeats.add(new Repeat(flight, now.elapsed() + millis));
+            } else {
+                inFlight.add(new Sent(facts.chain(), facts.number(), flight));
+                know(facts.chain(), facts.number() + 1);
+            }
         }
     }
 
     /** The hub has answered for that chain's frames before {@code next}, and so for all that were sent before them. */
     void onDelivered(Chain chain, long next, long waitedMillis, Now now) {
+        know(chain, next);
         while (!inFlight.isEmpty()) {
             Sent sent = inFlight.getFirst();
             int age = sent.chain().compareTo(chain);
@@ -124,6 +148,13 @@ final class HubLine {
     void abandon(Chain chain) {
         while (!inFlight.isEmpty() && inFlight.getFirst().chain().compareTo(chain) <= 0) {
             budget.onAbandoned(inFlight.removeFirst().flight());
+        }
+    }
+
+    private void know(Chain chain, long before) {
+        if (chain.compareTo(knownChain) >= 0) {
+            knownBefore = chain.equals(knownChain) ? Math.max(knownBefore, before) : before;
+            knownChain = chain;
         }
     }
 }

@@ -77,6 +77,23 @@ final class HubLineTest implements Connection {
         assertThat(budget.bytesPerSecond()).isLessThan(firstRate / 10);
     }
 
+    @Test
+    void framesThatGoAgainForTheOtherHubTakeUpTheLinkAndDoNotRaiseItsRate() {
+        sendFrames(0, 2_000, 0);
+        long rate = budget.bytesPerSecond();
+
+        for (int number = 5; number < 10; number++) {
+            line.send(frame(number), now());
+            turn(10);
+            line.onDelivered(CHAIN, 10, 0, now());
+        }
+
+        assertThat(budget.bytesPerSecond()).isEqualTo(rate);
+        assertThat(budget.hasRoom()).isFalse();
+        turn(600_000 * 1_000L / rate);
+        assertThat(budget.hasRoom()).isTrue();
+    }
+
     private void sendFrames(long buildMillis, long linkMillis, long unreadMillis) {
 
         for (int number = 0; number < 10; number++) {
