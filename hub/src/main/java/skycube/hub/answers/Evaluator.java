@@ -114,9 +114,9 @@ final class Evaluator {
     private void begin(List<Question> questions, Now now) {
         var gatherings = new ArrayList<Supplier<Evaluation>>();
         for (Question question : questions) {
-            Board board = boardOf(question);
             question.onEvaluating();
             gatherings.add(() -> {
+                Board board = boardOf(question);
                 Evaluation.Roll roll = callRoll(question, board, now);
                 return Evaluation.gather(question, layout.schema(), board, roll, mayBeFinal(question, roll));
             });

@@ -14,7 +14,7 @@ import skycube.cube.Shape;
 import skycube.hub.Store;
 import skycube.wire.Plain;
 
-/** The boards: all on disk, and the ones in use in memory too. Several threads may find and add boards, each of its own view. */
+/** The boards: all on disk, and the ones in use in memory too. Several threads may find boards, and add those of different views. */
 final class Shelf {
     private static final char INDEX = 'i';
     private static final long IDLE_MILLIS = 120_000;
@@ -54,12 +54,14 @@ final class Shelf {
         if (slot == null || slot.shape == null) {
             return null;
         }
-        if (slot.board == null) {
-            slot.board = new Board(id, slot.shape);
-            slot.board.load(store);
+        synchronized (slot) {
+            if (slot.board == null) {
+                slot.board = new Board(id, slot.shape);
+                slot.board.load(store);
+            }
+            slot.usedAt = now;
+            return slot.board;
         }
-        slot.usedAt = now;
-        return slot.board;
     }
 
     Board findOrAdd(BoardId id, Shape shape, List<Store.Change> changes) {

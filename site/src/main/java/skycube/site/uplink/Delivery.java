@@ -146,7 +146,9 @@ final class Delivery {
         for (Reader reader : readers) {
             if (reader.acknowledged >= lead.acknowledged) {
                 reader.waitingSince = now.elapsed();
-            } else if (reader.way != null && !isDirect(reader) && now.since(reader.waitingSince) > RELAY_LAG_MILLIS) {
+            } else if (reader.way != null
+                    && !isDirect(reader)
+                    && now.since(reader.waitingSince) > (hasJustReturned(reader) ? 2 : 1) * RELAY_LAG_MILLIS) {
                 relayRestsUntil = now.elapsed() + RELAY_REST_MILLIS;
             }
             boolean relayed =
@@ -229,7 +231,15 @@ final class Delivery {
         return reader.way != null && reader.way == reader.line.session();
     }
 
+    private boolean hasJustReturned(Reader reader) {
+        return readers.stream().anyMatch(other -> reader.line.hasJustReturned(other.line));
+    }
+
+    /** The home hub, if it can: the other would have to wait for one that is catching up. */
     private Reader lead() {
-        return readers.stream().filter(reader -> reader.line.isUp()).findFirst().orElse(readers.getFirst());
+        return readers.stream()
+                .filter(reader -> reader.line.isUp() && !hasJustReturned(reader))
+                .findFirst()
+                .orElse(readers.getFirst());
     }
 }

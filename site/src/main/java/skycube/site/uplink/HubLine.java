@@ -17,6 +17,8 @@ import skycube.wire.Session;
 /** The site's connection to one hub, and the frames that are on it. */
 final class HubLine {
     private static final long PULSE_MILLIS = 5_500;
+    private static final long SETTLING_MILLIS = 25_000;
+    private static final long TOGETHER_MILLIS = 5_000;
 
     /** A turn of the site's own loop that takes longer keeps acknowledgements unread. */
     private static final long LONG_TURN_MILLIS = 200;
@@ -43,6 +45,7 @@ final class HubLine {
 
     private long knownBefore;
     private @Nullable Session session;
+    private long changedAt;
     private long polledAt;
     private Outlook outlook = new Outlook(false, Long.MIN_VALUE, Long.MAX_VALUE, List.of());
 
@@ -70,6 +73,14 @@ final class HubLine {
         return session != null;
     }
 
+    /** Whether it has only just come up, long after the other. Its hub may have restarted, and then has every site's names to learn. */
+    boolean hasJustReturned(HubLine other) {
+        return isUp()
+                && other.isUp()
+                && polledAt - changedAt < SETTLING_MILLIS
+                && changedAt - other.changedAt > TOGETHER_MILLIS;
+    }
+
     boolean relays() {
         return isUp() && outlook.relays();
     }
@@ -94,6 +105,7 @@ final class HubLine {
             inFlight.clear();
             knownChain = Chain.NONE;
             session = dialing.session();
+            changedAt = now.elapsed();
         }
         while (!repeats.isEmpty() && now.elapsed() >= repeats.getFirst().crossedAt()) {
             budget.onAbandoned(repeats.removeFirst().flight());
