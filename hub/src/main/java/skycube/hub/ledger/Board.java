@@ -3,7 +3,6 @@ package skycube.hub.ledger;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,29 +19,31 @@ import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.hub.Crew;
 import skycube.hub.Store;
-import skycube.wire.Chain;
-import skycube.wire.Plain;
+import skycube.hub.ledger.Entries.Entry;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
 /**
  * All sites' sheets for one window of one view, over one set of keys, so that merging them is arithmetic on arrays.
  *
- * <p>On disk a board is a run of entries, one or more to a value, and in memory it is what replaying them gives: an update is applied by
- * writing its entry and reading that back, so the two cannot differ.
- *
- * <pre>
- * entry   site, the keys that are new, then one of
- * update  0, chain, frame, advances, status if any; for each block its groups (row, totals) and buckets (cell, count)
- * sheet   1, the whole sheet; a run of these replaces the entries so far, once they have grown long
- * tail    2, the sheet's {@link Tail}, which has grown by a run
- * lesson  3, the row here of each of the other hub's groups, and its whole sheet
- *
- * copy    records, shape, the keys of the sheet's groups, the whole sheet; this is for the other hub
- * </pre>
+ * <p>On disk a board is its {@link Entries}, and in memory it is what replaying them gives: a sheet is changed by writing
+ * an entry's body and reading that back, so the two cannot differ. A body is its {@link Kind}, and what that names.
  */
 public final class Board {
-    static final char TABLE = 'b';
+    private enum Kind {
+        /** A {@link Posting}. */
+        POSTING,
+        /** A whole {@link Sheet}. These replace the entries so far, once they have grown long. */
+        SHEET,
+        /** The sheet's {@link Tail}, which has grown by a run. */
+        TAIL,
+        /** A {@link Lesson}. */
+        LESSON;
+
+        ByteWriter body() {
+            return new ByteWriter().oneByte(ordinal());
+        }
+    }
 
     /** Too few to be worth handing to other threads. */
     private static final long FEW_CELLS = 20_000;
@@ -53,6 +54,7 @@ public final class Board {
     private final BoardId id;
     private final Shape shape;
     private final Keys keys = new Keys();
+    private final Entries entries;
     private final Map<String, Sheet> sheets = new TreeMap<>();
 
     /** These three are kept as the sheets change: thousands of boards are asked for them again and again. */
@@ -60,12 +62,11 @@ public final class Board {
 
     private int withholding;
     private long sheetBytes;
-    private long entries;
-    private long entryBytes;
 
     Board(BoardId id, Shape shape) {
         this.id = id;
         this.shape = shape;
+        entries = new Entries(id, keys);
     }
 
     BoardId id() {
@@ -115,13 +116,7 @@ public final class Board {
     }
 
     void load(Store store) {
-        store.scan(id.key(TABLE).toArray(), (_, entry) -> {
-            for (var in = new ByteReader(entry); in.remaining() > 0; ) {
-                replay(in);
-            }
-            entries++;
-            entryBytes += entry.length;
-        });
+        entries.load(store, this::replay);
     }
 
     /**
@@ -151,48 +146,22 @@ public final class Board {
                 changes.add(record(recorded, crew));
             }
         }
-        boolean isLong = entryBytes > 2 * memoryBytes() + 100_000L * sheets.size();
+        boolean isLong = entries.bytes() > 2 * memoryBytes() + 100_000L * sheets.size();
         return Stream.concat((isLong ? rewrite() : changes).stream(), runs.stream())
                 .toList();
     }
 
     /** Empty if there is no such sheet, or if it would take more than about that many bytes. */
     Optional<byte[]> copyOf(String site, long mostBytes) {
-        Sheet sheet = sheets.get(site);
-        if (sheet == null
-                || sheet.groups().size() * keys.keyBytes() / Math.max(1, keys.size()) + sheet.memoryBytes() / 2
-                        > mostBytes) {
-            return Optional.empty();
-        }
-        var out = new ByteWriter().varint(sheet.total(0));
-        Plain.write(shape, out);
-        out.varint(sheet.groups().size());
-        for (int row = 0; row < sheet.groups().size(); row++) {
-            out.bytes(keys.get((int) sheet.groups().number(row)));
-        }
-        sheet.write(out);
-        return Optional.of(out.toArray());
+        return Optional.ofNullable(sheets.get(site)).flatMap(sheet -> Lesson.copyOf(sheet, shape, keys, mostBytes));
     }
 
     /** Returns what must be written for it to last, or nothing if the copy is about records that have yet to come here. */
     Optional<Store.Change> learnFrom(String site, byte[] copy) {
-        Sheet sheet = sheets.get(site);
-        var in = new ByteReader(copy);
-        if (sheet == null
-                || in.varint() > sheet.total(0)
-                || !Plain.readShape(in).equals(shape)) {
-            return Optional.empty();
-        }
-        int knownKeys = keys.size();
-        int groups = in.count();
-        var body = new ByteWriter().oneByte(3).varint(groups);
-        for (int row = 0; row < groups; row++) {
-            body.varint(keys.add(in.bytes()));
-        }
-        byte[] bytes =
-                body.raw(copy, copy.length - in.remaining(), in.remaining()).toArray();
-        replayBody(site, new ByteReader(bytes));
-        return Optional.of(entry(site, knownKeys, bytes));
+        ByteWriter body = Kind.LESSON.body();
+        return sheets.get(site) instanceof Sheet sheet && Lesson.write(copy, sheet, shape, keys, body)
+                ? Optional.of(enter(site, body))
+                : Optional.empty();
     }
 
     /** Each site's first update, then each one's second, and so on. */
@@ -224,119 +193,60 @@ public final class Board {
 
     private Store.Put extend(Tail tail, Update update, List<Store.Change> runs) {
         runs.addAll(Run.write(Run.key(id, update.site(), tail.endRun()), shape, update.blocks()));
-        var body = new ByteWriter().oneByte(2);
+        ByteWriter body = Kind.TAIL.body();
         tail.longer(update.status() instanceof Status status && status.withheld() == null)
                 .write(body);
-        replayBody(update.site(), new ByteReader(body.toArray()));
-        return entry(update.site(), keys.size(), body.toArray());
+        return enter(update.site(), body);
     }
 
     /** Sheets share only the keys, so all but adding new ones is done side by side. */
     private Store.Put record(List<Update> wave, Crew crew) {
         Crew hands = wave.stream().mapToLong(Update::cells).sum() > FEW_CELLS ? crew : Crew.NONE;
         List<Posting> postings = hands.map(wave, update -> new Posting(update, shape, keys));
-        int firstNewKey = keys.size();
         postings.forEach(posting -> posting.addNewGroups(keys));
         List<Sheet> posted = wave.stream().map(update -> takeOut(update.site())).toList();
-        List<byte[]> bodies = hands.map(postings, this::post);
+        List<Entry> made = hands.map(postings, this::post);
         posted.forEach(sheet -> count(sheet, 1));
-        var out = new ByteWriter();
-        for (int i = 0; i < wave.size(); i++) {
-            writeEntry(wave.get(i).site(), i == 0 ? firstNewKey : keys.size(), bodies.get(i), out);
-        }
-        return put(out);
+        return entries.add(made);
     }
 
-    private byte[] post(Posting posting) {
-        Update update = posting.update();
-        Sheet sheet = requireNonNull(sheets.get(update.site()));
-        var body = new ByteWriter().oneByte(0);
-        update.chain().write(body);
-        body.varint(update.frame()).flag(voidsCaps(update, sheet)).flag(update.status() != null);
-        if (update.status() != null) {
-            Plain.write(update.status(), body);
-        }
-        posting.writeBlocks(body);
-        byte[] bytes = body.toArray();
-        replayOn(sheet, new ByteReader(bytes));
-        return bytes;
-    }
-
-    /**
-     * A report about the very same records voids nothing, wherever in the log it is. Going by the position alone, two
-     * hubs with the same frames would differ if only one had heard that nothing was new, or had learned from a copy.
-     */
-    private static boolean voidsCaps(Update update, Sheet sheet) {
-        boolean isRepeat = update.status() instanceof Status status
-                && recordsIn(update.blocks(), status)
-                        == (status.fresh() ? sheet.total(0) : withheldRecords(sheet.withheld()));
-        return update.advances() && !isRepeat;
-    }
-
-    private static long withheldRecords(@Nullable Withheld withheld) {
-        return withheld == null ? 0 : withheld.totals()[0];
-    }
-
-    private static long recordsIn(List<Partial> blocks, Status status) {
-        long records = withheldRecords(status.withheld());
-        for (Partial block : blocks) {
-            for (int row = 0; row < block.groups().size(); row++) {
-                records += block.groups().get(row, 0);
-            }
-        }
-        return records;
+    private Entry post(Posting posting) {
+        Sheet sheet = requireNonNull(sheets.get(posting.site()));
+        ByteWriter body = Kind.POSTING.body();
+        posting.write(sheet, body);
+        var entry = new Entry(posting.site(), body.toArray());
+        replayOn(sheet, new ByteReader(entry.body()));
+        return entry;
     }
 
     private List<Store.Change> rewrite() {
-        var changes = new ArrayList<Store.Change>(
-                List.of(new Store.Delete(id.key(TABLE).toArray())));
-        entries = 0;
-        entryBytes = 0;
+        var changes = new ArrayList<Store.Change>(List.of(entries.clear()));
         sheets.forEach((site, sheet) -> {
-            var body = new ByteWriter().oneByte(1);
+            ByteWriter body = Kind.SHEET.body();
             sheet.write(body);
-            changes.add(entry(site, entries == 0 ? 0 : keys.size(), body.toArray()));
+            changes.add(entries.add(List.of(new Entry(site, body.toArray()))));
         });
         return changes;
     }
 
-    private Store.Put entry(String site, int firstNewKey, byte[] body) {
-        return put(writeEntry(site, firstNewKey, body, new ByteWriter()));
+    private Store.Put enter(String site, ByteWriter body) {
+        var entry = new Entry(site, body.toArray());
+        replay(site, new ByteReader(entry.body()));
+        return entries.add(List.of(entry));
     }
 
-    private ByteWriter writeEntry(String site, int firstNewKey, byte[] body, ByteWriter out) {
-        out.text(site).varint(keys.size() - firstNewKey);
-        for (int row = firstNewKey; row < keys.size(); row++) {
-            out.bytes(keys.get(row));
-        }
-        return out.raw(body, 0, body.length);
-    }
-
-    private Store.Put put(ByteWriter out) {
-        entryBytes += out.size();
-        return new Store.Put(id.key(TABLE).fixed(entries++).toArray(), out.toArray());
-    }
-
-    private void replay(ByteReader in) {
-        String site = in.text();
-        for (int left = in.count(); left > 0; left--) {
-            keys.add(in.bytes());
-        }
-        replayBody(site, in);
-    }
-
-    private void replayBody(String site, ByteReader in) {
+    private void replay(String site, ByteReader body) {
         Sheet sheet = takeOut(site);
-        replayOn(sheet, in);
+        replayOn(sheet, body);
         count(sheet, 1);
     }
 
-    private void replayOn(Sheet sheet, ByteReader in) {
-        switch (in.oneByte()) {
-            case 1 -> sheet.read(in);
-            case 2 -> sheet.readTail(in);
-            case 3 -> replayLesson(sheet, in);
-            default -> replayUpdate(sheet, in);
+    private void replayOn(Sheet sheet, ByteReader body) {
+        switch (Kind.values()[body.below(Kind.values().length)]) {
+            case POSTING -> Posting.replay(body, sheet, shape, keys);
+            case SHEET -> sheet.read(body);
+            case TAIL -> sheet.readTail(body);
+            case LESSON -> Lesson.replay(body, sheet, new Sheet(shape, id.window()), keys);
         }
     }
 
@@ -355,27 +265,5 @@ public final class Board {
         pressed += isPressed ? times : 0;
         withholding += sheet.caps() != null ? times : 0;
         sheetBytes += times * sheet.memoryBytes();
-    }
-
-    private void replayLesson(Sheet sheet, ByteReader in) {
-        int[] groupOfRow = new int[in.count()];
-        Arrays.setAll(groupOfRow, _ -> in.below(keys.size()));
-        var other = new Sheet(shape, id.window());
-        other.read(in);
-        sheet.learnFrom(other, groupOfRow);
-    }
-
-    private void replayUpdate(Sheet sheet, ByteReader in) {
-        sheet.begin(Chain.read(in), in.varint(), in.flag(), in.flag() ? Plain.readStatus(shape, in) : null);
-        for (int blocks = in.count(); blocks > 0; blocks--) {
-            for (int left = in.count(); left > 0; left--) {
-                sheet.addGroup(in.below(keys.size()), in);
-            }
-            for (int distribution = 0; distribution < shape.distributions(); distribution++) {
-                for (int left = in.count(); left > 0; left--) {
-                    sheet.addBucket(distribution, in.varint(), in.varint());
-                }
-            }
-        }
     }
 }

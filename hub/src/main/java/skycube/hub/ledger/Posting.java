@@ -2,14 +2,26 @@ package skycube.hub.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Cells;
 import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
+import skycube.wire.Chain;
+import skycube.wire.Plain;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
 
-/** An update on its way onto a board: its groups, which the site gave by name, get the board's rows. */
+/**
+ * An update on its way onto a board: its groups, which the site gave by name, get the board's rows.
+ *
+ * <pre>
+ * chain, frame, whether it voids the caps, status if any; for each block its groups (row, totals) and buckets (cell, count)
+ * </pre>
+ */
 final class Posting {
     /** @param rows by cell, the board's row of its group */
     private record Table(Cells cells, boolean isHistogram, int[] rows) {}
@@ -28,8 +40,22 @@ final class Posting {
         }
     }
 
-    Update update() {
-        return update;
+    static void replay(ByteReader in, Sheet sheet, Shape shape, Keys keys) {
+        sheet.begin(Chain.read(in), in.varint(), in.flag(), in.flag() ? Plain.readStatus(shape, in) : null);
+        for (int blocks = in.count(); blocks > 0; blocks--) {
+            for (int left = in.count(); left > 0; left--) {
+                sheet.addGroup(in.below(keys.size()), in);
+            }
+            for (int distribution = 0; distribution < shape.distributions(); distribution++) {
+                for (int left = in.count(); left > 0; left--) {
+                    sheet.addBucket(distribution, in.varint(), in.varint());
+                }
+            }
+        }
+    }
+
+    String site() {
+        return update.site();
     }
 
     void addNewGroups(Keys keys) {
@@ -42,7 +68,13 @@ final class Posting {
         }
     }
 
-    void writeBlocks(ByteWriter out) {
+    /** @param sheet as it is before this update */
+    void write(Sheet sheet, ByteWriter out) {
+        update.chain().write(out);
+        out.varint(update.frame()).flag(voidsCaps(sheet)).flag(update.status() != null);
+        if (update.status() != null) {
+            Plain.write(update.status(), out);
+        }
         out.varint(update.blocks().size());
         for (Table table : tables) {
             out.varint(table.rows.length);
@@ -54,6 +86,31 @@ final class Posting {
                 }
             }
         }
+    }
+
+    /**
+     * A report about the very same records voids nothing, wherever in the log it is. Going by the position alone, two
+     * hubs with the same frames would differ if only one had heard that nothing was new, or had learned from a copy.
+     */
+    private boolean voidsCaps(Sheet sheet) {
+        boolean isRepeat = update.status() instanceof Status status
+                && recordsIn(update.blocks(), status)
+                        == (status.fresh() ? sheet.total(0) : withheldRecords(sheet.withheld()));
+        return update.advances() && !isRepeat;
+    }
+
+    private static long withheldRecords(@Nullable Withheld withheld) {
+        return withheld == null ? 0 : withheld.totals()[0];
+    }
+
+    private static long recordsIn(List<Partial> blocks, Status status) {
+        long records = withheldRecords(status.withheld());
+        for (Partial block : blocks) {
+            for (int row = 0; row < block.groups().size(); row++) {
+                records += block.groups().get(row, 0);
+            }
+        }
+        return records;
     }
 
     private Table lookUp(Cells cells, boolean isHistogram, Keys keys) {

@@ -46,6 +46,10 @@ final class Shelf {
             slot.shape = in.flag() ? Plain.readShape(in) : null;
             slot.usedAt = now;
         });
+        // Every site will be waiting by the time that these are first needed.
+        slots.keySet().stream()
+                .filter(id -> id.window().end() > start.wall() - IDLE_MILLIS)
+                .forEach(this::find);
     }
 
     @Nullable
@@ -91,7 +95,7 @@ final class Shelf {
     void discard(BoardId id, boolean remember, List<Store.Change> changes) {
         Slot old = slots.remove(id);
         if (old != null && old.shape != null) {
-            changes.add(new Store.Delete(id.key(Board.TABLE).toArray()));
+            changes.add(new Store.Delete(id.key(Entries.TABLE).toArray()));
             changes.add(new Store.Delete(id.key(Run.TABLE).toArray()));
         }
         if (!remember) {

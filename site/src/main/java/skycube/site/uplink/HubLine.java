@@ -125,9 +125,8 @@ final class HubLine {
         session.send(message, now);
         if (message instanceof Facts facts && facts.frame().length > 0) {
             LinkControl.Flight flight = budget.onSent(facts.frame().length, now);
-            // A frame that goes again, for the other hub, has no acknowledgement of its own. The next one that came
-            // would
-            // seem to say that it had crossed in no time.
+            // A frame that goes again, for the other hub, has no acknowledgement of its own.
+            // The next one that came would seem to say that it had crossed in no time.
             if (facts.chain().equals(knownChain) && facts.number() < knownBefore) {
                 long millis = 1_000 * (flight.bytesAhead() + flight.bytes()) / budget.bytesPerSecond();
                 repeats.add(new Repeat(flight, now.elapsed() + millis));

@@ -94,6 +94,29 @@ final class HubLineTest implements Connection {
         assertThat(budget.hasRoom()).isTrue();
     }
 
+    @Test
+    void aHubThatComesUpLongAfterTheOtherIsGivenTimeToCatchUp() {
+        HubLine together = upAfter(1_000);
+        assertThat(together.hasJustReturned(line)).isFalse();
+
+        HubLine late = upAfter(60_000);
+        assertThat(late.hasJustReturned(line)).isTrue();
+        assertThat(line.hasJustReturned(late)).isFalse();
+
+        time += 30_000;
+        late.poll(1, Catalog.EMPTY, now());
+        assertThat(late.hasJustReturned(line)).isFalse();
+    }
+
+    private HubLine upAfter(long millis) {
+        turn(millis);
+        var other = new HubLine("west", _ -> this, budget);
+        other.poll(1, Catalog.EMPTY, now());
+        requireNonNull(other.dialing().sessionOn(this)).handle(new Message.Hello(0, 0));
+        other.poll(1, Catalog.EMPTY, now());
+        return other;
+    }
+
     private void sendFrames(long buildMillis, long linkMillis, long unreadMillis) {
 
         for (int number = 0; number < 10; number++) {

@@ -1,0 +1,74 @@
+package skycube.hub.ledger;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Keys;
+import skycube.hub.Store;
+
+/**
+ * A {@link Board} on disk.
+ *
+ * <pre>
+ * key    'b', the board, a serial number
+ * value  one or more entries
+ * entry  site, the board's keys that no earlier entry has, a body
+ * </pre>
+ */
+final class Entries {
+    static final char TABLE = 'b';
+
+    record Entry(String site, byte[] body) {}
+
+    private final BoardId id;
+    private final Keys keys;
+    private int writtenKeys;
+    private long values;
+    private long bytes;
+
+    Entries(BoardId id, Keys keys) {
+        this.id = id;
+        this.keys = keys;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    /** Fills the keys. The visitor gets each entry's site, and must read its whole body. */
+    void load(Store store, BiConsumer<String, ByteReader> visitor) {
+        store.scan(id.key(TABLE).toArray(), (_, value) -> {
+            for (var in = new ByteReader(value); in.remaining() > 0; ) {
+                String site = in.text();
+                for (int left = in.count(); left > 0; left--) {
+                    keys.add(in.bytes());
+                }
+                visitor.accept(site, in);
+            }
+            values++;
+            bytes += value.length;
+        });
+        writtenKeys = keys.size();
+    }
+
+    Store.Put add(List<Entry> entries) {
+        var out = new ByteWriter();
+        for (Entry entry : entries) {
+            out.text(entry.site).varint(keys.size() - writtenKeys);
+            for (; writtenKeys < keys.size(); writtenKeys++) {
+                out.bytes(keys.get(writtenKeys));
+            }
+            out.raw(entry.body, 0, entry.body.length);
+        }
+        bytes += out.size();
+        return new Store.Put(id.key(TABLE).fixed(values++).toArray(), out.toArray());
+    }
+
+    Store.Delete clear() {
+        writtenKeys = 0;
+        values = 0;
+        bytes = 0;
+        return new Store.Delete(id.key(TABLE).toArray());
+    }
+}
