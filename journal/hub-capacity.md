@@ -68,8 +68,9 @@ Each time it was the hub's own bookkeeping that gave way, for each site and plan
   and the boards' sizes kept as they change, that became 9 to 15 s.
 - **What is left at 4,000 is the link controller.** Sites rated their links at 2 to 127 kB/s. Our reading: a frame is half a second's
   worth, so where a hub takes longer than that to acknowledge, the rate cannot grow, and a refresh of 1,500 views takes
-  many round trips. An acknowledgement should say how long the frame waited at the hub. That was not built.
-- **Registering 4,000 queries** took over a minute, because each one makes every session look through the whole catalog.
+  many round trips. An acknowledgement should say how long the frame waited at the hub, and [now does](hub-throughput.md).
+- **Registering 4,000 queries** took over a minute, because each one made every session look through the whole catalog. The
+  difference is now worked out once for all.
 
 ## On machines of their own
 
@@ -78,8 +79,7 @@ The full flood then missed the 15 s four times, by under a second, and its 120 m
 most of what the shared machine showed was the sites' own starvation. 4,000 queries were at worst 17.6 s stale, not 90.
 
 150 sites fall behind when the first minute ends, and 300 do not recover. Both had their heaps full and most cores idle. We
-did not profile those runs. Each site's dictionary and sheets take tens of megabytes, so the heap of 6 GB is our first
-suspect, and the hub's one thread the second.
+suspected the heap first, [wrongly](hub-throughput.md).
 
 On the shared machine, with 60 sites and 400 queries, freshness p99 and max had been 8.2 and 11.3 s when calm, 8.1 and 11.4
 with the hubs' link at a tenth, and 9.3 and 18.5, with 205 misses, through a hub's death and return.
