@@ -64,6 +64,9 @@ the flood's onset. Each time the replies came one to three seconds too late. The
   them all at once. Such frames now hold the link for their expected time, and are no sample of it.
 - **Cold nodes on a busy machine** took 2 to 4 s over a flood's first frame, of which the link accounts for 0.7.
 
+That is not all. With these mended, seeds 2 and 9 passed, but seed 3 still had two wide top lists of 99, on a crowded
+machine. That run had no such log, and its cause is not known.
+
 ## What is left
 
 Freshness wins when the two promises collide. If a site cannot answer before a batch has gone uncovered for 12.5 s, the
