@@ -9,6 +9,11 @@ import skycube.cube.Now;
 public interface LinkControl {
     /** One message on its way. */
     record Flight(long bytes, long bytesAhead, long sentAt) {
+        /** An earlier message would have been acknowledged by then, had it not waited. If this one left later, it was not behind it. */
+        public Flight given(Flight earlier, long crossedAt) {
+            return sentAt < crossedAt ? this : new Flight(bytes, Math.max(0, bytesAhead - earlier.bytes), sentAt);
+        }
+
         /** As if it had left that much later, because it spent that time waiting at one end. */
         public Flight without(long waitedMillis) {
             return new Flight(bytes, bytesAhead, sentAt + Math.max(0, waitedMillis));

@@ -1,7 +1,7 @@
 package skycube.hub.links;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
@@ -37,7 +37,7 @@ public final class Peer {
     private final @Nullable Dialing dialing;
     private final long leastRoom;
     private final LinkBudget budget = new LinkBudget();
-    private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private final List<Sent> inFlight = new ArrayList<>();
     private @Nullable Session session;
     private long sentBytes;
     private long takenBytes;
@@ -130,8 +130,11 @@ public final class Peer {
 
     void onTaken(Taken taken, Now now) {
         takenBytes = taken.bytes();
-        while (!inFlight.isEmpty() && inFlight.element().upToBytes <= takenBytes) {
-            budget.onDelivered(inFlight.remove().flight.without(taken.waitedMillis()), now);
+        while (!inFlight.isEmpty() && inFlight.getFirst().upToBytes <= takenBytes) {
+            LinkControl.Flight flight = inFlight.removeFirst().flight.without(taken.waitedMillis());
+            inFlight.replaceAll(later -> new Sent(
+                    later.at, later.upToBytes, later.flight.given(flight, now.elapsed() - taken.waitedMillis())));
+            budget.onDelivered(flight, now);
         }
     }
 
@@ -150,7 +153,7 @@ public final class Peer {
         } else if (session != null && session.silentMillis(now) > Dialing.HUB_SILENCE_MILLIS) {
             hangUp(now);
         }
-        if (!inFlight.isEmpty() && now.since(inFlight.element().at) > OVERDUE_MILLIS) {
+        if (!inFlight.isEmpty() && now.since(inFlight.getFirst().at) > OVERDUE_MILLIS) {
             overflowedAt = now.elapsed();
         }
     }

@@ -129,7 +129,9 @@ final class Channel {
 
     /** Returns about how many bytes it took. */
     long topUp(List<Outbox> chosen, long maxBytes, Draft draft, Now now) {
-        return report(new ArrayList<>(), chosen, topUpPrice.cellsWithin(maxBytes), topUpPrice, draft, now);
+        // A flood's names are cheap where another window has sent them, and nothing tells where that ends.
+        int maxCells = Math.min(topUpPrice.cellsWithin(maxBytes), Price.newCellsWithin(draft.riskedBytes()));
+        return report(new ArrayList<>(), chosen, maxCells, topUpPrice, draft, now);
     }
 
     private long report(List<Block> blocks, List<Outbox> chosen, int maxCells, Price price, Draft draft, Now now) {

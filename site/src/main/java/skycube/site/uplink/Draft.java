@@ -11,11 +11,13 @@ final class Draft {
     private final FrameCodec.Encoder encoder;
     private final long number;
     private final long maxBytes;
+    private final long riskedBytes;
     private long bytes;
     private long cells;
     private boolean empty = true;
 
-    Draft(FrameCodec.Encoder encoder, long number, long maxBytes) {
+    Draft(FrameCodec.Encoder encoder, long number, long maxBytes, long bytesPerSecond) {
+        riskedBytes = bytesPerSecond * 3 / 2;
         this.encoder = encoder;
         this.number = number;
         this.maxBytes = maxBytes;
@@ -23,6 +25,11 @@ final class Draft {
 
     long number() {
         return number;
+    }
+
+    /** What the link can bear of a report that costs far more than was thought. */
+    long riskedBytes() {
+        return riskedBytes;
     }
 
     boolean isEmpty() {

@@ -147,7 +147,7 @@ final class Feed {
             cutIfDue(bytesPerSecond, now);
         }
         long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
-        var draft = new Draft(encoder, number, maxBytes);
+        var draft = new Draft(encoder, number, maxBytes, bytesPerSecond);
         if (resumes) {
             // The hubs have seen the cheap refreshes by now, and what they ask about those does not wait for the
             // costly.

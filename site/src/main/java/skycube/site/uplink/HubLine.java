@@ -27,7 +27,11 @@ final class HubLine {
 
     private record Sent(Chain chain, long number, LinkControl.Flight flight) {
         Sent noSoonerThan(long time) {
-            return new Sent(chain, number, flight.without(time - flight.sentAt()));
+            return with(flight.without(time - flight.sentAt()));
+        }
+
+        Sent with(LinkControl.Flight corrected) {
+            return new Sent(chain, number, corrected);
         }
     }
 
@@ -147,6 +151,7 @@ final class HubLine {
                 return;
             }
             LinkControl.Flight flight = inFlight.removeFirst().flight().without(waitedMillis);
+            inFlight.replaceAll(later -> later.with(later.flight().given(flight, now.elapsed() - waitedMillis)));
             if (now.since(polledAt) > LONG_TURN_MILLIS) {
                 budget.onDeliveredLate(flight, now);
             } else {

@@ -41,6 +41,11 @@ final class Price {
         return (long) (cells * bytesPerCell);
     }
 
+    /** How many cells fit, if none of their names has crossed before. */
+    static int newCellsWithin(long bytes) {
+        return Math.clamp((long) (bytes / NEW_CELL_BYTES), Outbox.FEW_GROUPS, Integer.MAX_VALUE);
+    }
+
     /** Cells beyond the usual number are taken to be new, as they are when a flood begins. */
     int cellsWithin(long bytes) {
         double usualBytes = usualCells * bytesPerCell;

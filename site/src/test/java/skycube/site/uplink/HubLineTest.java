@@ -70,6 +70,24 @@ final class HubLineTest implements Connection {
     }
 
     @Test
+    void aFrameThatWaitsAtTheHubIsNotAheadOfTheNextOnTheLink() {
+        for (int number = 0; number < 20; number += 2) {
+            line.send(frame(number), now());
+            turn(50);
+            turn(50);
+            line.send(
+                    new Message.Facts(
+                            CHAIN, number + 1, Message.Role.LEAD, new Message.Progress(0, 0, 0, 0, 0), new byte[10]),
+                    now());
+            turn(50);
+            line.onDelivered(CHAIN, number + 1, 95, now());
+            line.onDelivered(CHAIN, number + 2, 45, now());
+        }
+
+        assertThat(budget.bytesPerSecond()).isEqualTo(firstRate);
+    }
+
+    @Test
     void aBusyHubDoesNotHideASlowLink() {
         waitAtHub = 500;
         sendFrames(0, 2_500, 0);
