@@ -69,7 +69,9 @@ public final class Backlog {
         boolean wasBusy = loadedBytes > 0 && millis < MEMORY_MILLIS;
         carriedBytes = kept * carriedBytes + (wasBusy ? bytes : 0);
         busySeconds = kept * busySeconds + (wasBusy ? millis / 1e3 : 0);
-        loadedBytes = 1_000 * progress.backlogKilobytes();
+        // The site prices all that it has by its last report, so one of known names makes the rest seem cheap too.
+        long said = 1_000 * progress.backlogKilobytes();
+        loadedBytes = said == 0 ? 0 : Math.max(said, (said + loadedBytes - bytes) / 2);
         linkRate = 1_000 * progress.kilobytesPerSecond();
         frameAt = now.elapsed();
     }
