@@ -83,17 +83,15 @@ def judge_refusal(timeline, subject, reading, refused_since, check):
     def evidence():
         return f"{reply.status} for {reply.sent - refused_since} ms: {reply.text}"
 
-    lacks_cursor = reply.status == 503 and "cursors" in reply.text
     check("retry-after", reply.status in (0, 404) or reply.status == 503 and reply.retry_after, evidence)
-    if lacks_cursor:
-        check("answers", reading.pages[-1].status == 200, evidence)
+    check("pages", "cursors" not in reply.text, evidence)  # No disk is ever full here.
     owed_since = max(timeline.owed_since(subject.query.sites, reply), subject.acknowledged)
     if reading.after:
         if reply.status == 503:
             waited = reply.sent - max(refused_since, owed_since, timeline.free_since(reply, ["tight"]))
             check("after-soon", waited <= FRESH, evidence)
     elif reading.client.startswith("poll"):
-        check("answers", reply.sent <= (max(refused_since, owed_since) if lacks_cursor else owed_since) + FRESH, evidence)
+        check("answers", reply.sent <= owed_since + FRESH, evidence)
     if reply.status == 404 and not any(spell.start < subject.acknowledged + FRESH and spell.end > subject.acknowledged
                                        or spell.kind in ("cut", "stopped") for spell in timeline.record.spells):
         check("queries-survive", reply.sent < subject.acknowledged + FRESH, evidence)

@@ -78,8 +78,6 @@ class Readers:
     def read(self, client, subject, hub, start, after=None):
         path = f"/v1/queries/{quote(subject.name)}/windows/{start}?limit={self.chance.choice((97, 1000, 5000))}"
         pages = [self.web.call(hub, "GET", path + (f"&after={quote(after)}" if after else ""))]
-        if pages[0].status == 503 and "cursors" in pages[0].text:  # An answer that needs no cursor must still come.
-            pages.append(self.web.call(hub, "GET", path.split("?")[0] + "?limit=100000", timeout=15))
         first = page = pages[0].json if pages[0].status == 200 else None
         while page and page["cursor"] and len(pages) < 8:
             pages.append(self.web.call(hub, "GET", f"{path}&cursor={quote(page['cursor'])}"))
