@@ -2,7 +2,7 @@
 
 The kind of a spell tells the judges what is still owed:
   node     one node of a site is lost               hub      a hub is lost
-  way      a site cannot reach one hub              between  the hubs cannot reach each other
+  way      a site cannot reach one hub              between  the link between the hubs is cut or thin
   tight    a link is at a tenth, or flooded         starved  a link is below a tenth
   cut      a site cannot reach either hub           stopped  a site has no quorum
 """
@@ -135,6 +135,15 @@ class Faults:
             yield
             for site in sites:
                 self.cluster.network.limit(site, USUAL_BITS)
+
+    @contextmanager
+    def squeezed_between_hubs(self, share):
+        with self.spell("between", ["hubs"], f"squeeze to {share}"):
+            for hub in HUBS:
+                self.cluster.network.limit(hub, int(USUAL_BITS * share))
+            yield
+            for hub in HUBS:
+                self.cluster.network.limit(hub, USUAL_BITS)
 
     def reset(self, source):
         with self.spell("tight", [source if source not in HUBS else "hubs"], "reset"):

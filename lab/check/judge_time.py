@@ -33,6 +33,11 @@ class Timeline:
         return max([self.record.began] + [spell.end for spell in self.record.spells
                                           if spell.start <= reply.got and (not kinds or spell.kind in kinds)])
 
+    def lost_its_hub(self, reading):
+        first, last = reading.pages[0], reading.pages[-1]
+        return any(spell.where == first.node and spell.what.startswith("kill") and first.sent <= spell.start <= last.got
+                   for spell in self.record.spells)
+
     def is_cut_off(self, site, reply):
         return any(spell.kind == "cut" and spell.where == site and reply.got < spell.end
                    and max(spell.start, self.free_since(reply, ["hub"])) + FRESH + MISSING_SLACK < reply.sent

@@ -1,4 +1,4 @@
-"""The clients that read answers: by polling, by stream, from hub to hub with `after`, and by looking back."""
+"""The clients that read answers: by polling, by stream, from hub to hub with `after`, slowly, and by looking back."""
 
 import random
 import time
@@ -84,6 +84,23 @@ class Readers:
             page = pages[-1].json if pages[-1].status == 200 else None
         self.keep(subject, Reading(client, start, start + subject.query.window * 1000, pages, after))
         return first
+
+    def browse(self, subject):
+        """Every 12 s, begins to read one of the two newest windows at some hub, to the last row."""
+        while self.wants(subject):
+            time.sleep(12)
+            if windows := self.windows(subject):
+                spawn(self.read_slowly, subject, self.chance.choice(HUBS), self.chance.choice(windows[-2:]))
+
+    def read_slowly(self, subject, hub, start):
+        """Lets 25 s pass after the first page."""
+        path = f"/v1/queries/{quote(subject.name)}/windows/{start}?limit={self.chance.choice((1999, 7001))}"
+        pages = [self.web.call(hub, "GET", path)]
+        self.web.connection(hub, 15).close()  # or the hub might, while it is idle
+        time.sleep(25)
+        while pages[-1].status == 200 and (cursor := pages[-1].json["cursor"]):
+            pages.append(self.web.call(hub, "GET", f"{path}&cursor={quote(cursor)}", timeout=15))
+        self.keep(subject, Reading(f"browse {hub} {pages[0].sent}", start, start + subject.query.window * 1000, pages))
 
     def keep(self, subject, reading):
         if self.wants(subject):

@@ -1,13 +1,15 @@
 """The scenarios. Each gets a World, begins the traffic and makes trouble; all end healed."""
 
+from contextlib import ExitStack
 from dataclasses import replace
 from time import sleep
 
 import probes
 from cluster import nodes_of
+from links import spawn
 from queries import QUERIES
 from record import HUBS, REGIONS, Subject, now
-from traffic import flat, flood, hostile, monolith, risers, seesaw, skewed
+from traffic import drifting, flat, flood, hostile, monolith, risers, seesaw, skewed, sprawl
 
 COSTLY = ("paths", "paths-bounded", "top-paths", "top-bytes", "domains", "domains-bounded", "percentiles",
           "site-percentile", "total", "places", "bottom", "busy", "largest")
@@ -449,6 +451,74 @@ def pileup(world):
         sleep(20)
 
 
+def handover(world):
+    """Again and again a hub returns, and within seconds loses the other hub, which may still be relaying to it."""
+    world.begin(drifting(1.55), [], rate=900, ahead=("ams",))
+    chance, faults = world.chance, world.faults
+    one, other = chance.sample(HUBS, 2)
+    world.register_over(45, 15, "top-paths", "domains")
+    world.register_over(65, 65, "paths", "percentiles", "top-bytes", refresh=10)
+    world.register_over(25, 5, "busy", "places")
+    sleep(12)
+
+    def restart(hub):
+        with faults.killed(hub):
+            sleep(chance.uniform(0, 4))
+
+    def soon(*troubles):
+        sleep(chance.uniform(0, 7))
+        with ExitStack() as stack:
+            for trouble in troubles:
+                stack.enter_context(trouble)
+            sleep(21)
+
+    with faults.killed(one):
+        world.register_over(85, 85, "domains-bounded", "worst-ratio", hub=other)
+        sleep(8)
+    soon(faults.killed(other))
+    soon(faults.cut_between_hubs())
+    restart(one)
+    soon(faults.squeezed_between_hubs(0.002))
+    restart(other)
+    soon(faults.paused(one))
+    restart(one)
+    soon(*(faults.cut_way(site, other) for site in REGIONS))
+
+
+def browsers(world):
+    """Large listings full of ties are paged slowly, while the hubs restart in turn, one of them on an old disk."""
+    world.begin(flat, [], rate=200, ahead=())
+    faults, began = world.faults, world.record.began
+    one, other = world.chance.sample(HUBS, 2)
+    for site in REGIONS:
+        world.produce(site, "flood", sprawl, 1000)
+    for name, listing in (("by-path", replace(QUERIES["paths"], window=65, refresh=3)),
+                          ("by-count", replace(QUERIES["paths"], window=55, order=("n DESC",)))):
+        spawn(world.readers.browse, world.register(name, listing, one, since=began))
+    world.register_over(35, 5, "domains", "total")
+    sleep(15)
+    faults.back_up(one)
+    sleep(35)
+    with faults.killed(one, disk=faults.roll_back):
+        world.register_over(95, 95, "bottom", hub=other)
+        sleep(6)
+    sleep(world.chance.uniform(0, 5))
+    with faults.killed(other):
+        sleep(3)
+    with faults.cut("osa"):
+        sleep(10)
+        world.register_over(45, 45, "top-by-site")
+        sleep(10)
+    sleep(22)
+    with faults.killed(one):
+        sleep(8)
+    sleep(world.chance.uniform(0, 5))
+    with faults.squeezed_between_hubs(0.01):
+        sleep(22)
+    unseat(world, "lis", faults.killed, 2)
+    sleep(10)
+
+
 def outage(world):
     """A site is cut off for 30 minutes, loses nodes and disks meanwhile, and returns on a tenth of its link."""
     world.begin(skewed(1.0), [], rate=100)
@@ -469,6 +539,6 @@ def outage(world):
         sleep(45)
 
 
-USUAL = (marathon, homecoming, heirs, deluge, pileup, storm, partitions, flooded, years, blackout, hubs, leaders, disks,
-         amnesia, starved, newcomers, calm)
+USUAL = (handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm, partitions, flooded, years, blackout,
+         hubs, leaders, disks, amnesia, starved, newcomers, calm)
 SCENARIOS = {each.__name__: each for each in (*USUAL, outage)}

@@ -50,6 +50,24 @@ def risers(exponent):
     return shape
 
 
+def drifting(exponent):
+    """The ranking moves on by one key every 3 s, and the old favourite falls to the very end."""
+    domains, paths = ranked(700, exponent), ranked(2000, exponent)
+
+    def shape(chance, site, ts, serial):
+        return named((domains(chance) + ts // 3000) % 700, (paths(chance) + ts // 3000) % 2000)
+
+    shape.is_skewed = True
+    return shape
+
+
+def sprawl(chance, site, ts, serial):
+    """60,000 long paths in turn, from another place at each site: a large listing in which nearly all counts tie."""
+    key = (ord(site[0]) * 17_000 + serial * 7) % 60_000
+    domain, path = named(key % 90, key)
+    return domain, f"{path}/{'chapter/' * 12}index.html"
+
+
 def seesaw(chance, site, ts, serial):
     """What is large at ams is small at lis, and osa is flat: the totals all but tie, and no site can tell."""
     turn, other = serial % 24, serial // 24 % 24

@@ -85,7 +85,13 @@ class Court:
             and reading.start <= batch.made < reading.end for batch in self.record.batches)
 
     def hear_answer(self, subject, reading, check, findings):
-        reply, answer = reading.pages[0], joined(reading, check)
+        is_slow = reading.client.startswith("browse")
+        # docs/operations.md has cursors end with their hub's process.
+        may_lapse = is_slow and self.timeline.lost_its_hub(reading)
+        reply, answer = reading.pages[0], joined(reading, check, (0, 200, 410, 503) if may_lapse else (0, 200))
+        if is_slow and not may_lapse:
+            check("slow-pages", answer["is_whole"],
+                  lambda: f"{len(answer['rows'])} of {answer['row_count']} rows; {reading.pages[-1].text[:200]}")
         answer["read_as"] = f"{self.record.clock(reply.got)} at {reply.node}"
         judge_coverage(self.record, self.ledger, subject.query, answer, check)
         truth = judge_rows(self.oracle, subject.query, answer, check)
@@ -112,7 +118,7 @@ class Court:
                     check_at(polled)("stream-finals", polled.start in carried, lambda: f"skipped by {client}")
 
 
-def joined(reading, check):
+def joined(reading, check, last_statuses):
     """The answer, with the rows of all the pages that were read."""
     pages = [reply.json for reply in reading.pages if reply.status == 200]
     answer = {**pages[0], "rows": [row for page in pages for row in page["rows"]],
@@ -121,7 +127,7 @@ def joined(reading, check):
     check("pages", answer["window"] == {"start": reading.start, "end": reading.end}
           and all(page["revision"] == answer["revision"] for page in pages)
           and (answer["is_whole"] or pages[-1]["cursor"] or reading.client.startswith("stream"))
-          and reading.pages[-1].status in (0, 200),
+          and reading.pages[-1].status in last_statuses,
           lambda: f"{len(answer['rows'])} of {answer['row_count']} rows; last page {reading.pages[-1].text[:200]}")
     return answer
 
