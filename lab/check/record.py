@@ -106,6 +106,7 @@ class Record:
     retired: dict = field(default_factory=dict)  # site -> its `until`
     written_off: dict = field(default_factory=dict)  # site -> from when
     write_off_made: int = 0
+    retention_millis: float = math.inf  # of records
     expectations: list = field(default_factory=list)  # (promise, held, evidence)
 
     def expect(self, promise, held, evidence):

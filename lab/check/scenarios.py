@@ -271,7 +271,8 @@ def years(world):
     record.retired["lis"] = now() // 5000 * 5000 + 65_000
     ams, lis, _ = world.cluster.topology["sites"]
     ams["lateness"], lis["until"] = "12s", record.retired["lis"]
-    world.cluster.topology["retention"] = {"records": "20s"}
+    record.retention_millis = 20_000
+    world.cluster.topology["retention"] = {"records": f"{record.retention_millis // 1000}s"}
     world.begin(skewed(1.2), 12)
     world.register("asia", replace(QUERIES["total"], where="region = 'asia'", sites=("osa",)), "east")
     world.produce("ams", "buffering", flat, 50, lag_millis=11_000)

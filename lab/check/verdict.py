@@ -72,7 +72,8 @@ class Court:
                 seen.append((reading, self.hear_answer(subject, reading, check, findings)))
             elif reading.client == "sql":
                 excused = (0, 429, 503, 422) if self.is_too_costly(subject, reading) else (0, 429, 503)
-                check("looking-back", reply.status in excused, lambda: f"{reply.status} {reply.text}")
+                has_expired = reply.status == 410 and reply.got - reading.start > self.record.retention_millis
+                check("looking-back", reply.status in excused or has_expired, lambda: f"{reply.status} {reply.text}")
             else:
                 judge_refusal(self.timeline, subject, reading, refused_since.setdefault(reading.client, reply.sent),
                               check)
