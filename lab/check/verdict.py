@@ -72,12 +72,19 @@ class Court:
                 seen.append((reading, self.hear_answer(subject, reading, check, findings)))
             elif reading.client == "sql":
                 excused = (0, 429, 503, 422) if self.is_too_costly(subject, reading) else (0, 429, 503)
-                has_expired = reply.status == 410 and reply.got - reading.start > self.record.retention_millis
+                has_expired = reply.status == 410 and self.may_have_expired(subject.query, reading, reply)
                 check("looking-back", reply.status in excused or has_expired, lambda: f"{reply.status} {reply.text}")
             else:
                 judge_refusal(self.timeline, subject, reading, refused_since.setdefault(reading.client, reply.sent),
                               check)
         return seen
+
+    def may_have_expired(self, query, reading, reply):
+        """Not if the roll-up must answer, nor if a fault in force has kept windows over the span from being final."""
+        is_rolled_up = (reading.start % 60_000 == reading.end % 60_000 == 0
+                        and not any(word in query.sql for word in ("path", "percentile")))
+        is_needed = any(spell.start <= reading.end and reply.sent < spell.end for spell in self.record.spells)
+        return reply.got - reading.start > self.record.retention_millis and not is_rolled_up and not is_needed
 
     def is_too_costly(self, subject, reading):
         """A site may refuse to group by the keys of its own flood."""
@@ -87,7 +94,7 @@ class Court:
 
     def hear_answer(self, subject, reading, check, findings):
         is_slow = reading.client.startswith("browse")
-        # docs/operations.md has cursors end with their hub's process.
+        # docs/api.md has cursors end with their hub's process.
         may_lapse = is_slow and self.timeline.lost_its_hub(reading)
         reply, answer = reading.pages[0], joined(reading, check, (0, 200, 410, 503) if may_lapse else (0, 200))
         if is_slow and not may_lapse:
