@@ -101,12 +101,8 @@ final class Mailbox implements Hub.Follower {
             return Optional.empty();
         }
         Optional<T> taken = use.apply(letter.answer());
-        taken.ifPresent(_ -> change(() -> {
-            Letter newest = waiting.remove(window);
-            if (newest != null && newest != letter) {
-                waiting.put(window, new Letter(newest.answer(), elapsed.getAsLong()));
-            }
-        }));
+        taken.ifPresent(_ -> change(() -> waiting.computeIfPresent(
+                window, (_, newest) -> newest == letter ? null : new Letter(newest.answer(), elapsed.getAsLong()))));
         return taken;
     }
 

@@ -119,6 +119,22 @@ class EventStreamTest {
     }
 
     @Test
+    void andItKeepsItsPlaceBeforeLaterWindows() throws InterruptedException {
+        var idle = new Mailbox(elapsed::get, () -> {});
+        Answer first = Answers.of(0, "last", true, new Answers.Counting(1));
+        Answer second = Answers.of(5_000, "last", true, new Answers.Counting(1));
+        idle.onAnswer(Answers.of(1));
+
+        idle.take(first.window(), earlier -> {
+            idle.onAnswer(first);
+            idle.onAnswer(second);
+            return Optional.of(earlier);
+        });
+
+        assertThat(idle.await(0)).containsExactly(first.window(), second.window());
+    }
+
+    @Test
     void anIdleStreamHasHeartbeats() throws IOException {
         assertThat(reader.lines().limit(3)).containsExactly(":", "", ":");
     }
