@@ -54,3 +54,12 @@ After [followers began to copy panes](followers.md), `steady` was timed alternat
 | largest site node, MB | 2,378; 2,369; 2,384 | 1,091; 1,111; 1,111 |
 
 One run in three is still over the 3.5.
+
+And once more, after the work on [the hub's throughput](hub-throughput.md):
+
+| | baseline | 530726c |
+| --- | ---: | ---: |
+| kB per site-minute | 3,647; 3,498; 3,554 | 290; 299; 298 |
+| CPU-s per million records | 7.57; 6.46; 7.88 | 3.37; 3.26; 3.22 |
+| freshness p99, s | 5.4; 5.4; 5.4 | 5.5; 5.5; 5.6 |
+| receipts p99, ms | 179; 72; 104 | 108; 100; 98 |

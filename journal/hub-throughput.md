@@ -18,6 +18,9 @@ them. Some sites stayed behind for 100 s. The relay was misjudged likewise, so f
 Now an acknowledgement says **how long the frame waited** at the hub, and the site takes that out. The hub has no clock but
 the time that its turn began, and what it sends leaves when the turn ends. So a turn that acknowledges does nothing else.
 
+That made a second mistake possible. A small frame behind a large one that only waited at the hub seemed to have carried both
+in one round trip: ten times the true rate, in a test. A frame now stops counting as ahead from when it arrived.
+
 A site that is short of CPU misjudges its link too, and cannot know by how much. We built two remedies:
 
 | below 2 Mbit/s, the rate | |
@@ -68,8 +71,17 @@ where saved decoders would not. With `--sites 60 --seed 32 --fault east:kill@40+
 | home leads at once | 8.7, 16.7 | 476 | 1,298 |
 | home waits | 8.1, 11.6 | 0 | 823 |
 
+## A frame of nine times its size
+
+Not the hub's fault, but found in the same logs. A flood's names are nearly free in a window once another window has sent
+them, so their price fell and reports grew, until one ran into names that were new: 908 kB on a link of 230 kB/s, and an
+answer 15.9 s stale in `lab/check/run deluge --seed 3`. A top-up now holds no more cells than would take 1.5 s if all were new.
+
 ## What is weak
 
+- At 300 sites, 8 cores are all used, mostly on decoding. Sites share most names, and each still spells them out.
+- When a site returned from 30 minutes under 400 queries, both hubs fell silent for over 4 s, and every site dialled again.
+  We suspect `Chaser`, which reads each owed window's board from disk on the hub's thread, but have not shown it.
 - Names still cross again after a hub's restart: some 300 kB a site, and 10 s of work for both hubs.
 - One thread gathers a listing: 15 million cells at 300 sites.
 - A hub that is slow and is sent to directly still holds up the site's frames for the other.
