@@ -52,6 +52,9 @@ owns the state, on which the simulator rests. Instead each step of a turn is now
 At 4,000 queries a fifth of the thread had gone on asking each board whether any site withholds, which is now a count. And
 256 evaluations at a time, a limit meant for large answers, had made small ones wait three turns.
 
+Concluding within the turn showed an older mistake (simulator seed 310851): a hub that had been paused for 20 s answered at
+once, and called a healthy site missing. Its own pause no longer counts as a site's silence.
+
 What remained was the start, when every site sends all its names to a hub whose code is not compiled yet: 16 µs a cell,
 against 0.9 later. The hub now decodes made-up frames before it takes links. With 300 sites of 3,000 domains, 8,062 misses
 became none. That run also had evaluations yield longer to frames, and a JVM that knew of its five cores, so we cannot say

@@ -151,6 +151,9 @@ public final class Hub implements Endpoint {
      */
     private static final long CATCH_UP_MILLIS = 8_000;
 
+    /** A longer gap between turns means that the hub did not run. */
+    private static final long PAUSE_MILLIS = 5_000;
+
     private final Parts parts;
     private final Crew crew;
     private final Registry registry;
@@ -187,6 +190,9 @@ public final class Hub implements Endpoint {
 
     @Override
     public void poll(Now time) {
+        if (time.since(now.elapsed()) > PAUSE_MILLIS) {
+            links.onResumed(now.elapsed(), time);
+        }
         now = time;
         if (links.acknowledge(now)) {
             // What a turn sends leaves when it ends, so any more work would make the waits that they report untrue.

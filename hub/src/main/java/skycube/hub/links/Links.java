@@ -182,6 +182,11 @@ public final class Links {
         return arrivals.isEmpty() ? List.of() : ledger.commit(arrivals, takesTails);
     }
 
+    /** The hub has not run since then, which says nothing of the sites. */
+    public void onResumed(long pausedAt, Now now) {
+        lines.values().forEach(line -> line.excuse(now.since(pausedAt), now));
+    }
+
     public boolean owesAcknowledgements() {
         return owesAcknowledgements;
     }

@@ -182,6 +182,10 @@ public final class SiteLine {
         return now.since(behindAt) < QUIET_MILLIS;
     }
 
+    void excuse(long silentMillis, Now now) {
+        heardAt = Math.min(now.elapsed(), heardAt + silentMillis);
+    }
+
     boolean hasFrames() {
         return !inbox.isEmpty();
     }
