@@ -72,11 +72,11 @@ public final class Hub implements Endpoint {
 
     /**
      * @param name the definition's own, or {@code NAME~ID} if an older one has that
-     * @param sharedWith how many other queries use its view
+     * @param sharerCount how many other queries use its view
      * @param bytesPerMinute by site, what its view has lately cost on the link
      */
     public record Standing(
-            String name, Definition definition, String view, int sharedWith, SortedMap<String, Long> bytesPerMinute) {}
+            String name, Definition definition, String view, int sharerCount, SortedMap<String, Long> bytesPerMinute) {}
 
     public sealed interface Registration {}
 

@@ -37,7 +37,7 @@ final class Registrar {
     private final Links links;
     private final Answers answers;
     private final Supplier<Now> polledAt;
-    private final Deadlines deadlines = new Deadlines();
+    private final Waits waits = new Waits();
 
     /** @param polledAt the time of the hub's latest turn */
     Registrar(Parts parts, Registry registry, Links links, Answers answers, Supplier<Now> polledAt) {
@@ -55,7 +55,7 @@ final class Registrar {
     }
 
     void poll(Now now) {
-        deadlines.poll(now);
+        waits.poll(now);
     }
 
     CompletableFuture<Registration> register(Request request, Now now) {
@@ -107,11 +107,10 @@ final class Registrar {
                         Stream.of(once),
                         registry.lookBacksBefore(time() - LOOK_BACK_LIFE_MILLIS).map(Definition::tombstone))
                 .toList());
-        return deadlines
-                .await(() -> answers.isOver(once), timeoutMillis, now)
+        return waits.await(() -> answers.isOver(once), timeoutMillis, now)
                 .thenCompose(_ -> answers.read(once, span.start(), null, polledAt.get()))
                 .whenComplete((_, _) ->
-                        deadlines.await(() -> true, 0, polledAt.get()).thenRun(() -> learn(List.of(once.tombstone()))));
+                        waits.await(() -> true, 0, polledAt.get()).thenRun(() -> learn(List.of(once.tombstone()))));
     }
 
     CompletableFuture<Boolean> writeOff(String site, long from, Now now) {
@@ -140,7 +139,7 @@ final class Registrar {
 
     private CompletableFuture<Boolean> publish(Definition definition, Now now) {
         learn(List.of(definition));
-        return deadlines.await(() -> links.isStoredElsewhere(definition), CONFIRM_MILLIS, now);
+        return waits.await(() -> links.isStoredElsewhere(definition), CONFIRM_MILLIS, now);
     }
 
     private long time() {

@@ -8,7 +8,7 @@ import skycube.cube.Fold;
 import skycube.cube.View;
 
 /** Gives meaning to calls of aggregate functions, by the totals that they need. */
-record AggregateBinder(Names names, Slots slots) {
+record AggregateBinder(QueryNames names, Slots slots) {
     private static final int MAX_SLOTS = 32;
 
     /** A double tells decimals of this many places apart. */

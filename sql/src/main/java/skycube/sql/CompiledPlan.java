@@ -117,6 +117,6 @@ record CompiledPlan(
 
     @Override
     public Result evaluate(Groups groups) {
-        return new Evaluation(this, groups);
+        return new PlanResult(this, groups);
     }
 }

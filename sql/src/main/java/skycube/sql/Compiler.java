@@ -22,12 +22,12 @@ final class Compiler {
     private static final Set<String> RESERVED = Set.of("_bounds", "_maybe");
 
     private final Syntax.Select select;
-    private final Names names;
+    private final QueryNames names;
     private final Slots slots = new Slots();
 
     private Compiler(Schema schema, Syntax.Select select) {
         this.select = select;
-        this.names = new Names(schema, select.items());
+        this.names = new QueryNames(schema, select.items());
     }
 
     static Plan compile(Schema schema, Syntax.Select select) {

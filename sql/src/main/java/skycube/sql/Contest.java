@@ -29,12 +29,12 @@ final class Contest {
         this.candidates = passingHaving(groups);
         this.ordering = new Ordering(plan, groups, candidates);
         this.gatekeeper =
-                nth(limit, doubtful.isEmpty() ? candidates : Selection.where(candidates, this::isSure), Case.WORST);
+                nth(limit, doubtful.isEmpty() ? candidates : RowPicker.where(candidates, this::isSure), Case.WORST);
         this.contenders = limit == 0
                 ? new int[0]
                 : gatekeeper == NOBODY
                         ? candidates
-                        : Selection.where(
+                        : RowPicker.where(
                                 candidates, row -> ordering.compare(Case.BEST, row, Case.WORST, gatekeeper) <= 0);
         this.unseen = groups.unseen() instanceof Groups.Bounds bounds && !excludes(bounds)
                 ? Cursor.unseen(plan, bounds)
@@ -111,6 +111,6 @@ final class Contest {
     }
 
     private int nth(int place, int[] rows, Case which) {
-        return place == 0 || rows.length < place ? NOBODY : Selection.first(place, rows, ordering.by(which))[place - 1];
+        return place == 0 || rows.length < place ? NOBODY : RowPicker.first(place, rows, ordering.by(which))[place - 1];
     }
 }

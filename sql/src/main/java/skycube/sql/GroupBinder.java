@@ -12,7 +12,7 @@ final class GroupBinder {
 
     private static final int MAX_DEPTH = 300;
 
-    private final Names names;
+    private final QueryNames names;
     private final List<Column> groupBy;
     private final AggregateBinder aggregates;
     /** The items of SELECT so far, whose aliases later text may use. */
@@ -22,7 +22,7 @@ final class GroupBinder {
     private int depth;
     private boolean sawAggregate;
 
-    GroupBinder(Names names, List<Column> groupBy, Slots slots) {
+    GroupBinder(QueryNames names, List<Column> groupBy, Slots slots) {
         this.names = names;
         this.groupBy = groupBy;
         this.aggregates = new AggregateBinder(names, slots);

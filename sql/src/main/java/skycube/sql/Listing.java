@@ -37,7 +37,7 @@ public final class Listing {
     /** In the answer's order. */
     public Listing sorted() {
         return inOrderOf(
-                Selection.first(rows.length, rows, new Ordering(plan, groups, rows).by(Ordering.Case.ESTIMATED)));
+                RowPicker.first(rows.length, rows, new Ordering(plan, groups, rows).by(Ordering.Case.ESTIMATED)));
     }
 
     /** A copy of those places, which keeps no other group alive. */

@@ -73,7 +73,7 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() {
         var printer = new RowPrinter(format, terminal);
-        try (var _ = new Progress(terminal, () -> "Exported " + printer.count() + " rows")) {
+        try (var _ = new ProgressTicker(terminal, () -> "Exported " + printer.count() + " rows")) {
             boolean whole = source.query != null
                     ? answers(source.query, printer)
                     : records(requireNonNull(source.site), printer);

@@ -170,7 +170,7 @@ public final class QueryCommand implements Subcommand {
                     Integer count)
             throws InterruptedException {
         var finals = new AtomicInteger();
-        new Watch(cluster.hubs(), name, limit, terminal::remark).run(answer -> {
+        new QueryWatch(cluster.hubs(), name, limit, terminal::remark).run(answer -> {
             boolean isFinal = answer.get("final").asBoolean();
             if (isFinal || !finalOnly) {
                 terminal.print(answer, AnswerText::of);

@@ -62,7 +62,7 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
         var request =
                 Json.object().put("sql", sql).put("from", from).put("to", to).put("timeout", timeout);
         JsonNode answer;
-        try (var _ = new Progress(terminal, () -> "Waiting for the sites")) {
+        try (var _ = new ProgressTicker(terminal, () -> "Waiting for the sites")) {
             answer = SqlErrors.pointingInto(
                     sql,
                     () -> nodes.send("POST", "/v1/sql?limit=" + limit, request, silenceMillis())

@@ -24,7 +24,7 @@ record HubProcess(HttpServer http) {
 
     static HubProcess start(Node node) throws IOException {
         var loop = new LinkLoop();
-        var rehearsal = CompletableFuture.runAsync(() -> Rehearsal.run(FrameCodec.STANDARD));
+        var rehearsal = CompletableFuture.runAsync(() -> FrameRehearsal.run(FrameCodec.STANDARD));
         Hub hub = recover(node, loop);
         rehearsal.join();
         var addresses = node.topology().hub(node.name());

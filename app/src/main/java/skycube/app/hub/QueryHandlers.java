@@ -142,7 +142,7 @@ record QueryHandlers(Desk desk, Schema schema) {
                 .put("owner", definition.owner())
                 .put("created_at", definition.createdAt())
                 .put("view", query.view())
-                .put("shared_with", query.sharedWith())
+                .put("shared_with", query.sharerCount())
                 .putPOJO("bytes_per_minute", query.bytesPerMinute());
     }
 }

@@ -17,7 +17,7 @@ final class Courier {
     private static final long MAX_ASKED_MILLIS = 60_000;
 
     interface Destination {
-        Reply post(Checkpoint batch) throws InterruptedException;
+        Reply post(ShipperCheckpoint batch) throws InterruptedException;
     }
 
     interface Sleeper {
@@ -59,7 +59,7 @@ final class Courier {
     }
 
     /** @throws Failure if the site refuses for a reason that only an operator can mend */
-    void deliver(Checkpoint batch) throws InterruptedException {
+    void deliver(ShipperCheckpoint batch) throws InterruptedException {
         Reply reply = nodes.get(node).post(batch);
         for (int failures = 1; reply.mayPass(); failures++) {
             if (Integer.bitCount(failures) == 1) {

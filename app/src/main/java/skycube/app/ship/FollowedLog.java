@@ -23,11 +23,11 @@ final class FollowedLog implements Closeable {
 
     private final Path path;
     private final Generations generations;
-    private final Map<LogFile, Cursor> placed = new LinkedHashMap<>();
+    private final Map<LogFile, FileCursor> placed = new LinkedHashMap<>();
     /** Those that no file fits at present, newest first. */
-    private final List<Cursor> strays;
+    private final List<FileCursor> strays;
 
-    FollowedLog(Path path, List<Cursor> cursors) {
+    FollowedLog(Path path, List<FileCursor> cursors) {
         this.path = path;
         this.generations = new Generations(path);
         this.strays = new ArrayList<>(cursors);
@@ -38,7 +38,7 @@ final class FollowedLog implements Closeable {
         var log = new FollowedLog(path, List.of());
         for (LogFile file : log.generations.look()) {
             if (file.size() > 0 && (fromEnd || file != log.generations.current())) {
-                log.placed.put(file, new Cursor(file.inode(), file.head(), file.endOfLines()));
+                log.placed.put(file, new FileCursor(file.inode(), file.head(), file.endOfLines()));
             }
         }
         return log;
@@ -48,7 +48,7 @@ final class FollowedLog implements Closeable {
         return path;
     }
 
-    List<Cursor> cursors() {
+    List<FileCursor> cursors() {
         return Stream.concat(placed.values().stream(), strays.stream()).toList();
     }
 
@@ -57,7 +57,7 @@ final class FollowedLog implements Closeable {
         List<LogFile> files = generations.look();
         place(files);
         for (LogFile file : files) {
-            Cursor cursor = placed.get(file);
+            FileCursor cursor = placed.get(file);
             if (cursor != null || !isCopyInTheMaking(file)) {
                 long offset = cursor == null ? 0 : cursor.offset();
                 int room = limit - lines.size();
@@ -82,7 +82,7 @@ final class FollowedLog implements Closeable {
             if (read[read.length - 1] != '\n') {
                 lines.write('\n');
             }
-            placed.put(file, new Cursor(file.inode(), file.head(), offset + read.length));
+            placed.put(file, new FileCursor(file.inode(), file.head(), offset + read.length));
             generations.keepOpen(file);
         }
     }
@@ -103,7 +103,7 @@ final class FollowedLog implements Closeable {
                 .clear();
     }
 
-    private void claim(LogFile file, Predicate<Cursor> fits) {
+    private void claim(LogFile file, Predicate<FileCursor> fits) {
         strays.stream().filter(fits).findFirst().ifPresent(cursor -> {
             strays.remove(cursor);
             placed.put(file, cursor);

@@ -26,7 +26,7 @@ final class Shipper implements Closeable {
     private final Path stateFolder;
     private final UnaryOperator<byte[]> toJson;
     private final Courier courier;
-    private Checkpoint checkpoint;
+    private ShipperCheckpoint checkpoint;
 
     /** @param fromEnd whether to skip what a log holds when it is followed for the first time */
     Shipper(List<Path> files, Path stateFolder, boolean fromEnd, UnaryOperator<byte[]> toJson, Courier courier)
@@ -34,12 +34,12 @@ final class Shipper implements Closeable {
         this.stateFolder = stateFolder;
         this.toJson = toJson;
         this.courier = courier;
-        checkpoint = Checkpoint.load(stateFolder).orElseGet(Checkpoint::first);
+        checkpoint = ShipperCheckpoint.load(stateFolder).orElseGet(ShipperCheckpoint::first);
         for (Path path : files.stream()
                 .map(file -> file.toAbsolutePath().normalize())
                 .distinct()
                 .toList()) {
-            List<Cursor> cursors = checkpoint.cursors().get(path.toString());
+            List<FileCursor> cursors = checkpoint.cursors().get(path.toString());
             logs.add(cursors != null ? new FollowedLog(path, cursors) : FollowedLog.begin(path, fromEnd));
         }
         save(checkpoint.sequence(), checkpoint.body());
@@ -87,7 +87,7 @@ final class Shipper implements Closeable {
     private void save(long sequence, byte[] body) throws IOException {
         var cursors = new TreeMap<>(checkpoint.cursors());
         logs.forEach(log -> cursors.put(log.path().toString(), log.cursors()));
-        checkpoint = new Checkpoint(checkpoint.producer(), sequence, body, cursors);
+        checkpoint = new ShipperCheckpoint(checkpoint.producer(), sequence, body, cursors);
         checkpoint.save(stateFolder);
     }
 }

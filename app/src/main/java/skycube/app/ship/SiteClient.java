@@ -31,7 +31,7 @@ record SiteClient(HttpClient http, URI url, String token) implements Courier.Des
     }
 
     @Override
-    public Courier.Reply post(Checkpoint batch) throws InterruptedException {
+    public Courier.Reply post(ShipperCheckpoint batch) throws InterruptedException {
         var request = HttpRequest.newBuilder(url)
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/x-ndjson")

@@ -23,7 +23,7 @@ public final class SiteCommand implements Subcommand, Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Node node = options.open(Identity.Role.SITE);
         var site = new SiteNode(node);
-        Rehearsal.run(node.topology().schema()); // while the log looks for its peers
+        IngestRehearsal.run(node.topology().schema()); // while the log looks for its peers
         HttpServer server = node.serve(site.routes());
         LOG.info(
                 "{} serves {}", node.name(), node.topology().url(node.topology().httpOf(node.name())));

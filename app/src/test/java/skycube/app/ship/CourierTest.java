@@ -57,7 +57,7 @@ class CourierTest {
 
     private void deliver(Reply... script) throws InterruptedException {
         replies.addAll(List.of(script));
-        courier.deliver(Checkpoint.first());
+        courier.deliver(ShipperCheckpoint.first());
     }
 
     private Courier.Destination node(int number) {

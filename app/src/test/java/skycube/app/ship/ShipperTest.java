@@ -45,7 +45,7 @@ class ShipperTest {
         private byte[] newestBody = {};
 
         @Override
-        public Courier.Reply post(Checkpoint batch) {
+        public Courier.Reply post(ShipperCheckpoint batch) {
             maybeCrash();
             if (batch.sequence() > newest) {
                 newest = batch.sequence();

@@ -31,7 +31,7 @@ public final class Aggregator {
     public static final long MAX_GATHERED_BYTES = 3 << 20;
 
     /** @param byView by the view's place in the list; null where it has no record */
-    public record Tallies(long slice, @Nullable Tally[] byView) {}
+    public record Tallies(long slice, @Nullable SliceTally[] byView) {}
 
     /** Views with one filter and the same group columns. They have the same groups, so they share the lookups. */
     private record Family(Filter filter, CodedColumn[] keys, int[] views) {}
@@ -101,7 +101,7 @@ public final class Aggregator {
         List<Tallies> drained = List.copyOf(early.values());
         early.clear();
         for (Tallies tallies : drained) {
-            for (Tally tally : tallies.byView) {
+            for (SliceTally tally : tallies.byView) {
                 memoryBytes -= tally == null ? 0 : tally.memoryBytes();
             }
         }
@@ -130,19 +130,19 @@ public final class Aggregator {
             long slice = times[left.records[0]] / sliceMillis * sliceMillis;
             inSlice.copyOf(left).keepBetween(times, slice, slice + sliceMillis - 1);
             left.remove(inSlice);
-            Tallies tallies = slices.computeIfAbsent(slice, _ -> new Tallies(slice, new Tally[views.length]));
+            Tallies tallies = slices.computeIfAbsent(slice, _ -> new Tallies(slice, new SliceTally[views.length]));
             router.route(inSlice, (family, selection) -> add(families.get(family), selection, tallies.byView));
         }
     }
 
-    private void add(Family family, Selection selection, @Nullable Tally[] tallies) {
-        Tally first = tallies[family.views[0]];
+    private void add(Family family, Selection selection, @Nullable SliceTally[] tallies) {
+        SliceTally first = tallies[family.views[0]];
         Keys groups = first == null ? new Keys() : first.partial().groups().keys();
         int[] rows = grouper.rowsOf(selection, family.keys, groups);
         for (int view : family.views) {
-            Tally tally = tallies[view];
+            SliceTally tally = tallies[view];
             if (tally == null) {
-                tally = new Tally(views[view].shape(), groups);
+                tally = new SliceTally(views[view].shape(), groups);
                 tallies[view] = tally;
             }
             views[view].add(selection, rows, grouper, tally, scratch);

@@ -43,7 +43,7 @@ final class CompiledView {
     }
 
     /** The rows are by record. The grouper has just found them, in the tally's keys. */
-    void add(Selection selection, int[] rows, Grouper grouper, Tally tally, Selection scratch) {
+    void add(Selection selection, int[] rows, Grouper grouper, SliceTally tally, Selection scratch) {
         Cells groups = tally.partial().groups();
         groups.catchUp();
         grouper.countInto(groups);

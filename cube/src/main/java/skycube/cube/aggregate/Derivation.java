@@ -72,7 +72,7 @@ public final class Derivation {
         aggregator.add(new Booked(0, 0, asRecords(cells.groups())), Aggregator.ALL_TIME);
         Partial derived = Partial.empty(shape);
         for (Aggregator.Tallies tallies : aggregator.drain()) {
-            Tally tally = tallies.byView()[0];
+            SliceTally tally = tallies.byView()[0];
             if (tally != null) {
                 copyWithoutCountOfCells(tally.partial().groups(), derived.groups());
             }

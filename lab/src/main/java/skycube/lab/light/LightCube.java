@@ -26,8 +26,8 @@ import skycube.cube.Span;
 import skycube.cube.Split;
 import skycube.cube.View;
 import skycube.cube.aggregate.Binding;
+import skycube.cube.aggregate.SliceTally;
 import skycube.cube.aggregate.Splitter;
-import skycube.cube.aggregate.Tally;
 import skycube.lab.load.Feed;
 import skycube.lab.load.Receipt;
 import skycube.site.Cube;
@@ -210,9 +210,11 @@ public final class LightCube implements Cube, Feed {
     }
 
     private static void add(Batch flood, List<Reel.Track> tracks, Map<Reel.Track, Partial> totals) {
-        List<Optional<Tally>> tallies = Reel.tally(Reel.aggregator(tracks), flood);
+        List<Optional<SliceTally>> tallies = Reel.tally(Reel.aggregator(tracks), flood);
         for (int index = 0; index < tracks.size(); index++) {
-            tallies.get(index).map(Tally::partial).ifPresent(requireNonNull(totals.get(tracks.get(index)))::addAll);
+            tallies.get(index)
+                    .map(SliceTally::partial)
+                    .ifPresent(requireNonNull(totals.get(tracks.get(index)))::addAll);
         }
     }
 

@@ -16,7 +16,7 @@ import skycube.cube.Partial;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.Aggregator;
-import skycube.cube.aggregate.Tally;
+import skycube.cube.aggregate.SliceTally;
 import skycube.lab.traffic.Dice;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Traffic;
@@ -85,11 +85,11 @@ public final class Reel {
                 .toList();
         IntStream.range(0, fresh.isEmpty() ? 0 : SECONDS).parallel().forEach(second -> {
             Batch batch = new Traffic(profile, name, second).batch(recordsPerSecond, 0, 1_000);
-            List<Optional<Tally>> tallies = tally(aggregator(fresh), batch);
+            List<Optional<SliceTally>> tallies = tally(aggregator(fresh), batch);
             for (int index = 0; index < fresh.size(); index++) {
                 Track track = fresh.get(index);
                 track.partials[second] =
-                        tallies.get(index).map(Tally::partial).orElseGet(() -> Partial.empty(track.view.shape()));
+                        tallies.get(index).map(SliceTally::partial).orElseGet(() -> Partial.empty(track.view.shape()));
                 tallies.get(index)
                         .filter(_ -> !track.view.distributions().isEmpty())
                         .ifPresent(
@@ -119,7 +119,7 @@ public final class Reel {
     }
 
     /** By the aggregator's views. */
-    static List<Optional<Tally>> tally(Aggregator aggregator, Batch batch) {
+    static List<Optional<SliceTally>> tally(Aggregator aggregator, Batch batch) {
         aggregator.add(new Booked(0, 0, batch), Aggregator.ALL_TIME);
         return Arrays.stream(aggregator.drain().getFirst().byView())
                 .map(Optional::ofNullable)

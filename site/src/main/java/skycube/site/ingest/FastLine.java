@@ -1,6 +1,6 @@
 package skycube.site.ingest;
 
-import static skycube.site.ingest.Json.BAD;
+import static skycube.site.ingest.JsonGrammar.BAD;
 
 import java.util.stream.Stream;
 import skycube.cube.BatchBuilder;
@@ -53,28 +53,28 @@ final class FastLine {
     }
 
     /**
-     * Adds the record if the line is good. The bytes must end as {@link Json} asks.
+     * Adds the record if the line is good. The bytes must end as {@link JsonGrammar} asks.
      *
-     * @return the place of the line feed, or {@link Json#BAD}
+     * @return the place of the line feed, or {@link JsonGrammar#BAD}
      */
     int read(byte[] bytes, int from, long nowMillis, BatchBuilder into) {
         lineCount++;
-        int at = Json.skipSpace(bytes, from);
+        int at = JsonGrammar.skipSpace(bytes, from);
         if (bytes[at] != '{') {
             return BAD;
         }
         int member = 0;
         do {
-            at = readMember(bytes, Json.skipSpace(bytes, at + 1), leads[member++ & (LEADS - 1)]);
+            at = readMember(bytes, JsonGrammar.skipSpace(bytes, at + 1), leads[member++ & (LEADS - 1)]);
             if (at == BAD) {
                 return BAD;
             }
-            at = Json.skipSpace(bytes, at);
+            at = JsonGrammar.skipSpace(bytes, at);
         } while (bytes[at] == ',');
         if (bytes[at] != '}') {
             return BAD;
         }
-        at = Json.skipSpace(bytes, at + 1);
+        at = JsonGrammar.skipSpace(bytes, at + 1);
         if (bytes[at] != '\n' || !isComplete() || !Rules.isTimely(time.number, nowMillis)) {
             return BAD;
         }
@@ -84,7 +84,7 @@ final class FastLine {
 
     private int readMember(byte[] bytes, int quote, Lead usual) {
         return usual.isAt(bytes, quote)
-                ? readOrSkipValue(bytes, Json.skipSpace(bytes, quote + usual.length()), usual.index())
+                ? readOrSkipValue(bytes, JsonGrammar.skipSpace(bytes, quote + usual.length()), usual.index())
                 : readUnusualMember(bytes, quote, usual);
     }
 
@@ -92,16 +92,16 @@ final class FastLine {
         if (bytes[quote] != '"') {
             return BAD;
         }
-        int at = Json.skipPlainText(bytes, quote + 1);
+        int at = JsonGrammar.skipPlainText(bytes, quote + 1);
         int index;
         if (bytes[at] == '"') {
             index = names.indexOf(bytes, quote + 1, at++);
         } else {
-            at = Json.skipRestOfText(bytes, at);
+            at = JsonGrammar.skipRestOfText(bytes, at);
             int length = at == BAD ? BAD : nameBuffer.unescape(bytes, quote + 1, at - 1);
             index = length == BAD ? FieldNames.UNKNOWN : names.indexOf(nameBuffer.utf8, 0, length);
         }
-        at = at == BAD ? BAD : Json.skipColon(bytes, at);
+        at = at == BAD ? BAD : JsonGrammar.skipColon(bytes, at);
         if (at == BAD) {
             return BAD;
         }
@@ -110,7 +110,7 @@ final class FastLine {
     }
 
     private int readOrSkipValue(byte[] bytes, int at, int index) {
-        return index == FieldNames.UNKNOWN ? Json.skipValue(bytes, at, 1) : readValue(bytes, at, index);
+        return index == FieldNames.UNKNOWN ? JsonGrammar.skipValue(bytes, at, 1) : readValue(bytes, at, index);
     }
 
     private int readValue(byte[] bytes, int at, int index) {
@@ -134,14 +134,14 @@ final class FastLine {
         if (bytes[quote] != '"') {
             return BAD;
         }
-        int at = Json.skipPlainText(bytes, quote + 1);
+        int at = JsonGrammar.skipPlainText(bytes, quote + 1);
         slot.escaped = bytes[at] != '"';
         if (!slot.escaped) {
             slot.from = quote + 1;
             slot.to = at;
             return slot.to - slot.from <= Rules.MAX_TEXT_BYTES ? at + 1 : BAD;
         }
-        at = Json.skipRestOfText(bytes, at);
+        at = JsonGrammar.skipRestOfText(bytes, at);
         slot.from = 0;
         slot.to = at == BAD ? BAD : slot.buffer.unescape(bytes, quote + 1, at - 1);
         return slot.to == BAD ? BAD : at;
@@ -153,7 +153,7 @@ final class FastLine {
         int at = first;
         long value = 0;
         for (int count = Long.BYTES; count == Long.BYTES; at += count) {
-            long word = Json.word(bytes, at);
+            long word = JsonGrammar.word(bytes, at);
             count = Digits.leading(word);
             value = Digits.append(value, word, count);
         }

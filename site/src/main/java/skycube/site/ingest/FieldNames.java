@@ -35,7 +35,7 @@ final class FieldNames {
     }
 
     private static long head(byte[] bytes, int from, int length) {
-        long word = Json.word(bytes, from);
+        long word = JsonGrammar.word(bytes, from);
         return length < Long.BYTES ? word & ((1L << 8 * length) - 1) : word;
     }
 }

@@ -16,10 +16,10 @@ final class Lead {
     private int length;
     private int index;
 
-    /** The bytes must end as {@link Json} asks. A lead holds no line feed, so after its first word a second follows. */
+    /** The bytes must end as {@link JsonGrammar} asks. A lead holds no line feed, so after its first word a second follows. */
     boolean isAt(byte[] bytes, int at) {
-        return (Json.word(bytes, at) & firstMask) == first
-                && (length <= Long.BYTES || (Json.word(bytes, at + Long.BYTES) & secondMask) == second);
+        return (JsonGrammar.word(bytes, at) & firstMask) == first
+                && (length <= Long.BYTES || (JsonGrammar.word(bytes, at + Long.BYTES) & secondMask) == second);
     }
 
     int length() {
@@ -37,10 +37,10 @@ final class Lead {
             length = to - from;
             index = nameIndex;
             firstMask = mask(length);
-            first = Json.word(bytes, from) & firstMask;
+            first = JsonGrammar.word(bytes, from) & firstMask;
             if (length > Long.BYTES) {
                 secondMask = mask(length - Long.BYTES);
-                second = Json.word(bytes, from + Long.BYTES) & secondMask;
+                second = JsonGrammar.word(bytes, from + Long.BYTES) & secondMask;
             }
         }
     }

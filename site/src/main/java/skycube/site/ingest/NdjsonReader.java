@@ -16,8 +16,8 @@ import skycube.cube.Schema;
  */
 public final class NdjsonReader {
     private static final int BUFFER_BYTES = 128 << 10;
-    /** After what was read: a line feed to end the last line, and what {@link Json} asks. */
-    private static final int SPARE_BYTES = 1 + Json.PADDING;
+    /** After what was read: a line feed to end the last line, and what {@link JsonGrammar} asks. */
+    private static final int SPARE_BYTES = 1 + JsonGrammar.PADDING;
 
     private static final int MAX_EXCERPT_BYTES = 1_000;
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
@@ -73,13 +73,13 @@ public final class NdjsonReader {
         for (int at = marked ? mark : 0; at < end; ) {
             lineNumber++;
             int lineFeed = fast.read(buffer, at, nowMillis, records);
-            at = 1 + (lineFeed != Json.BAD ? lineFeed : passOver(buffer, at, nowMillis));
+            at = 1 + (lineFeed != JsonGrammar.BAD ? lineFeed : passOver(buffer, at, nowMillis));
         }
     }
 
     /** Only the lines that a receipt lists are explained, so a body of garbage costs no more than a good one. */
     private int passOver(byte[] buffer, int from, long nowMillis) {
-        int start = Json.skipSpace(buffer, from);
+        int start = JsonGrammar.skipSpace(buffer, from);
         int end = start;
         while (buffer[end] != '\n') {
             end++;

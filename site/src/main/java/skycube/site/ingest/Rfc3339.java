@@ -23,8 +23,8 @@ final class Rfc3339 {
         }
         int at = from + FRACTION_AT;
         int millis = 0;
-        if (text[at] == '.' && at + 1 < to && Json.isDigit(text[at + 1])) {
-            for (int worth = 100; ++at < to && Json.isDigit(text[at]); worth /= 10) {
+        if (text[at] == '.' && at + 1 < to && JsonGrammar.isDigit(text[at + 1])) {
+            for (int worth = 100; ++at < to && JsonGrammar.isDigit(text[at]); worth /= 10) {
                 millis += worth * (text[at] - '0');
             }
         }
@@ -73,7 +73,7 @@ final class Rfc3339 {
     /** In a pattern, 0 stands for any digit. */
     private static boolean fits(String pattern, byte[] text, int at) {
         for (int i = 0; i < pattern.length(); i++) {
-            if (pattern.charAt(i) == '0' ? !Json.isDigit(text[at + i]) : text[at + i] != pattern.charAt(i)) {
+            if (pattern.charAt(i) == '0' ? !JsonGrammar.isDigit(text[at + i]) : text[at + i] != pattern.charAt(i)) {
                 return false;
             }
         }

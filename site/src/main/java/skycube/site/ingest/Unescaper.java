@@ -7,12 +7,12 @@ final class Unescaper {
     private static final int UNICODE_ESCAPE_BYTES = 6;
 
     /** With room for the character that crosses the limit, and for reading a word at a time. */
-    final byte[] utf8 = new byte[Rules.MAX_TEXT_BYTES + Json.PADDING];
+    final byte[] utf8 = new byte[Rules.MAX_TEXT_BYTES + JsonGrammar.PADDING];
 
     /**
-     * Takes the inside of a string that {@link Json#skipRestOfText} has passed.
+     * Takes the inside of a string that {@link JsonGrammar#skipRestOfText} has passed.
      *
-     * @return its length in {@link #utf8}, or {@link Json#BAD} if it is too long
+     * @return its length in {@link #utf8}, or {@link JsonGrammar#BAD} if it is too long
      */
     int unescape(byte[] bytes, int from, int to) {
         int length = 0;
@@ -26,10 +26,10 @@ final class Unescaper {
                 utf8[length++] = bytes[at++];
             }
         }
-        return length <= Rules.MAX_TEXT_BYTES ? length : Json.BAD;
+        return length <= Rules.MAX_TEXT_BYTES ? length : JsonGrammar.BAD;
     }
 
-    /** The code point that the escape at this backslash stands for, or {@link Json#BAD}. A surrogate pair is one. */
+    /** The code point that the escape at this backslash stands for, or {@link JsonGrammar#BAD}. A surrogate pair is one. */
     static int characterAt(byte[] bytes, int backslash) {
         return switch (bytes[backslash + 1]) {
             case '"', '\\', '/' -> bytes[backslash + 1];
@@ -39,7 +39,7 @@ final class Unescaper {
             case 'r' -> '\r';
             case 't' -> '\t';
             case 'u' -> codePointAt(bytes, backslash);
-            default -> Json.BAD;
+            default -> JsonGrammar.BAD;
         };
     }
 
@@ -61,7 +61,7 @@ final class Unescaper {
         int value = 0;
         for (int at = backslash + 2; at < backslash + UNICODE_ESCAPE_BYTES; at++) {
             if (!HexFormat.isHexDigit(bytes[at] & 0xff)) {
-                return Json.BAD;
+                return JsonGrammar.BAD;
             }
             value = value << 4 | HexFormat.fromHexDigit(bytes[at]);
         }

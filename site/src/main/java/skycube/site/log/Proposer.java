@@ -47,7 +47,7 @@ final class Proposer {
         var proposal = new Proposal(command, new CompletableFuture<>());
         queue.add(proposal);
         queuedBytes += proposal.bytes();
-        if (queue.size() == 1 || queuedBytes > Entries.PIECE_BYTES) {
+        if (queue.size() == 1 || queuedBytes > RaftEntries.PIECE_BYTES) {
             notifyAll();
         }
         return proposal.outcome();
@@ -58,10 +58,10 @@ final class Proposer {
         List<Proposal> parcel = gather();
         long paceMillis = Math.clamp(parcel.size() * PACE_MILLIS_PER_COMMAND, PACE_MILLIS, MAX_PACE_MILLIS);
         dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(paceMillis);
-        List<byte[]> entries =
-                Entries.pack(++parcelId, parcel.stream().map(Proposal::command).toList());
+        List<byte[]> entries = RaftEntries.pack(
+                ++parcelId, parcel.stream().map(Proposal::command).toList());
         List<CompletableFuture<byte[]>> replies = entries.stream().map(raft).toList();
-        replies.getLast().thenApply(Entries::split).whenComplete((outcomes, failure) -> {
+        replies.getLast().thenApply(RaftEntries::split).whenComplete((outcomes, failure) -> {
             for (int i = 0; i < parcel.size(); i++) {
                 if (failure == null && i < outcomes.size()) {
                     parcel.get(i).outcome().complete(outcomes.get(i));
@@ -79,7 +79,7 @@ final class Proposer {
         while (queue.isEmpty()) {
             wait();
         }
-        while (queuedBytes <= Entries.PIECE_BYTES && dueNanos - System.nanoTime() > 0) {
+        while (queuedBytes <= RaftEntries.PIECE_BYTES && dueNanos - System.nanoTime() > 0) {
             TimeUnit.NANOSECONDS.timedWait(this, dueNanos - System.nanoTime());
         }
         var parcel = new ArrayList<Proposal>();
@@ -87,7 +87,7 @@ final class Proposer {
         do {
             bytes += queue.element().bytes();
             parcel.add(queue.remove());
-        } while (!queue.isEmpty() && bytes + queue.element().bytes() <= Entries.PIECE_BYTES);
+        } while (!queue.isEmpty() && bytes + queue.element().bytes() <= RaftEntries.PIECE_BYTES);
         queuedBytes -= bytes;
         return parcel;
     }

@@ -40,13 +40,14 @@ final class Recovery {
     private final Replica replica;
     private final Gate gate;
     private final SegmentFolder segments;
-    private final List<Peer> peers;
+    private final List<PeerNode> peers;
     private @Nullable EntryId target;
     private @Nullable Raft lastRun;
     private volatile @Nullable Raft caughtUpRun;
     private volatile String wait = "starting";
 
-    Recovery(LogConfig config, Engine engine, Replica replica, Gate gate, SegmentFolder segments, List<Peer> peers) {
+    Recovery(
+            LogConfig config, Engine engine, Replica replica, Gate gate, SegmentFolder segments, List<PeerNode> peers) {
         this.config = config;
         this.engine = engine;
         this.replica = replica;
@@ -60,7 +61,7 @@ final class Recovery {
         return engine.raft().filter(raft -> raft == caughtUpRun);
     }
 
-    Optional<Peer> leader(Raft raft) {
+    Optional<PeerNode> leader(Raft raft) {
         return raft.leader()
                 .flatMap(name ->
                         peers.stream().filter(peer -> peer.name().equals(name)).findFirst());
@@ -113,7 +114,7 @@ final class Recovery {
             target = raft.leadingTerm().isPresent()
                     ? summary.applied()
                     : leader(raft)
-                            .flatMap(Peer::status)
+                            .flatMap(PeerNode::status)
                             .filter(Status::leads)
                             .map(Status::applied)
                             .orElse(null);
@@ -196,8 +197,8 @@ final class Recovery {
                 + " goes on without it, which may lose saved records";
     }
 
-    private String names(Predicate<Peer> test) {
-        return peers.stream().filter(test).map(Peer::describeTrouble).collect(Collectors.joining(" and "));
+    private String names(Predicate<PeerNode> test) {
+        return peers.stream().filter(test).map(PeerNode::describeTrouble).collect(Collectors.joining(" and "));
     }
 
     private Path overrideFile() {

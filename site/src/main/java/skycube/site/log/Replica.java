@@ -27,7 +27,7 @@ final class Replica {
 
     private final Schema schema;
     private final BiConsumer<String, Batch> onNamedBatch;
-    private Entries entries = new Entries();
+    private RaftEntries entries = new RaftEntries();
 
     /** Null before the first checkpoint is loaded, and after a failure has left an entry half applied. */
     private @Nullable LogState state;
@@ -46,7 +46,7 @@ final class Replica {
     /** The listener hears nothing more until {@link #announceTo}. */
     synchronized void reset(Checkpoint checkpoint) {
         state = checkpoint.state();
-        entries = new Entries();
+        entries = new RaftEntries();
         publish(new EntryId(checkpoint.term(), checkpoint.index()), state, 0);
     }
 
@@ -73,7 +73,7 @@ final class Replica {
         }
         state = applying;
         publish(id, applying, entry.length);
-        return Entries.join(outcomes);
+        return RaftEntries.join(outcomes);
     }
 
     synchronized void skip(EntryId id) {

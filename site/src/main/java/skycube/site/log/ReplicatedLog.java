@@ -17,11 +17,11 @@ import skycube.cube.Now;
 import skycube.site.PaneSource;
 import skycube.site.Records;
 import skycube.site.SiteLog;
-import skycube.site.log.Peer.Attention;
+import skycube.site.log.PeerNode.Attention;
 import skycube.site.log.raft.Gate;
 import skycube.site.log.raft.Hint;
+import skycube.site.log.raft.NodeTls;
 import skycube.site.log.raft.Raft;
-import skycube.site.log.raft.Tls;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.Outcomes;
@@ -62,7 +62,7 @@ public final class ReplicatedLog implements SiteLog {
     private final SiteClock clock = new SiteClock();
     private final SegmentFolder segments;
     private final SegmentStore store;
-    private final List<Peer> peers;
+    private final List<PeerNode> peers;
     private final Hint hint;
     private final Admission admission;
     private final Proposer proposer = new Proposer(this::proposeEntry);
@@ -78,10 +78,10 @@ public final class ReplicatedLog implements SiteLog {
     private ReplicatedLog(LogConfig config, Surroundings surroundings) {
         this.config = config;
         this.surroundings = surroundings;
-        fieldsDigest = Fields.digest(config.schema());
-        var tls = new Tls(config.keys(), config.trust());
+        fieldsDigest = FieldAgreement.digest(config.schema());
+        var tls = new NodeTls(config.keys(), config.trust());
         peers = config.others().stream()
-                .map(member -> new Peer(member, fieldsDigest, tls, clock, surroundings::now))
+                .map(member -> new PeerNode(member, fieldsDigest, tls, clock, surroundings::now))
                 .toList();
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
@@ -102,8 +102,8 @@ public final class ReplicatedLog implements SiteLog {
                         raftFolder,
                         tls,
                         gate,
-                        Call.service(this::serve),
-                        Call.FORWARD.method,
+                        PeerCall.service(this::serve),
+                        PeerCall.FORWARD.method,
                         user),
                 config.onFatal());
         recovery = new Recovery(config, engine, replica, gate, segments, peers);
@@ -118,7 +118,7 @@ public final class ReplicatedLog implements SiteLog {
     public static ReplicatedLog open(LogConfig config) {
         try {
             Disk.makeFolder(config.folder());
-            Fields.claim(config.folder(), config.schema());
+            FieldAgreement.claim(config.folder(), config.schema());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -213,7 +213,7 @@ public final class ReplicatedLog implements SiteLog {
     public void close() {
         try (hint) {
             loops.stop();
-            peers.forEach(Peer::close);
+            peers.forEach(PeerNode::close);
             engine.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -229,7 +229,7 @@ public final class ReplicatedLog implements SiteLog {
         Now now = siteNow();
         Attention attention = attention(term.isPresent(), now);
         long unsettledMillis = arrivals.unsettledMillis(now);
-        for (Peer peer : peers) {
+        for (PeerNode peer : peers) {
             if (peer.poll(now, attention)) {
                 raft.ifPresent(running -> Thread.startVirtualThread(() -> running.reconnect(peer.name())));
             }
@@ -252,7 +252,7 @@ public final class ReplicatedLog implements SiteLog {
                 ? Optional.of(config.node())
                 : peers.stream()
                         .filter(peer -> peer.status().filter(Status::isDiskFull).isPresent())
-                        .map(Peer::name)
+                        .map(PeerNode::name)
                         .findFirst();
         return full.isPresent()
                 ? Admission.refuse(
@@ -274,7 +274,7 @@ public final class ReplicatedLog implements SiteLog {
                 .orElseGet(() -> CompletableFuture.failedFuture(new IOException("the log is not running")));
     }
 
-    private CompletableFuture<byte[]> serve(Call call, byte[] request) throws IOException {
+    private CompletableFuture<byte[]> serve(PeerCall call, byte[] request) throws IOException {
         var in = new ByteReader(request);
         return switch (call) {
             case STATUS -> CompletableFuture.completedFuture(status().encode());
@@ -304,8 +304,8 @@ public final class ReplicatedLog implements SiteLog {
                 isDiskFull);
     }
 
-    private List<Peer> reachablePeers() {
-        return peers.stream().filter(Peer::isReachable).toList();
+    private List<PeerNode> reachablePeers() {
+        return peers.stream().filter(PeerNode::isReachable).toList();
     }
 
     private Now siteNow() {

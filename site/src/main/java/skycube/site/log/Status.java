@@ -8,7 +8,7 @@ import skycube.site.log.raft.Mark;
 /**
  * What a node tells the other two when they ask.
  *
- * @param fieldsDigest see {@link Fields}
+ * @param fieldsDigest see {@link FieldAgreement}
  * @param unsettledMillis see {@link Arrivals#unsettledMillis}
  * @param leads whether it leads, in which case {@code applied} is all that earlier terms committed, or more
  */

@@ -18,8 +18,8 @@ final class Backstage implements LiveTotals.Helpers {
     private final Inbox inbox;
     private final Scanner scanner;
     private final ViewPanes panes;
-    private final Lane catchUps;
-    private final Lane writes;
+    private final TaskLane catchUps;
+    private final TaskLane writes;
     private final List<Consumer<Snapshot>> upkeep;
 
     Backstage(SiteCube.Parts parts, Scanner scanner, ViewPanes panes, StandingRollUp standing) {
@@ -27,8 +27,8 @@ final class Backstage implements LiveTotals.Helpers {
         this.panes = panes;
         // Coding between events keeps tallies from piling up faster than they shrink.
         inbox = new Inbox(parts.executor(), parts.settings().queueBytes(), this::codeLayers);
-        catchUps = new Lane(parts.executor(), parts.settings().threads());
-        writes = new Lane(parts.executor(), parts.settings().threads());
+        catchUps = new TaskLane(parts.executor(), parts.settings().threads());
+        writes = new TaskLane(parts.executor(), parts.settings().threads());
         upkeep = List.of(
                 latestOnly(parts.executor(), panes::rollUp),
                 latestOnly(parts.executor(), panes::makeUpForAbsence),
@@ -49,13 +49,13 @@ final class Backstage implements LiveTotals.Helpers {
     }
 
     @Override
-    public void catchUp(long slice, long position, List<Feed> feeds, Consumer<Optional<List<Layer>>> done) {
+    public void catchUp(long slice, long position, List<LiveFeed> feeds, Consumer<Optional<List<Layer>>> done) {
         catchUps.execute(() -> {
             var layers = new ArrayList<Layer>();
             try {
                 scanner.tallies(
                         new Scanner.Scan(Grain.SLICE.around(slice), position),
-                        feeds.stream().map(Feed::view).toList(),
+                        feeds.stream().map(LiveFeed::view).toList(),
                         tallies -> {
                             layers.add(new Layer(feeds, tallies));
                             layers.getLast().code();
@@ -97,7 +97,7 @@ final class Backstage implements LiveTotals.Helpers {
 
     /** Runs the job in the background, and skips the snapshots that a newer one overtakes meanwhile. */
     private static Consumer<Snapshot> latestOnly(Executor executor, Consumer<Snapshot> job) {
-        var lane = new Lane(executor, 1);
+        var lane = new TaskLane(executor, 1);
         var latest = new AtomicReference<Snapshot>();
         return snapshot -> {
             if (latest.getAndSet(snapshot) == null) {

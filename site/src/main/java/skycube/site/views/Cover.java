@@ -13,10 +13,10 @@ import skycube.site.Records;
  *
  * @param gaps the slices that hold records and that none of these has, ascending
  */
-record Cover(List<Source> sources, List<Long> gaps) {
+record Cover(List<ChunkSource> sources, List<Long> gaps) {
     /** Something that may have a view's totals for a span of some {@link Grain}. */
     interface Shelf {
-        Optional<Source> find(Span span);
+        Optional<ChunkSource> find(Span span);
     }
 
     /** Which slices of a span may hold records. Of those that have expired, any may. */
@@ -41,7 +41,7 @@ record Cover(List<Source> sources, List<Long> gaps) {
         }
     }
 
-    private record Found(Source source, long end) {}
+    private record Found(ChunkSource source, long end) {}
 
     /**
      * @param shelves the better first
@@ -65,7 +65,7 @@ record Cover(List<Source> sources, List<Long> gaps) {
     }
 
     /** Sources for all of the span from one shelf, if it has them. */
-    static Optional<List<Source>> whole(Extent extent, Shelf shelf) {
+    static Optional<List<ChunkSource>> whole(Extent extent, Shelf shelf) {
         try {
             return Optional.of(of(extent, List.of(shelf)))
                     .filter(cover -> cover.gaps.isEmpty())
@@ -92,7 +92,7 @@ record Cover(List<Source> sources, List<Long> gaps) {
             for (Grain grain : List.of(Grain.HOUR, Grain.MINUTE, Grain.SLICE)) {
                 Span span = grain.around(slice);
                 boolean fits = uncovered.start() <= span.start() && span.end() <= uncovered.end();
-                Optional<Source> source = fits ? shelf.find(span) : Optional.empty();
+                Optional<ChunkSource> source = fits ? shelf.find(span) : Optional.empty();
                 if (source.isPresent()) {
                     return new Found(source.get(), span.end());
                 }

@@ -19,7 +19,7 @@ record HeldSlice(List<Layer> layers, boolean isWhole) {
                 : this;
     }
 
-    List<Chunk> chunks(Feed feed) {
+    List<Chunk> chunks(LiveFeed feed) {
         return layers.stream().flatMap(layer -> layer.chunk(feed).stream()).toList();
     }
 

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import skycube.cube.Partial;
 import skycube.cube.aggregate.Aggregator.Tallies;
-import skycube.cube.aggregate.Tally;
+import skycube.cube.aggregate.SliceTally;
 
 /** What was totalled since the last cut, and who was in that cut. While nobody cuts it holds nothing. */
 final class Increments {
@@ -20,7 +20,7 @@ final class Increments {
     private Map<Long, SortedMap<Long, List<Partial>>> waiting = new HashMap<>();
 
     /** The feed that each view of the last cut came from, by {@link View#id}. */
-    private Map<Long, Feed> lastCut = Map.of();
+    private Map<Long, LiveFeed> lastCut = Map.of();
 
     private boolean isCollecting;
     private long bytes;
@@ -29,14 +29,14 @@ final class Increments {
         this.maxBytes = maxBytes;
     }
 
-    void add(List<Feed> feeds, Tallies tallies) {
+    void add(List<LiveFeed> feeds, Tallies tallies) {
         for (int view = 0; view < feeds.size() && isCollecting; view++) {
-            Tally tally = tallies.byView()[view];
+            SliceTally tally = tallies.byView()[view];
             if (tally != null) {
                 waiting.computeIfAbsent(feeds.get(view).serial(), _ -> new TreeMap<>())
                         .computeIfAbsent(tallies.slice(), _ -> new ArrayList<>())
                         .add(tally.partial());
-                bytes += tally.partial().memoryBytes() + Tally.OVERHEAD_BYTES;
+                bytes += tally.partial().memoryBytes() + SliceTally.OVERHEAD_BYTES;
             }
         }
         if (bytes > maxBytes) {
@@ -56,10 +56,10 @@ final class Increments {
      * @param ready by {@link View#id}
      * @return the cut's increments, whose merging the caller can leave until it has given up its turn
      */
-    Supplier<Map<Long, SortedMap<Long, Partial>>> cut(SortedMap<Long, Feed> ready) {
+    Supplier<Map<Long, SortedMap<Long, Partial>>> cut(SortedMap<Long, LiveFeed> ready) {
         var included = new TreeMap<>(ready);
         lastCut.forEach((id, feed) -> {
-            Feed now = included.get(id);
+            LiveFeed now = included.get(id);
             if (now != null && !(isCollecting && now.serial() == feed.serial())) {
                 included.remove(id);
             }
@@ -78,7 +78,7 @@ final class Increments {
     }
 
     private static Map<Long, SortedMap<Long, Partial>> byView(
-            SortedMap<Long, Feed> feeds, Map<Long, SortedMap<Long, List<Partial>>> parts) {
+            SortedMap<Long, LiveFeed> feeds, Map<Long, SortedMap<Long, List<Partial>>> parts) {
         var byFeed = new HashMap<Long, SortedMap<Long, Partial>>();
         var byView = new TreeMap<Long, SortedMap<Long, Partial>>();
         feeds.forEach((id, feed) -> byView.put(id, byFeed.computeIfAbsent(feed.serial(), serial -> {
@@ -90,7 +90,7 @@ final class Increments {
         return byView;
     }
 
-    private static Partial merge(Feed feed, List<Partial> partials) {
+    private static Partial merge(LiveFeed feed, List<Partial> partials) {
         if (partials.size() == 1) {
             return partials.getFirst();
         }

@@ -38,10 +38,10 @@ record KeptViews(Map<View, Kept> byView, List<BoundView> distinct, List<BoundVie
     }
 
     /** The feeds of those that are ready, by the {@link View#id} that the uplink knows them by. */
-    SortedMap<Long, Feed> readyIn(Snapshot snapshot) {
-        var ready = new TreeMap<Long, Feed>();
+    SortedMap<Long, LiveFeed> readyIn(Snapshot snapshot) {
+        var ready = new TreeMap<Long, LiveFeed>();
         for (Kept kept : byView.values()) {
-            Feed feed = snapshot.feeds().get(kept.bound.id());
+            LiveFeed feed = snapshot.feeds().get(kept.bound.id());
             if (feed != null) {
                 ready.put(kept.id, feed);
             }

@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.aggregate.Aggregator.Tallies;
 import skycube.cube.aggregate.Chunk;
-import skycube.cube.aggregate.Tally;
+import skycube.cube.aggregate.SliceTally;
 
 /**
  * The totals of some of one slice's records, for some feeds. It is made from tallies at no cost, and codes them when
@@ -16,12 +16,12 @@ final class Layer {
     private static final long CHUNK_OVERHEAD_BYTES = 96;
 
     private final Long2ObjectOpenHashMap<Chunk> chunks = new Long2ObjectOpenHashMap<>();
-    private final List<Feed> feeds;
+    private final List<LiveFeed> feeds;
     private @Nullable Tallies tallies;
     private volatile long codedBytes;
 
     /** @param feeds in the order of the tallies */
-    Layer(List<Feed> feeds, Tallies tallies) {
+    Layer(List<LiveFeed> feeds, Tallies tallies) {
         this.feeds = feeds;
         this.tallies = tallies;
     }
@@ -31,7 +31,7 @@ final class Layer {
         return codedBytes;
     }
 
-    synchronized Optional<Chunk> chunk(Feed feed) {
+    synchronized Optional<Chunk> chunk(LiveFeed feed) {
         code();
         return Optional.ofNullable(chunks.get(feed.serial()));
     }
@@ -41,7 +41,7 @@ final class Layer {
             return;
         }
         for (int view = 0; view < feeds.size(); view++) {
-            Tally tally = tallies.byView()[view];
+            SliceTally tally = tallies.byView()[view];
             if (tally != null) {
                 chunks.put(feeds.get(view).serial(), tally.toChunk());
             }

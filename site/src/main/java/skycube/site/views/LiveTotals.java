@@ -30,7 +30,7 @@ final class LiveTotals {
         void code(Layer layer);
 
         /** Totals a slice's records through a position. It reports no layers at all if it could not. */
-        void catchUp(long slice, long position, List<Feed> feeds, Consumer<Optional<List<Layer>>> done);
+        void catchUp(long slice, long position, List<LiveFeed> feeds, Consumer<Optional<List<Layer>>> done);
 
         void writePane(long slice, Snapshot snapshot, Runnable done);
 
@@ -53,8 +53,8 @@ final class LiveTotals {
     private boolean isFollowing;
     private boolean mayRest;
     private boolean isResting;
-    private List<Feed> feeds = List.of();
-    private Map<Long, Feed> ready = Map.of();
+    private List<LiveFeed> feeds = List.of();
+    private Map<Long, LiveFeed> ready = Map.of();
     private Aggregator aggregator = new Aggregator(List.of(), Span.SLICE_MILLIS);
     private int slicesCatchingUp;
     private boolean isAbandoned;
@@ -199,12 +199,12 @@ final class LiveTotals {
     private void changeFeeds(List<BoundView> views) {
         drainBefore(Long.MAX_VALUE);
         feeds = views.stream()
-                .map(view -> ready.getOrDefault(view.id(), new Feed(serials.getAsLong(), view, sealedBefore)))
+                .map(view -> ready.getOrDefault(view.id(), new LiveFeed(serials.getAsLong(), view, sealedBefore)))
                 .toList();
         aggregator = new Aggregator(
                 views.stream().map(BoundView::view).toList(), Span.SLICE_MILLIS, settings.gatheredBytes());
-        Predicate<Feed> isOld = feed -> ready.containsKey(feed.view().id());
-        List<Feed> fresh = feeds.stream().filter(isOld.negate()).toList();
+        Predicate<LiveFeed> isOld = feed -> ready.containsKey(feed.view().id());
+        List<LiveFeed> fresh = feeds.stream().filter(isOld.negate()).toList();
         ready = byView(feeds.stream().filter(isOld));
         slices.tailMap(sealedBefore).forEach((slice, held) -> {
             if (held.isWhole() && !fresh.isEmpty()) {
@@ -232,7 +232,7 @@ final class LiveTotals {
         helpers.tidy(outline());
     }
 
-    private static Map<Long, Feed> byView(Stream<Feed> feeds) {
+    private static Map<Long, LiveFeed> byView(Stream<LiveFeed> feeds) {
         return feeds.collect(Collectors.toUnmodifiableMap(feed -> feed.view().id(), feed -> feed));
     }
 }

@@ -19,7 +19,7 @@ final class Loads {
     private static final Logger LOG = LoggerFactory.getLogger(Loads.class);
 
     /** @param repairs apart from the reads, which would otherwise each take a turn before any repair ends */
-    private record Lanes(Lane reads, Lane repairs) {}
+    private record Lanes(TaskLane reads, TaskLane repairs) {}
 
     private final Reader reader;
     private final ViewPanes panes;
@@ -32,9 +32,9 @@ final class Loads {
         this.reader = reader;
         this.panes = panes;
         this.threads = threads;
-        open = new Lanes(new Lane(executor, threads), new Lane(executor, threads));
-        sealed = new Lanes(new Lane(executor, threads), new Lane(executor, threads));
-        splits = new Lanes(new Lane(executor, threads), sealed.repairs);
+        open = new Lanes(new TaskLane(executor, threads), new TaskLane(executor, threads));
+        sealed = new Lanes(new TaskLane(executor, threads), new TaskLane(executor, threads));
+        splits = new Lanes(new TaskLane(executor, threads), sealed.repairs);
     }
 
     CompletableFuture<Partial> load(BoundView view, Span span, Snapshot snapshot) {
@@ -60,7 +60,7 @@ final class Loads {
     }
 
     /** Runs a step towards a result, unless that is no longer wanted, and fails it if the step does. */
-    static void step(Lane lane, CompletableFuture<?> result, Runnable step) {
+    static void step(TaskLane lane, CompletableFuture<?> result, Runnable step) {
         lane.execute(() -> {
             try {
                 if (!result.isDone()) {
@@ -84,7 +84,7 @@ final class Loads {
     }
 
     /** A few slices at a time, so that a day of them takes turns with other loads. */
-    private void repair(Reader.Ask ask, List<Long> gaps, Lane lane, Runnable then) {
+    private void repair(Reader.Ask ask, List<Long> gaps, TaskLane lane, Runnable then) {
         if (gaps.isEmpty() || ask.isAbandoned().getAsBoolean()) {
             then.run();
             return;

@@ -28,7 +28,7 @@ public final class Look {
     private final Desk desk;
 
     /** What all looks share. */
-    record Desk(Reader reader, Supplier<Records> records, Lane lane, long maxBytes) {}
+    record Desk(Reader reader, Supplier<Records> records, TaskLane lane, long maxBytes) {}
 
     Look(BoundView view, Span span, Snapshot snapshot, Desk desk) {
         this.view = view;

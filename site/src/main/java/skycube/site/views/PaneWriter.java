@@ -32,9 +32,9 @@ final class PaneWriter {
     }
 
     /** Merges the chunks of the sources into one, or into several if that would take more memory than allowed. */
-    void addMerged(BoundView view, List<Source> sources, long maxBytes) {
+    void addMerged(BoundView view, List<ChunkSource> sources, long maxBytes) {
         var merger = new ChunkMerger(view.view().shape());
-        for (Source source : sources) {
+        for (ChunkSource source : sources) {
             source.read(Part.BOTH, chunk -> {
                 merger.add(chunk);
                 if (merger.memoryBytes() > maxBytes) {

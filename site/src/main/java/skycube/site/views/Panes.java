@@ -85,7 +85,7 @@ final class Panes {
         return bySpan.containsKey(span);
     }
 
-    Optional<Source> find(BoundView view, Span span) {
+    Optional<ChunkSource> find(BoundView view, Span span) {
         for (Pane pane : filesOf(span)) {
             List<Row> rows = directory(pane)
                     .map(directory -> directory.rowsOf(view.id()))

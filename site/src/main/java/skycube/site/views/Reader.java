@@ -74,7 +74,7 @@ final class Reader {
 
     private void read(Ask ask, Part part, Consumer<Chunk> reader) {
         Cover cover = cover(ask);
-        for (Source source : cover.sources()) {
+        for (ChunkSource source : cover.sources()) {
             Scanner.requireWanted(ask.isAbandoned);
             source.read(part, reader);
         }

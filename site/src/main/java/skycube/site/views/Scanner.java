@@ -11,7 +11,7 @@ import skycube.cube.Span;
 import skycube.cube.aggregate.Aggregator;
 import skycube.cube.aggregate.Aggregator.Tallies;
 import skycube.cube.aggregate.Chunk;
-import skycube.cube.aggregate.Tally;
+import skycube.cube.aggregate.SliceTally;
 import skycube.site.Records;
 
 /** Computes totals from the records, for any number of views in one pass and in bounded memory. Safe for any thread. */
@@ -58,7 +58,7 @@ final class Scanner {
     void chunks(Scan scan, List<BoundView> views, BiConsumer<BoundView, Chunk> reader) {
         tallies(scan, views, tallies -> {
             for (int view = 0; view < views.size(); view++) {
-                Tally tally = tallies.byView()[view];
+                SliceTally tally = tallies.byView()[view];
                 if (tally != null) {
                     reader.accept(views.get(view), tally.toChunk());
                 }

@@ -87,7 +87,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource {
         inbox = backstage.inbox();
         var reader = new Reader(parts.records, panes, standing, scanner);
         loads = new Loads(reader, panes, parts.executor, parts.settings.threads());
-        desk = new Look.Desk(reader, parts.records, new Lane(parts.executor, 1), parts.settings.lookBytes());
+        desk = new Look.Desk(reader, parts.records, new TaskLane(parts.executor, 1), parts.settings.lookBytes());
         increments = new Increments(parts.settings.incrementBytes());
         live = new LiveTotals(Snapshot.NOTHING, parts.settings, backstage, increments, feedSerials::getAndIncrement);
     }

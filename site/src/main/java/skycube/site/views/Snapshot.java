@@ -18,7 +18,7 @@ import skycube.site.Records;
  * @param feeds those that have caught up, by {@link BoundView#id}
  * @param slices every open slice that holds records, and the sealed ones whose panes are not written yet
  */
-record Snapshot(long position, long sealedBefore, Map<Long, Feed> feeds, NavigableMap<Long, HeldSlice> slices) {
+record Snapshot(long position, long sealedBefore, Map<Long, LiveFeed> feeds, NavigableMap<Long, HeldSlice> slices) {
     static final Snapshot NOTHING = new Snapshot(0, 0, Map.of(), new TreeMap<>());
 
     /** The same position, holding on to no totals. Whatever is read through it is still right, if slower. */
@@ -30,7 +30,7 @@ record Snapshot(long position, long sealedBefore, Map<Long, Feed> feeds, Navigab
 
     /** The way to a view's chunks for a slice, if memory has all of them. Taking it may have to code them. */
     Optional<Supplier<List<Chunk>>> held(BoundView view, long slice) {
-        Feed feed = feeds.get(view.id());
+        LiveFeed feed = feeds.get(view.id());
         HeldSlice held = slices.get(slice);
         return feed != null && feed.from() <= slice && held != null && held.isWhole()
                 ? Optional.of(() -> held.chunks(feed))

@@ -174,7 +174,7 @@ final class ViewPanes {
     /** Takes the views whose shorter panes cover the span. The others are left to be repaired if anybody asks. */
     private void rollUp(Span span, Snapshot snapshot) {
         var extent = Cover.Extent.of(span, snapshot, records.get());
-        var sources = new HashMap<Long, List<Source>>();
+        var sources = new HashMap<Long, List<ChunkSource>>();
         var views = new ArrayList<BoundView>();
         for (BoundView view : lacking(kept.get().rolledUp(), span)) {
             Cover.whole(extent, shelf(view, snapshot)).ifPresent(found -> {

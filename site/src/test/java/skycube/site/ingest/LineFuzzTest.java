@@ -73,14 +73,14 @@ class LineFuzzTest {
         while (end < input.length && input[end] != '\n') {
             end++;
         }
-        byte[] padded = Arrays.copyOf(input, end + 1 + Json.PADDING);
+        byte[] padded = Arrays.copyOf(input, end + 1 + JsonGrammar.PADDING);
         padded[end] = '\n';
         int lineFeed = fast.read(padded, 0, NOW, records);
         Batch byFast = records.build();
         Optional<String> flaw = careful.read(padded, 0, end, NOW, records);
         Batch byJackson = records.build();
 
-        boolean same = lineFeed == (flaw.isEmpty() ? end : Json.BAD)
+        boolean same = lineFeed == (flaw.isEmpty() ? end : JsonGrammar.BAD)
                 && valuesOf(byFast).equals(valuesOf(byJackson));
         assertThat(same)
                 .withFailMessage(() -> "they differ on " + new String(input, UTF_8) + "; Jackson says " + flaw)

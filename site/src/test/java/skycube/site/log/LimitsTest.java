@@ -19,7 +19,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import skycube.cube.Disk;
 import skycube.cube.Span;
-import skycube.site.log.raft.Tls;
+import skycube.site.log.raft.NodeTls;
 
 /** Real processes run out of disk, memory and patience, and meet strangers. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -194,12 +194,12 @@ class LimitsTest {
             TestKeys own = TestKeys.load(folder.resolve("keys.p12"));
             TestKeys foreign = TestKeys.load(TestKeys.make(folder.resolve("foreign.p12")));
             int port = site.ports[0];
-            var friend = new Tls(own.keys(), own.trust());
+            var friend = new NodeTls(own.keys(), own.trust());
             site.await("a status", () -> answers(friend.channel("127.0.0.1", port)));
 
-            assertThat(answers(new Tls(foreign.keys(), own.trust()).channel("127.0.0.1", port)))
+            assertThat(answers(new NodeTls(foreign.keys(), own.trust()).channel("127.0.0.1", port)))
                     .isFalse();
-            assertThat(answers(new Tls(own.keys(), foreign.trust()).channel("127.0.0.1", port)))
+            assertThat(answers(new NodeTls(own.keys(), foreign.trust()).channel("127.0.0.1", port)))
                     .isFalse();
             assertThat(answers(NettyChannelBuilder.forAddress("127.0.0.1", port)
                             .proxyDetector(_ -> null)
@@ -210,7 +210,7 @@ class LimitsTest {
     }
 
     private static boolean answers(ManagedChannel channel) {
-        boolean hasAnswered = Call.STATUS
+        boolean hasAnswered = PeerCall.STATUS
                 .make(channel, new byte[0])
                 .handle((_, failure) -> failure == null)
                 .join();

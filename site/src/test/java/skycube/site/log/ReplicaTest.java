@@ -44,7 +44,8 @@ class ReplicaTest {
     }
 
     private void apply(Command command) {
-        byte[] entry = Entries.pack(++index, List.of(Commands.encode(command))).getFirst();
+        byte[] entry =
+                RaftEntries.pack(++index, List.of(Commands.encode(command))).getFirst();
         replica.apply(new EntryId(1, index), entry);
     }
 }

@@ -60,7 +60,7 @@ final class CellModel {
         Arrays.fill(misses, 0);
     }
 
-    void code(Coder coder, Listing listing, int cell, int slot) {
+    void code(Coder coder, CellListing listing, int cell, int slot) {
         coder.spend(8L * folds.length + 8);
         listing.place(cell, slot);
         if (folds.length > 0) {
@@ -77,7 +77,7 @@ final class CellModel {
         roster.attend(slot, true);
     }
 
-    private void codeMeasure(Coder coder, Listing listing, int cell, int measure, int cue) {
+    private void codeMeasure(Coder coder, CellListing listing, int cell, int measure, int cue) {
         long records = listing.value(cell, 0);
         long wanted = listing.value(cell, measure);
         Fold fold = folds[measure];
@@ -119,7 +119,7 @@ final class CellModel {
         return isEcho;
     }
 
-    private void keep(Coder coder, Listing listing, int cell, int measure, int cue, long value) {
+    private void keep(Coder coder, CellListing listing, int cell, int measure, int cue, long value) {
         listing.set(cell, measure, coder.witness(value));
         if (value >= LEAST_ECHO) {
             echoes.put(cue, value);

@@ -53,7 +53,7 @@ final class ChainEnd {
         lastView = view.number;
         isFrameBegun = true;
         boolean slowed = fields.flag(Field.SLOWED, 0, report.slowed());
-        var windows = new Windows(fields, view.calendar, position);
+        var windows = new WindowCoder(fields, view.calendar, position);
         return new Report(
                 view.id,
                 view.shape,
@@ -64,7 +64,7 @@ final class ChainEnd {
                 statuses.code(view, position, windows, report.statuses()));
     }
 
-    private List<Block> blocks(Views.Known view, Windows windows, Report report) {
+    private List<Block> blocks(Views.Known view, WindowCoder windows, Report report) {
         var blocks = new ArrayList<Block>();
         for (long left = windows.size(Field.BLOCKS, report.blocks().size()); left != 0; left--) {
             fields.coder().spend(512L * (view.shape.distributions() + 1) + view.shape.width());
@@ -73,7 +73,7 @@ final class ChainEnd {
                     : new Block(List.of(), Partial.empty(view.shape));
             List<Span> spans = windows.list(block.windows());
             Regime regime = windows.regime(view.regimes.of(block, report));
-            tables(view, regime, spans.isEmpty() ? Windows.NO_WINDOW : spans.getFirst(), block.totals());
+            tables(view, regime, spans.isEmpty() ? WindowCoder.NO_WINDOW : spans.getFirst(), block.totals());
             blocks.add(new Block(spans, block.totals()));
         }
         view.regimes.onSent(report);

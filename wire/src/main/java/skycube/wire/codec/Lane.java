@@ -87,8 +87,8 @@ final class Lane {
     Cells code(Coder coder, Cells cells, Occasion occasion) {
         long before = keyBytes();
         boolean isEncoding = coder instanceof RangeEncoder;
-        Draft draft = isEncoding ? Draft.of(cells, types, slots(), memory.names) : Draft.blank(width());
-        Listing listing = draft.listing();
+        TableDraft draft = isEncoding ? TableDraft.of(cells, types, slots(), memory.names) : TableDraft.blank(width());
+        CellListing listing = draft.listing();
         int known = roster.size();
         introduce(coder, draft);
         codeCells(coder, listing, known, occasion);
@@ -106,7 +106,7 @@ final class Lane {
         slots = roster.size() == before ? slots : null;
     }
 
-    private void introduce(Coder coder, Draft draft) {
+    private void introduce(Coder coder, TableDraft draft) {
         int keys = count(coder, NEW_KEYS, draft.keys().size());
         if (keys > 0) {
             Names names = memory.names;
@@ -118,7 +118,7 @@ final class Lane {
         }
     }
 
-    private void codeCells(Coder coder, Listing listing, int known, Occasion occasion) {
+    private void codeCells(Coder coder, CellListing listing, int known, Occasion occasion) {
         boolean isSparse = known > SPARE_KEYS && flag(coder, IS_SPARSE, known > SPARSE_RATIO * (long) listing.size());
         Occasion met = isSparse ? new Occasion(false, occasion.window(), occasion.position()) : occasion;
         exposure.code(
@@ -131,7 +131,7 @@ final class Lane {
         rates.endTable();
     }
 
-    private int byBits(Coder coder, Listing listing, int known) {
+    private int byBits(Coder coder, CellListing listing, int known) {
         coder.spend(known);
         int cell = 0;
         for (int slot = 0; slot < known; slot++) {
@@ -144,7 +144,7 @@ final class Lane {
         return cell;
     }
 
-    private int byGaps(Coder coder, Listing listing, int known) {
+    private int byGaps(Coder coder, CellListing listing, int known) {
         int cells = count(coder, SLOT_GAP, listing.size() - (roster.size() - known));
         long slot = -1;
         for (int cell = 0; cell < cells; cell++) {
@@ -158,7 +158,7 @@ final class Lane {
     }
 
     /** Puts the keys together again for a decoder. An encoder only pays for that. */
-    private void fill(Coder coder, Listing listing, @Nullable Cells cells) {
+    private void fill(Coder coder, CellListing listing, @Nullable Cells cells) {
         var key = new Key();
         for (int cell = 0; cell < listing.size(); cell++) {
             int slot = listing.slot(cell);

@@ -41,7 +41,7 @@ final class Rates {
     }
 
     /** The exposure that best explains a table's counts. A busy key has less say than its size, as it drifts alone. */
-    double fit(Listing listing, int known, boolean isComplete) {
+    double fit(CellListing listing, int known, boolean isComplete) {
         double counted = 0;
         double expected = 0;
         for (int cell = 0; cell < listing.size() && listing.slot(cell) < known; cell++) {

@@ -26,7 +26,7 @@ final class Statuses {
         splits = new Splits(fields, memory);
     }
 
-    List<Status> code(Views.Known view, long position, Windows windows, List<Status> statuses) {
+    List<Status> code(Views.Known view, long position, WindowCoder windows, List<Status> statuses) {
         return fields.list(windows.size(Field.STATUSES, statuses.size()), statuses, NO_STATUS, status -> {
             Span window = windows.one(status.window());
             int cue = Odds.of(Odds.of(view.number, window.start()), window.end());

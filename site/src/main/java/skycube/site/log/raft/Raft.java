@@ -53,7 +53,7 @@ public final class Raft implements Closeable {
             Member self,
             List<Member> members,
             Path folder,
-            Tls tls,
+            NodeTls tls,
             Gate gate,
             ServerServiceDefinition service,
             MethodDescriptor<?, ?> quickMethod,

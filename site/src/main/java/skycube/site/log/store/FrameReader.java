@@ -26,13 +26,13 @@ final class FrameReader implements Closeable {
 
     /** Checks every byte of the file's first {@code content.length()}. What follows them is of no account. */
     static void verify(Path path, Segment.Content content) throws IOException {
-        try (var frames = new FrameReader(path, Frame.FILE_HEAD.length, content.length())) {
-            if (!Arrays.equals(frames.read(0, Frame.FILE_HEAD.length), Frame.FILE_HEAD)) {
+        try (var frames = new FrameReader(path, BatchFrame.FILE_HEAD.length, content.length())) {
+            if (!Arrays.equals(frames.read(0, BatchFrame.FILE_HEAD.length), BatchFrame.FILE_HEAD)) {
                 throw frames.flaw("a segment of version 1");
             }
             long digest = 0;
             while (frames.hasNext()) {
-                Frame frame = frames.head();
+                BatchFrame frame = frames.head();
                 frames.batch(frame);
                 frames.pass(frame);
                 digest = frame.extend(digest);
@@ -47,17 +47,17 @@ final class FrameReader implements Closeable {
         return offset < end;
     }
 
-    Frame head() throws IOException {
-        Frame frame =
-                Frame.read(read(offset, Frame.HEAD_BYTES)).orElseThrow(() -> flaw("a head that fits its checksum"));
+    BatchFrame head() throws IOException {
+        BatchFrame frame = BatchFrame.read(read(offset, BatchFrame.HEAD_BYTES))
+                .orElseThrow(() -> flaw("a head that fits its checksum"));
         if (frame.batchBytes() < 0 || offset + frame.bytes() > end) {
             throw flaw("a frame that ends by byte " + end + ", found one of " + frame.bytes() + " bytes");
         }
         return frame;
     }
 
-    byte[] batch(Frame frame) throws IOException {
-        byte[] batch = read(offset + Frame.HEAD_BYTES, frame.batchBytes());
+    byte[] batch(BatchFrame frame) throws IOException {
+        byte[] batch = read(offset + BatchFrame.HEAD_BYTES, frame.batchBytes());
         int found = Disk.checksum(batch, 0, batch.length);
         if (found != frame.batchChecksum()) {
             throw flaw("checksum %08x, found %08x".formatted(frame.batchChecksum(), found));
@@ -65,7 +65,7 @@ final class FrameReader implements Closeable {
         return batch;
     }
 
-    void pass(Frame frame) {
+    void pass(BatchFrame frame) {
         offset += frame.bytes();
     }
 

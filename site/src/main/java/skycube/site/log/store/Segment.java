@@ -33,10 +33,10 @@ final class Segment {
     /** @param begunAt the sealed time of its first batch */
     Segment(long name, long begunAt) {
         this.begunAt = begunAt;
-        this.content = new Content(name, Frame.FILE_HEAD.length, 0);
+        this.content = new Content(name, BatchFrame.FILE_HEAD.length, 0);
     }
 
-    void add(Frame frame, Footprint footprint) {
+    void add(BatchFrame frame, Footprint footprint) {
         long from = content.length();
         content = new Content(content.name(), from + frame.bytes(), frame.extend(content.digest()));
         for (long slice : footprint.slices()) {

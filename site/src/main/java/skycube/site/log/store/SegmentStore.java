@@ -55,12 +55,12 @@ public final class SegmentStore implements Archive {
     @Override
     public void add(Booked booked, byte[] encoded) {
         var footprint = Footprint.of(booked);
-        var frame = Frame.of(booked, footprint, encoded);
+        var frame = BatchFrame.of(booked, footprint, encoded);
         Segment segment = segmentFor(booked);
         Segment.Content before = segment.content();
         try (var file = new RandomAccessFile(folder.file(before.name()).toFile(), "rw")) {
             if (before.name() == booked.position()) {
-                file.write(Frame.FILE_HEAD);
+                file.write(BatchFrame.FILE_HEAD);
             }
             file.seek(before.length());
             file.write(frame.head());
@@ -91,7 +91,7 @@ public final class SegmentStore implements Archive {
             var frames = new StretchReader(folder, part.name(), part.stretch(), throughPosition);
             for (Found found; (found = frames.next(frame -> frame.mayTouch(span))) != null; ) {
                 if (found.batch() != null) {
-                    Frame frame = found.frame();
+                    BatchFrame frame = found.frame();
                     var booked = new Booked(
                             frame.position(), frame.sealedBefore(), BatchCodec.decode(schema, found.batch()));
                     if (span.contains(frame.firstSlice())

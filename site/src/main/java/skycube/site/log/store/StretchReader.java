@@ -24,7 +24,7 @@ final class StretchReader {
     private long offset;
 
     /** @param batch null if it was not wanted */
-    record Found(Frame frame, byte @Nullable [] batch) {}
+    record Found(BatchFrame frame, byte @Nullable [] batch) {}
 
     StretchReader(SegmentFolder folder, long name, Stretch stretch, long throughPosition) {
         this.folder = folder;
@@ -36,7 +36,7 @@ final class StretchReader {
 
     /** Null at the end. */
     @Nullable
-    Found next(Predicate<Frame> wantsBatch) {
+    Found next(Predicate<BatchFrame> wantsBatch) {
         try {
             try {
                 return read(wantsBatch);
@@ -54,12 +54,12 @@ final class StretchReader {
         }
     }
 
-    private @Nullable Found read(Predicate<Frame> wantsBatch) throws IOException {
+    private @Nullable Found read(Predicate<BatchFrame> wantsBatch) throws IOException {
         if (offset >= end) {
             return null;
         }
         try (var frames = new FrameReader(folder.file(name), offset, end)) {
-            Frame frame = frames.head();
+            BatchFrame frame = frames.head();
             if (frame.position() > throughPosition) {
                 return null;
             }

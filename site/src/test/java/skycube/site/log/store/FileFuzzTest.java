@@ -80,8 +80,8 @@ class FileFuzzTest {
     }
 
     private static void readAsSegment(byte[] bytes) throws IOException {
-        int head = Frame.FILE_HEAD.length;
-        int batch = head + Frame.HEAD_BYTES;
+        int head = BatchFrame.FILE_HEAD.length;
+        int batch = head + BatchFrame.HEAD_BYTES;
         if (bytes.length >= batch) {
             ByteBuffer.wrap(bytes).putInt(batch - 8, Disk.checksum(bytes, batch, bytes.length));
             ByteBuffer.wrap(bytes).putInt(batch - 4, Disk.checksum(bytes, head, batch - 4));

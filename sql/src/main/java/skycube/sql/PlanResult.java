@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.sql.Ordering.Case;
 
 /** A plan's result. Which rows it lists is decided at once; their order and values wait until a page asks. */
-final class Evaluation implements Result {
+final class PlanResult implements Result {
     private final CompiledPlan plan;
     private final Groups groups;
     /** False if the only row stands in for a group that the caller has no row for. */
@@ -28,7 +28,7 @@ final class Evaluation implements Result {
     private final boolean exact;
     private @Nullable Map<String, Row.Bounded> unlisted;
 
-    Evaluation(CompiledPlan plan, Groups known) {
+    PlanResult(CompiledPlan plan, Groups known) {
         this.plan = plan;
         this.rowsAreCallers = !plan.groupBy().isEmpty() || (known.keys().size() > 0 && known.low()[0][0] > 0);
         this.groups = !rowsAreCallers
@@ -76,7 +76,7 @@ final class Evaluation implements Result {
         if (unlisted == null && hasUnlisted()) {
             var shown = new BitSet();
             IntStream.of(listed).forEach(shown::set);
-            int[] dropped = Selection.where(contest.contenders(), row -> !shown.get(row));
+            int[] dropped = RowPicker.where(contest.contenders(), row -> !shown.get(row));
             var bounds = new LinkedHashMap<String, Row.Bounded>();
             for (Output output : plan.select()) {
                 if (output.value() instanceof Quantity quantity) {
@@ -91,7 +91,7 @@ final class Evaluation implements Result {
     @Override
     public synchronized int[] undecided() {
         return rowsAreCallers
-                ? Selection.where(contest.contenders(), row -> !cursor.at(row).isExact())
+                ? RowPicker.where(contest.contenders(), row -> !cursor.at(row).isExact())
                         .clone()
                 : new int[0];
     }
@@ -128,8 +128,8 @@ final class Evaluation implements Result {
         if (contenders.length <= room) {
             return contenders;
         }
-        int[] sure = Selection.where(contenders, contest::isSure);
-        int[] others = first((int) room - sure.length, Selection.where(contenders, row -> !contest.isSure(row)));
+        int[] sure = RowPicker.where(contenders, contest::isSure);
+        int[] others = first((int) room - sure.length, RowPicker.where(contenders, row -> !contest.isSure(row)));
         return IntStream.concat(IntStream.of(sure), IntStream.of(others)).toArray();
     }
 
@@ -159,7 +159,7 @@ final class Evaluation implements Result {
     }
 
     private int[] first(int count, int[] rows) {
-        return Selection.first(count, rows, contest.ordering().by(Case.ESTIMATED));
+        return RowPicker.first(count, rows, contest.ordering().by(Case.ESTIMATED));
     }
 
     private Interval hull(Term term, int[] dropped) {

@@ -16,8 +16,8 @@ import skycube.cube.Schema;
  *
  * <p>The file {@code fields} is one line: {@code 1 DIGEST FIELDS}. If it is damaged, it is written anew.
  */
-final class Fields {
-    private Fields() {}
+final class FieldAgreement {
+    private FieldAgreement() {}
 
     static long digest(Schema schema) {
         return Digest.of(describe(schema));

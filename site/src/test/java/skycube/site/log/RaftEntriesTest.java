@@ -7,13 +7,13 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import skycube.site.log.raft.Raft;
 
-class EntriesTest {
-    private final Entries entries = new Entries();
+class RaftEntriesTest {
+    private final RaftEntries entries = new RaftEntries();
 
     @Test
     void aLargeParcelComesOutWholeWithItsLastPiece() {
-        byte[] large = noise(3 * Entries.PIECE_BYTES);
-        List<byte[]> pieces = Entries.pack(1, List.of(new byte[] {7}, large));
+        byte[] large = noise(3 * RaftEntries.PIECE_BYTES);
+        List<byte[]> pieces = RaftEntries.pack(1, List.of(new byte[] {7}, large));
 
         assertThat(pieces).hasSize(4).allMatch(piece -> piece.length <= Raft.MAX_ENTRY_BYTES);
         pieces.subList(0, 3).forEach(piece -> assertThat(entries.add(piece)).isEmpty());
@@ -24,13 +24,13 @@ class EntriesTest {
 
     @Test
     void piecesOfTwoBrokenParcelsAreNotJoined() {
-        List<byte[]> first = Entries.pack(1, List.of(noise(Entries.PIECE_BYTES)));
-        List<byte[]> second = Entries.pack(2, List.of(noise(Entries.PIECE_BYTES)));
+        List<byte[]> first = RaftEntries.pack(1, List.of(noise(RaftEntries.PIECE_BYTES)));
+        List<byte[]> second = RaftEntries.pack(2, List.of(noise(RaftEntries.PIECE_BYTES)));
 
         entries.add(first.getFirst());
         assertThat(entries.add(second.getLast())).isEmpty();
         assertThat(entries.add(first.getLast())).isEmpty();
-        assertThat(entries.add(Entries.pack(3, List.of(new byte[] {7})).getFirst()))
+        assertThat(entries.add(RaftEntries.pack(3, List.of(new byte[] {7})).getFirst()))
                 .containsExactly(new byte[] {7});
     }
 

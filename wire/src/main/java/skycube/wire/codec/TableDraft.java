@@ -16,13 +16,13 @@ import skycube.cube.Keys;
  * @param names those that are new to the chain, ascending
  * @param keys those that are new to the lane, ascending by the numbers of their names
  */
-record Draft(List<byte[]> names, List<int[]> keys, Listing listing) {
-    static Draft blank(int width) {
-        return new Draft(List.of(), List.of(), new Listing(width, 0));
+record TableDraft(List<byte[]> names, List<int[]> keys, CellListing listing) {
+    static TableDraft blank(int width) {
+        return new TableDraft(List.of(), List.of(), new CellListing(width, 0));
     }
 
     /** @param slots the lane's keys so far, by slot. The new ones are added. */
-    static Draft of(Cells cells, List<Column.Type> types, Keys slots, Names dictionary) {
+    static TableDraft of(Cells cells, List<Column.Type> types, Keys slots, Names dictionary) {
         long[] slotsAndRows = new long[cells.size()];
         int known = 0;
         var strangers = new ArrayList<Stranger>();
@@ -43,7 +43,7 @@ record Draft(List<byte[]> names, List<int[]> keys, Listing listing) {
         for (Stranger stranger : strangers) {
             slotsAndRows[known++] = (long) slots.add(cells.keys(), stranger.row) << 32 | stranger.row;
         }
-        return new Draft(names, strangers.stream().map(Stranger::names).toList(), list(cells, slotsAndRows));
+        return new TableDraft(names, strangers.stream().map(Stranger::names).toList(), list(cells, slotsAndRows));
     }
 
     private record Stranger(int row, int[] names) {}
@@ -93,8 +93,8 @@ record Draft(List<byte[]> names, List<int[]> keys, Listing listing) {
         return rows.stream().map(newNames::get).toList();
     }
 
-    private static Listing list(Cells cells, long[] slotsAndRows) {
-        var listing = new Listing(cells.width(), cells.size());
+    private static CellListing list(Cells cells, long[] slotsAndRows) {
+        var listing = new CellListing(cells.width(), cells.size());
         for (int cell = 0; cell < slotsAndRows.length; cell++) {
             listing.place(cell, (int) (slotsAndRows[cell] >>> 32));
             for (int measure = 0; measure < cells.width(); measure++) {

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 import skycube.cube.Now;
 
 /** Calls that wait for something to become true, but not for ever. */
-final class Deadlines {
+final class Waits {
     private record Wait(BooleanSupplier condition, long deadline, CompletableFuture<Boolean> outcome) {}
 
     private final List<Wait> waits = new ArrayList<>();

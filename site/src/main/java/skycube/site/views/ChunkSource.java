@@ -4,7 +4,7 @@ import java.util.function.Consumer;
 import skycube.cube.aggregate.Chunk;
 
 /** Where one view's chunks for a stretch of time come from. */
-interface Source {
+interface ChunkSource {
     /** @throws LostPaneException if a pane turns out to be bad; some chunks may have been handed over by then */
     void read(Part part, Consumer<Chunk> reader);
 }

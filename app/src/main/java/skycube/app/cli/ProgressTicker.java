@@ -4,12 +4,12 @@ import java.util.function.Supplier;
 import skycube.app.Clock;
 
 /** Tells standard error every few seconds how long work is getting on, until it is closed. Short work says nothing. */
-final class Progress implements AutoCloseable {
+final class ProgressTicker implements AutoCloseable {
     private static final long EVERY_MILLIS = 3_000;
 
     private final Thread reporter;
 
-    Progress(Terminal terminal, Supplier<String> state) {
+    ProgressTicker(Terminal terminal, Supplier<String> state) {
         long began = Clock.elapsed();
         reporter = Thread.startVirtualThread(() -> {
             try {

@@ -17,7 +17,7 @@ import skycube.site.log.state.Footprint;
  *
  * The head has a checksum of its own, so that a reader can skip batches safely. The batch is {@link BatchCodec}'s.
  */
-record Frame(
+record BatchFrame(
         long position,
         long sealedBefore,
         long firstSlice,
@@ -28,9 +28,9 @@ record Frame(
     static final byte[] FILE_HEAD = {'S', 'K', 'Y', 'R', 'E', 'C', 0, 1};
     static final int HEAD_BYTES = 48;
 
-    static Frame of(Booked booked, Footprint footprint, byte[] encoded) {
+    static BatchFrame of(Booked booked, Footprint footprint, byte[] encoded) {
         long[] slices = footprint.slices();
-        return new Frame(
+        return new BatchFrame(
                 booked.position(),
                 booked.sealedBefore(),
                 slices[0],
@@ -41,12 +41,12 @@ record Frame(
     }
 
     /** Empty if the bytes are damaged. */
-    static Optional<Frame> read(byte[] head) {
+    static Optional<BatchFrame> read(byte[] head) {
         var in = ByteBuffer.wrap(head);
         if (in.getInt(HEAD_BYTES - 4) != Disk.checksum(head, 0, HEAD_BYTES - 4)) {
             return Optional.empty();
         }
-        return Optional.of(new Frame(
+        return Optional.of(new BatchFrame(
                 in.getLong(), in.getLong(), in.getLong(), in.getLong(), in.getInt(), in.getInt(), in.getInt()));
     }
 

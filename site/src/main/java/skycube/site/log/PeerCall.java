@@ -18,7 +18,7 @@ import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 
 /** What the nodes of a site ask of each other besides Raft: gRPC calls of plain bytes, at the log port. */
-enum Call {
+enum PeerCall {
     /** Nothing, for a {@link Status}. */
     STATUS(_ -> Duration.ofSeconds(1)),
     /** A command, for its outcome. */
@@ -35,13 +35,13 @@ enum Call {
 
     /** The serving side. */
     interface Handler {
-        CompletableFuture<byte[]> handle(Call call, byte[] request) throws IOException;
+        CompletableFuture<byte[]> handle(PeerCall call, byte[] request) throws IOException;
     }
 
     private final Function<byte[], Duration> deadline;
     final MethodDescriptor<byte[], byte[]> method;
 
-    Call(Function<byte[], Duration> deadline) {
+    PeerCall(Function<byte[], Duration> deadline) {
         this.deadline = deadline;
         this.method = MethodDescriptor.newBuilder(new Bytes(), new Bytes())
                 .setType(MethodDescriptor.MethodType.UNARY)
@@ -51,7 +51,7 @@ enum Call {
 
     static ServerServiceDefinition service(Handler handler) {
         var service = ServerServiceDefinition.builder(SERVICE);
-        for (Call call : values()) {
+        for (PeerCall call : values()) {
             service.addMethod(
                     call.method, ServerCalls.asyncUnaryCall((request, out) -> call.serve(handler, request, out)));
         }

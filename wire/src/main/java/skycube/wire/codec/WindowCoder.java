@@ -8,7 +8,7 @@ import skycube.wire.codec.Fields.Field;
  * Codes the windows that one report names. Their lengths and starts are mostly those that the last view with the same
  * series named at the same point of its report, since all views report at the same moments.
  */
-final class Windows {
+final class WindowCoder {
     static final Span NO_WINDOW = new Span(0, 0);
 
     private final Fields fields;
@@ -17,7 +17,7 @@ final class Windows {
 
     private long lastLength;
 
-    Windows(Fields fields, int calendar, long position) {
+    WindowCoder(Fields fields, int calendar, long position) {
         this.fields = fields;
         trail = Odds.of(calendar, position);
     }

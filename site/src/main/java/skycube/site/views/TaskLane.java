@@ -8,15 +8,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs tasks in the order of their arrival, a limited number at a time. Work in one lane never waits for another's. */
-final class Lane implements Executor {
-    private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+final class TaskLane implements Executor {
+    private static final Logger LOG = LoggerFactory.getLogger(TaskLane.class);
 
     private final Executor executor;
     private final int width;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private int running;
 
-    Lane(Executor executor, int width) {
+    TaskLane(Executor executor, int width) {
         this.executor = executor;
         this.width = width;
     }

@@ -3,13 +3,13 @@ package skycube.wire.codec;
 import java.util.Arrays;
 
 /** One table's cells in the order of their slots. An encoder fills it beforehand, and a decoder as it reads. */
-final class Listing {
+final class CellListing {
     private final int width;
     private int size;
     private int[] slots;
     private long[] values;
 
-    Listing(int width, int capacity) {
+    CellListing(int width, int capacity) {
         this.width = width;
         slots = new int[capacity + 1];
         values = new long[Math.multiplyExact(slots.length, width)];

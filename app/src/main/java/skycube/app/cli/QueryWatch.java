@@ -20,7 +20,7 @@ import skycube.app.http.Json;
  * Follows a query through the loss of hubs. Before it opens a stream at any hub, it asks that hub for each open window
  * {@code after} the revision last shown; the hub's own promise then keeps the stream from regressing.
  */
-final class Watch {
+final class QueryWatch {
     /** Three missed heartbeats. */
     private static final int SILENCE_MILLIS = 10_000;
 
@@ -37,7 +37,7 @@ final class Watch {
 
     private final TreeSet<Long> finals = new TreeSet<>();
 
-    Watch(Client hubs, String query, int limit, Consumer<String> remark) {
+    QueryWatch(Client hubs, String query, int limit, Consumer<String> remark) {
         this.hubs = hubs.each();
         this.path = Client.queryPath(query);
         this.limit = limit;

@@ -7,4 +7,4 @@ package skycube.site.views;
  * @param serial unique within the process
  * @param from the oldest slice that was open at its start; it knows nothing of those before
  */
-record Feed(long serial, BoundView view, long from) {}
+record LiveFeed(long serial, BoundView view, long from) {}

@@ -17,14 +17,14 @@ import skycube.wire.Report;
  * Decodes made-up frames before the hub takes links. Every site begins with its largest frames as soon as it does, and
  * many threads in code that is still being profiled fight over its counters.
  */
-final class Rehearsal {
+final class FrameRehearsal {
     private static final Shape SHAPE =
             new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT, Fold.COUNT, Fold.SUM), 0);
     private static final int FRAMES = 12;
     private static final int VIEWS = 50;
     private static final int RECORDS = 20_000;
 
-    private Rehearsal() {}
+    private FrameRehearsal() {}
 
     static void run(FrameCodec codec) {
         var random = new SplittableRandom(0);

@@ -22,11 +22,11 @@ import skycube.site.ingest.Intake;
  * Takes a few batches through everything but the log before the node serves. A cold JVM is ten times slower with its
  * first batch, and a punctual record that is slow inside the node can be overtaken by a seal.
  */
-final class Rehearsal {
+final class IngestRehearsal {
     private static final int LINES = 2_000;
     private static final int BATCHES = 3;
 
-    private Rehearsal() {}
+    private IngestRehearsal() {}
 
     static void run(Schema schema) throws IOException {
         var intake = new Intake(schema, () -> 0, submission -> pretendToSave(schema, submission), 0);

@@ -7,7 +7,7 @@ import skycube.cube.Partial;
 import skycube.cube.Shape;
 
 /** One view's totals over some records of one slice, with the very values that its histograms count. */
-public final class Tally {
+public final class SliceTally {
     /** About what the objects around the arrays take, which is most of a small tally. */
     public static final long OVERHEAD_BYTES = 600;
 
@@ -15,7 +15,7 @@ public final class Tally {
     private final Samples[] samples;
     private long memoryBytes;
 
-    Tally(Shape shape, Keys groups) {
+    SliceTally(Shape shape, Keys groups) {
         partial = new Partial(
                 new Cells(shape.folds(), groups), Partial.empty(shape).histograms());
         samples = partial.histograms().stream()

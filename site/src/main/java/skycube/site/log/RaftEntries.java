@@ -19,7 +19,7 @@ import skycube.site.log.raft.Raft;
  *
  * An instance puts parcels together again. One that lacks a piece is dropped, on every node alike.
  */
-final class Entries {
+final class RaftEntries {
     static final int PIECE_BYTES = Raft.MAX_ENTRY_BYTES - 64;
 
     private static final int VERSION = 1;

@@ -9,7 +9,7 @@ import skycube.cube.Column;
 import skycube.cube.Schema;
 
 /** What names mean in one query. Case never matters. */
-record Names(Schema schema, List<Syntax.Item> items) {
+record QueryNames(Schema schema, List<Syntax.Item> items) {
     Optional<Column> column(Syntax.Word word) {
         return schema.columns().stream()
                 .filter(column -> word.is(column.name()))

@@ -9,7 +9,7 @@ import skycube.cube.ByteWriter;
  *
  * @param head the file's first bytes, up to {@link LogFile#HEAD_BYTES}
  */
-record Cursor(long inode, byte[] head, long offset) {
+record FileCursor(long inode, byte[] head, long offset) {
     /** Whether that is the same file, with nothing but more lines. */
     boolean isAt(LogFile file) {
         return file.inode() == inode && file.size() >= offset && file.beginsLike(head);
@@ -19,7 +19,7 @@ record Cursor(long inode, byte[] head, long offset) {
         out.fixed(inode).bytes(head).varint(offset);
     }
 
-    static Cursor read(ByteReader in) {
-        return new Cursor(in.fixed(), in.bytes(), in.varint());
+    static FileCursor read(ByteReader in) {
+        return new FileCursor(in.fixed(), in.bytes(), in.varint());
     }
 }

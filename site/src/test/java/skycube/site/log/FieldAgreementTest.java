@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Schema;
 
-class FieldsTest {
+class FieldAgreementTest {
     private static final Schema NARROW =
             new Schema("requests", Schema.CDN.fields().subList(0, 2), List.of());
 
@@ -20,19 +20,19 @@ class FieldsTest {
 
     @Test
     void aFolderTakesOtherLevelsButNotOtherFields() throws IOException {
-        Fields.claim(folder, Schema.CDN);
-        Fields.claim(folder, new Schema("requests", Schema.CDN.fields(), List.of()));
-        assertThatThrownBy(() -> Fields.claim(folder, NARROW)).hasMessageContaining("status INTEGER");
+        FieldAgreement.claim(folder, Schema.CDN);
+        FieldAgreement.claim(folder, new Schema("requests", Schema.CDN.fields(), List.of()));
+        assertThatThrownBy(() -> FieldAgreement.claim(folder, NARROW)).hasMessageContaining("status INTEGER");
     }
 
     @Test
     void aDamagedLabelIsWrittenAnew() throws IOException {
-        Fields.claim(folder, Schema.CDN);
+        FieldAgreement.claim(folder, Schema.CDN);
         Path file = folder.resolve("fields");
         String sound = Files.readString(file);
         Files.writeString(file, sound.replace("path", "bath"));
 
-        Fields.claim(folder, Schema.CDN);
+        FieldAgreement.claim(folder, Schema.CDN);
         assertThat(file).hasContent(sound);
     }
 }

@@ -11,7 +11,7 @@ import java.nio.ByteOrder;
  * <p>No method checks for the end of the line: a line feed fits no rule, so it stops them all. The array must go on for
  * {@link #PADDING} bytes after that line feed, since strings are searched a word at a time.
  */
-final class Json {
+final class JsonGrammar {
     static final int BAD = -1;
     static final int PADDING = Long.BYTES;
 
@@ -19,7 +19,7 @@ final class Json {
     private static final long EACH_BYTE = 0x0101010101010101L;
     private static final long HIGH_BITS = EACH_BYTE << 7;
 
-    private Json() {}
+    private JsonGrammar() {}
 
     static long word(byte[] bytes, int at) {
         return (long) WORDS.get(bytes, at);

@@ -15,13 +15,13 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.site.PaneSource;
-import skycube.site.log.raft.Tls;
+import skycube.site.log.raft.NodeTls;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteClock;
 import skycube.site.log.store.Mender;
 
 /** One of the other two nodes, as this one sees it. One thread polls; any may make the other calls. */
-final class Peer implements Mender.Source, PaneSource {
+final class PeerNode implements Mender.Source, PaneSource {
     /** How often a node is asked for its status, and how long a silence then makes it unreachable. */
     enum Attention {
         /** While this node is waiting for what it may hear. */
@@ -43,7 +43,7 @@ final class Peer implements Mender.Source, PaneSource {
     /** After this long a silence the connection is no longer trusted to recover by itself. */
     private static final long REDIAL_MILLIS = 5_000;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+    private static final Logger LOG = LoggerFactory.getLogger(PeerNode.class);
 
     private record Heard(Status status, long askedAt, long atElapsed) {}
 
@@ -60,7 +60,7 @@ final class Peer implements Mender.Source, PaneSource {
     private long dialledAt;
     private boolean wasAway;
 
-    Peer(LogConfig.Member member, long fieldsDigest, Tls tls, SiteClock clock, Supplier<Now> time) {
+    PeerNode(LogConfig.Member member, long fieldsDigest, NodeTls tls, SiteClock clock, Supplier<Now> time) {
         this.name = member.name();
         this.fieldsDigest = fieldsDigest;
         this.channel = tls.channel(member.host(), member.port());
@@ -115,7 +115,7 @@ final class Peer implements Mender.Source, PaneSource {
             }
             channel.resetConnectBackoff();
             askedAt = now.elapsed();
-            asking = Call.STATUS
+            asking = PeerCall.STATUS
                     .make(channel, new byte[0])
                     .thenApply(Status::decode)
                     .thenAccept(status -> onStatus(status, now))
@@ -130,7 +130,7 @@ final class Peer implements Mender.Source, PaneSource {
     }
 
     CompletableFuture<byte[]> forward(byte[] command) {
-        return Call.FORWARD.make(channel, command);
+        return PeerCall.FORWARD.make(channel, command);
     }
 
     /** It may have been replaced half way, which its checksum then shows. */
@@ -138,7 +138,7 @@ final class Peer implements Mender.Source, PaneSource {
         var whole = new ByteArrayOutputStream();
         byte[] chunk;
         do {
-            chunk = ask(Call.CHECKPOINT, new ByteWriter().varint(whole.size()));
+            chunk = ask(PeerCall.CHECKPOINT, new ByteWriter().varint(whole.size()));
             whole.writeBytes(chunk);
         } while (chunk.length == Mender.CHUNK_BYTES);
         return whole.toByteArray();
@@ -146,19 +146,19 @@ final class Peer implements Mender.Source, PaneSource {
 
     @Override
     public byte[] read(long segment, long offset) throws IOException {
-        return ask(Call.SEGMENT, new ByteWriter().varint(segment).varint(offset));
+        return ask(PeerCall.SEGMENT, new ByteWriter().varint(segment).varint(offset));
     }
 
     @Override
     public byte[] readPane(long slice, int file, long offset) throws IOException {
-        return ask(Call.PANE, new ByteWriter().varint(slice).varint(file).varint(offset));
+        return ask(PeerCall.PANE, new ByteWriter().varint(slice).varint(file).varint(offset));
     }
 
     void close() {
         channel.shutdownNow();
     }
 
-    private byte[] ask(Call call, ByteWriter request) throws IOException {
+    private byte[] ask(PeerCall call, ByteWriter request) throws IOException {
         try {
             return call.make(channel, request.toArray()).join();
         } catch (CompletionException e) {

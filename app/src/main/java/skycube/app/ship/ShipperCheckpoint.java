@@ -28,17 +28,17 @@ import skycube.cube.Disk;
  * @param body the batch of that sequence, compressed, which the site may or may not have; empty once it surely has
  * @param cursors by the log's path, as they stand after that batch
  */
-record Checkpoint(String producer, long sequence, byte[] body, SortedMap<String, List<Cursor>> cursors) {
+record ShipperCheckpoint(String producer, long sequence, byte[] body, SortedMap<String, List<FileCursor>> cursors) {
     private static final long MAGIC_AND_VERSION = 0x534b_5953_4849_5001L;
     private static final String FILE = "checkpoint";
 
     /** The name is new, so that it cannot clash with another shipper's, nor with this one's before it lost its disk. */
-    static Checkpoint first() {
+    static ShipperCheckpoint first() {
         String producer = "ship-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-        return new Checkpoint(producer, 0, new byte[0], new TreeMap<>());
+        return new ShipperCheckpoint(producer, 0, new byte[0], new TreeMap<>());
     }
 
-    static Optional<Checkpoint> load(Path folder) throws IOException {
+    static Optional<ShipperCheckpoint> load(Path folder) throws IOException {
         try {
             return Optional.of(decode(new ByteReader(Files.readAllBytes(folder.resolve(FILE)))));
         } catch (NoSuchFileException _) {
@@ -64,7 +64,7 @@ record Checkpoint(String producer, long sequence, byte[] body, SortedMap<String,
                 .toArray();
     }
 
-    private static Checkpoint decode(ByteReader file) {
+    private static ShipperCheckpoint decode(ByteReader file) {
         if (file.fixed() != MAGIC_AND_VERSION) {
             throw new CorruptException("it is no checkpoint of version 1");
         }
@@ -74,9 +74,9 @@ record Checkpoint(String producer, long sequence, byte[] body, SortedMap<String,
             throw new CorruptException("expected checksum " + expected + ", found " + checksum(content));
         }
         var in = new ByteReader(content);
-        var checkpoint = new Checkpoint(in.text(), in.varint(), in.bytes(), new TreeMap<>());
+        var checkpoint = new ShipperCheckpoint(in.text(), in.varint(), in.bytes(), new TreeMap<>());
         for (int logs = in.count(); logs > 0; logs--) {
-            checkpoint.cursors.put(in.text(), in.list(() -> Cursor.read(in)));
+            checkpoint.cursors.put(in.text(), in.list(() -> FileCursor.read(in)));
         }
         return checkpoint;
     }

@@ -20,7 +20,7 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 
 /** Mutual TLS 1.3 between a site's nodes. Certificates name nodes, so the address that was dialled is not checked. */
-public final class Tls {
+public final class NodeTls {
     private static final String PROTOCOL = "TLSv1.3";
 
     /** Netty's BoringSSL is fast from the first byte, where the JDK's ciphers are slow until they have been compiled. */
@@ -35,7 +35,7 @@ public final class Tls {
     private final X509KeyManager keys;
     private final X509TrustManager trust;
 
-    public Tls(X509KeyManager keys, X509TrustManager trust) {
+    public NodeTls(X509KeyManager keys, X509TrustManager trust) {
         GRPC_LOG.setLevel(Level.WARNING);
         this.keys = keys;
         this.trust = new AnyAddress(trust);

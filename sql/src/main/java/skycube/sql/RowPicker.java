@@ -8,8 +8,8 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /** Picks rows without sorting them all. */
-final class Selection {
-    private Selection() {}
+final class RowPicker {
+    private RowPicker() {}
 
     /** The first of the rows, in order. Most of the others cost one comparison. */
     static int[] first(int count, int[] rows, IntComparator order) {
