@@ -41,6 +41,12 @@ final class Run {
         totals = new long[width];
     }
 
+    /** The groups that have records, read from memory. */
+    static Run of(Keys keys, Totals totals) {
+        int[] rows = inOrder(keys, totals);
+        return new Run(piece -> piece(keys, totals, rows, piece), totals.width());
+    }
+
     static byte[] key(BoardId board, String site, int run) {
         return board.key(TABLE).text(site).fixed(run).toArray();
     }
@@ -63,7 +69,7 @@ final class Run {
     }
 
     /** The rows that have records. */
-    static int[] inOrder(Keys keys, Totals totals) {
+    private static int[] inOrder(Keys keys, Totals totals) {
         int[] rows = IntStream.range(0, totals.size())
                 .filter(row -> totals.get(row, 0) > 0)
                 .toArray();
@@ -71,7 +77,7 @@ final class Run {
         return rows;
     }
 
-    static byte[] piece(Keys keys, Totals totals, int[] rows, int piece) {
+    private static byte[] piece(Keys keys, Totals totals, int[] rows, int piece) {
         int end = Math.min(rows.length, (piece + 1) * GROUPS_IN_PIECE);
         var out = new ByteWriter().flag(end < rows.length);
         for (int place = piece * GROUPS_IN_PIECE; place < end; place++) {

@@ -102,8 +102,7 @@ public final class SortedGroups {
 
     private void begin() {
         hasBegun = true;
-        int[] rows = Run.inOrder(keys, onBoard);
-        Stream.concat(tails.stream(), Stream.of(new Run(piece -> Run.piece(keys, onBoard, rows, piece), shape.width())))
+        Stream.concat(tails.stream(), Stream.of(Run.of(keys, onBoard)))
                 .filter(Run::advance)
                 .forEach(runs::enqueue);
     }
