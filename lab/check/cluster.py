@@ -1,21 +1,34 @@
 """Three sites of three nodes and two hubs, as real processes behind proxied links."""
 
+import fcntl
 import json
 import os
 import random
 import socket
 import subprocess
 import time
+from contextlib import contextmanager
+from pathlib import Path
 
 from links import Network
 from record import HOMES, HUBS, REGIONS, now
 from web import Web
 
+CHECKOUT = Path(__file__).resolve().parents[2]
 DELAYS = {"ams": 0.01, "lis": 0.04, "osa": 0.12, "east": 0.03, "west": 0.03}
 
 
 def nodes_of(site):
     return [f"{site}-{number}" for number in (1, 2, 3)]
+
+
+@contextmanager
+def distribution(given):
+    """The given one, or else a build of this checkout."""
+    dist = given or subprocess.check_output([CHECKOUT / "bin/dist"], text=True).strip()
+    with open(f"{dist}/bin/skycube") as launcher:
+        fcntl.flock(launcher, fcntl.LOCK_SH)  # keeps bin/dist from removing the build
+        yield dist
 
 
 def reserve_ports():

@@ -90,16 +90,31 @@ class Readers:
         while self.wants(subject):
             time.sleep(12)
             if windows := self.windows(subject):
-                spawn(self.read_slowly, subject, self.chance.choice(HUBS), self.chance.choice(windows[-2:]))
+                spawn(self.read_slowly, subject, self.chance.choice(HUBS), self.chance.choice(windows[-2:]),
+                      self.chance.choice((1999, 7001)), 25)
 
-    def read_slowly(self, subject, hub, start):
-        """Lets 25 s pass after the first page."""
-        path = f"/v1/queries/{quote(subject.name)}/windows/{start}?limit={self.chance.choice((1999, 7001))}"
+    def hold_cursors(self, hub):
+        """For a hub that is about to be killed: begins on each query's oldest, newest and newest final window."""
+        for subject in [each for each in self.record.subjects if each.first_window]:
+            windows = self.windows(subject)
+            finals = sorted({*windows} - {start for start, _ in self.unfinished(subject, hub)})
+            for start in {*windows[:1], *windows[-1:], *finals[-1:]}:
+                spawn(self.read_slowly, subject, hub, start, 97 if subject.query.lists_every_group else 7, 5)
+        time.sleep(2)
+
+    def read_slowly(self, subject, hub, start, limit, pause_seconds):
+        """Pauses after the first page, and asks again for a minute while the hub is away."""
+        path = f"/v1/queries/{quote(subject.name)}/windows/{start}?limit={limit}"
         pages = [self.web.call(hub, "GET", path)]
         self.web.connection(hub, 15).close()  # or the hub might, while it is idle
-        time.sleep(25)
-        while pages[-1].status == 200 and (cursor := pages[-1].json["cursor"]):
+        time.sleep(pause_seconds)
+        page = pages[0]
+        while page.status == 200 and (cursor := page.json["cursor"]):
             pages.append(self.web.call(hub, "GET", f"{path}&cursor={quote(cursor)}", timeout=15))
+            if pages[-1].status in (0, 503) and now() < page.got + (pause_seconds + 60) * 1000:
+                time.sleep(1)
+            else:
+                page = pages[-1]
         self.keep(subject, Reading(f"browse {hub} {pages[0].sent}", start, start + subject.query.window * 1000, pages))
 
     def keep(self, subject, reading):

@@ -9,7 +9,7 @@ from cluster import nodes_of
 from links import spawn
 from queries import QUERIES
 from record import HUBS, REGIONS, Subject, now
-from traffic import drifting, flat, flood, hostile, monolith, risers, seesaw, skewed, sprawl
+from traffic import drifting, flat, flood, hostile, monolith, risers, seesaw, skewed, sprawl, terraces
 
 COSTLY = ("paths", "paths-bounded", "top-paths", "top-bytes", "domains", "domains-bounded", "percentiles",
           "site-percentile", "total", "places", "bottom", "busy", "largest")
@@ -520,6 +520,48 @@ def browsers(world):
     sleep(10)
 
 
+def arrears(world):
+    """A site that owes hundreds of short windows returns while its hub restarts. Cursors are held over each restart."""
+    world.begin(terraces, [], rate=500, ahead=("lis",))
+    faults, began = world.faults, world.record.began
+    world.produce("osa", "level", flat, 150)
+    world.register_over(5, 5, "domains", "top-paths", "site-percentile", "bottom", refresh=3)
+    world.register_over(15, 5, "paths-bounded", "top-by-site", refresh=7)
+    world.register_over(105, 35, "top-bytes", since=began - 70_000, refresh=9)
+    sleep(25)
+
+    def restart(hub, seconds):
+        world.readers.hold_cursors(hub)
+        with faults.killed(hub):
+            sleep(seconds)
+
+    def away():
+        with faults.squeezed("osa"):
+            with faults.cut("osa"):
+                sleep(50)
+                unseat(world, "osa", faults.killed, 2)
+                sleep(max(0, began + 135_000 - now()) / 1000)
+            sleep(12)
+            unseat(world, "osa", faults.paused, 6)
+            sleep(30)
+
+    def at_hubs():
+        sleep(15)
+        world.register_over(10, 5, "quiet", "slow-domains", hub="west")
+        restart("west", 0)
+        sleep(20)
+        with faults.cut_between_hubs():
+            world.register_over(5, 5, "worst-ratio", hub="east")
+            world.register_over(95, 95, "paths", hub="west", since=began - 95_000)
+            sleep(20)
+        sleep(max(0, began + 131_000 - now()) / 1000)
+        restart("east", world.chance.uniform(0, 4))
+        sleep(22)
+        restart("west", 1)
+
+    world.together(away, at_hubs)
+
+
 def outage(world):
     """A site is cut off for 30 minutes, loses nodes and disks meanwhile, and returns on a tenth of its link."""
     world.begin(skewed(1.0), [], rate=100)
@@ -540,6 +582,6 @@ def outage(world):
         sleep(45)
 
 
-USUAL = (handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm, partitions, flooded, years, blackout,
-         hubs, leaders, disks, amnesia, starved, newcomers, calm)
+USUAL = (arrears, handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm, partitions, flooded, years,
+         blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm)
 SCENARIOS = {each.__name__: each for each in (*USUAL, outage)}

@@ -61,6 +61,18 @@ def drifting(exponent):
     return shape
 
 
+def terraces(chance, site, ts, serial):
+    """Seven steps of 1, 3, 9 ... keys that tie, so that every LIMIT cuts through a tie. The keys of every other step
+    belong to one site, and those of the lower steps are replaced every 15 s."""
+    step = serial % 7
+    key = 3 ** step + serial // 7 % 3 ** step
+    key += step % 2 * ord(site[0]) * 10_000 + (ts // 15_000 % 5 * 2000 if step > 3 else 0)
+    return named(key, key)
+
+
+terraces.is_skewed = True
+
+
 def sprawl(chance, site, ts, serial):
     """60,000 long paths in turn, from another place at each site: a large listing in which nearly all counts tie."""
     key = (ord(site[0]) * 17_000 + serial * 7) % 60_000
@@ -100,7 +112,7 @@ def flood(chance, site, ts, serial):
 
 
 def record_of(shape, chance, site, ts, serial):
-    if shape in (flat, seesaw):
+    if shape in (flat, seesaw, terraces):
         measures = 1000, 50 * (serial % 3)
     elif shape is hostile and chance.random() < 0.05:
         measures = chance.choice((0, 1, 2 ** 40)), chance.choice((0, 1, 2 ** 40))

@@ -1,5 +1,6 @@
 """Leads a record past every judge and sums up."""
 
+import functools
 import itertools
 import multiprocessing
 from collections import Counter, defaultdict
@@ -13,6 +14,10 @@ from record import HUBS
 
 PROCESSES = 4
 STREAM_LAG = 10_000
+SLICE = 5000
+CURSOR_LIFE = 30_000
+HELD_CURSORS = ("final-cursors", "open-cursors")
+ADMITTED = {"open-cursors"}  # The README's limits own up to these. They are counted and shown, but fail no run.
 
 
 class Findings:
@@ -26,6 +31,10 @@ class Findings:
         if not held:
             self.broken[promise].append(evidence())
         return held
+
+    @property
+    def has_failed(self):
+        return bool(self.broken.keys() - ADMITTED)
 
     def note_worst(self, name, millis):
         self.worst[name] = max(millis, self.worst.get(name, 0))
@@ -80,11 +89,29 @@ class Court:
         return seen
 
     def may_have_expired(self, query, reading, reply):
-        """Not if the roll-up must answer, nor if a fault in force has kept windows over the span from being final."""
+        """Only if the roll-up cannot answer, and a slice of the span is past its retention and needed by no query."""
         is_rolled_up = (reading.start % 60_000 == reading.end % 60_000 == 0
                         and not any(word in query.sql for word in ("path", "percentile")))
-        is_needed = any(spell.start <= reading.end and reply.sent < spell.end for spell in self.record.spells)
-        return reply.got - reading.start > self.record.retention_millis and not is_rolled_up and not is_needed
+        is_held_by_fault = any(spell.start <= reading.end and reply.sent < spell.end for spell in self.record.spells)
+        sites = query.sites if reply.node in HUBS else [reply.node.split("-")[0]]
+        old_slices = [start for start in range(reading.start, reading.end, SLICE)
+                      if reply.got - start > self.record.retention_millis]
+        return not is_rolled_up and not is_held_by_fault and any(
+            self.needed_until.get((site, start), 0) < reply.got for site in sites for start in old_slices)
+
+    @functools.cached_property
+    def needed_until(self):
+        """By site and slice, the last time that a hub was seen to wait for that site in a window over that slice."""
+        until = {}
+        for subject in self.record.subjects:
+            for reading in subject.readings:
+                if reading.client.startswith("poll") and (reply := reading.pages[0]).status == 200:
+                    answer = reply.json
+                    complete = {site for site, entry in answer["sites"].items() if entry["complete"]}
+                    for place in itertools.product(self.record.sites_owing(subject.query, answer) - complete,
+                                                   range(reading.start, reading.end, SLICE)):
+                        until[place] = max(reply.sent, until.get(place, 0))
+        return until
 
     def is_too_costly(self, subject, reading):
         """A site may refuse to group by the keys of its own flood."""
@@ -94,11 +121,12 @@ class Court:
 
     def hear_answer(self, subject, reading, check, findings):
         is_slow = reading.client.startswith("browse")
-        # docs/api.md has cursors end with their hub's process.
-        may_lapse = is_slow and self.timeline.lost_its_hub(reading)
-        reply, answer = reading.pages[0], joined(reading, check, (0, 200, 410, 503) if may_lapse else (0, 200))
-        if is_slow and not may_lapse:
-            check("slow-pages", answer["is_whole"],
+        spans_restart = is_slow and self.timeline.lost_its_hub(reading)
+        reply, answer = reading.pages[0], joined(reading, check, (200, 410) if spans_restart else (0, 200))
+        if spans_restart:
+            judge_held_cursor(reading, answer, check)
+        elif is_slow:
+            check("slow-pages", answer["is_whole"] and all(page.status == 200 for page in reading.pages),
                   lambda: f"{len(answer['rows'])} of {answer['row_count']} rows; {reading.pages[-1].text[:200]}")
         answer["read_as"] = f"{self.record.clock(reply.got)} at {reply.node}"
         judge_coverage(self.record, self.ledger, subject.query, answer, check)
@@ -124,6 +152,15 @@ class Court:
                 if (polled.client == f"poll {last.node}" and polled.start >= int(client.split()[-1])
                         and last.sent < polled.pages[0].got < last.got - STREAM_LAG):
                     check_at(polled)("stream-finals", polled.start in carried, lambda: f"skipped by {client}")
+
+
+def judge_held_cursor(reading, answer, check):
+    """The hub was killed after the first page. A 410 says nothing if the hub took longer than the 30 s to return."""
+    last, giver = reading.pages[-1], [page for page in reading.pages if page.status == 200][-1]
+    age = last.got - giver.sent
+    if len(reading.pages) > 1 and (answer["is_whole"] or last.status == 410 and age < CURSOR_LIFE):
+        check("final-cursors" if answer["final"] else "open-cursors", answer["is_whole"],
+              lambda: f"410 after {age} ms: {last.text[:200]}")
 
 
 def joined(reading, check, last_statuses):
@@ -157,12 +194,15 @@ def judge(record):
 
 
 def summary(record, findings, examples):
-    lines = [f"{'FAILED' if findings.broken else 'passed'} {record.scenario}, seed {record.seed}: "
+    lines = [f"{'FAILED' if findings.has_failed else 'passed'} {record.scenario}, seed {record.seed}: "
              f"{sum(len(batch.records) for batch in record.batches):,} records, {findings.checked['pages']:,} answers "
              f"({findings.checked['bounds']:,} degraded), {findings.checked.total():,} checks"]
     lines += [f"  longest {name}: {millis / 1000:.1f} s" for name, millis in findings.worst.items()]
+    lines += [f"  {name} held over a restart: {findings.checked[name]}" for name in HELD_CURSORS
+              if findings.checked[name]]
     for promise, evidence in sorted(findings.broken.items()):
-        lines.append(f"  BROKEN {promise}, {len(evidence)} of {findings.checked[promise]}:")
+        lines.append(f"  {'KNOWN BREACH' if promise in ADMITTED else 'BROKEN'} {promise}, "
+                     f"{len(evidence)} of {findings.checked[promise]}:")
         lines += [f"    {each[:350 * examples]}" for each in evidence[::-(-len(evidence) // examples)]]
     if examples > 2:
         lines += [f"  {record.clock(spell.start)} to {record.clock(spell.end)}: {spell.what} ({spell.where})"
