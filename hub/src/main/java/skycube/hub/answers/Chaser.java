@@ -104,8 +104,9 @@ final class Chaser {
                         && !hasSeal(line, question));
     }
 
+    /** A seal that has just come is in memory. The disk has thousands of boards for a site that was long away. */
     private boolean hasSeal(SiteLine line, Question question) {
-        Sheet sheet = sheetOf(line, question);
+        Sheet sheet = ledger.isInMemory(question.board()) ? sheetOf(line, question) : null;
         return sheet != null && sheet.isComplete() && sheet.follows(line.chain());
     }
 
@@ -122,21 +123,12 @@ final class Chaser {
         if (waits || now.since(want.sentAt) < REPEAT_MILLIS) {
             return;
         }
-        Sheet sheet = sheetOf(line, question);
         Ask ask = want.ask;
+        Sheet sheet = ask.restart() ? null : sheetOf(line, question);
         boolean canGoOn = sheet != null
                 && sheet.follows(line.chain())
                 && (!sheet.tail().exists() || question.topic().takesTails());
-        line.orders()
-                .ask(
-                        new Ask(
-                                ask.view(),
-                                ask.window(),
-                                ask.restart() || !canGoOn,
-                                ask.sieves(),
-                                ask.groups(),
-                                ask.ranges()),
-                        now);
+        line.orders().ask(new Ask(ask.view(), ask.window(), !canGoOn, ask.sieves(), ask.groups(), ask.ranges()), now);
         want.sentAt = now.elapsed();
     }
 }

@@ -87,6 +87,11 @@ public final class Ledger {
         return shelf.find(id);
     }
 
+    /** Whether {@link #board} would return it without reading the disk. Those in use are. */
+    public boolean isInMemory(BoardId id) {
+        return shelf.isInMemory(id);
+    }
+
     /** Whether some site holds back part of that window. */
     public boolean withholds(BoardId id) {
         Board board = shelf.find(id);

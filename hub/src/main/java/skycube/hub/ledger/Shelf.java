@@ -78,6 +78,10 @@ final class Shelf {
         return requireNonNull(find(id));
     }
 
+    boolean isInMemory(BoardId id) {
+        return slots.get(id) instanceof Slot slot && slot.board != null;
+    }
+
     boolean wasCleared(BoardId id) {
         Slot slot = slots.get(id);
         return slot != null && slot.wasCleared;

@@ -10,10 +10,13 @@ import static skycube.lab.sim.Fault.Kind.STARVE;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.Answer;
+import skycube.hub.Crew;
 import skycube.hub.Hub;
+import skycube.hub.Store;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
@@ -21,7 +24,7 @@ import skycube.lab.sim.world.Timeline;
 import skycube.sql.Result;
 import skycube.sql.Row;
 
-/** Floods that bring many times what a hub can take. Every answer is checked against the records. */
+/** Floods and backlogs of many times what a hub can take at once. Every answer is checked against the records. */
 class HubCapacityTest {
     private static final int BOARD_KEYS = 5_000;
 
@@ -141,6 +144,36 @@ class HubCapacityTest {
         assertThat(waiting.stream().map(HubCapacityTest::wideLargeGroups))
                 .isNotEmpty()
                 .containsOnly(0L);
+    }
+
+    /** After half an hour of 400 queries that took seconds, and every site gave the hub up for dead. */
+    @Test
+    @Execution(CONCURRENT)
+    void aHubsThreadDoesNotReadEveryOwedWindowFromDiskWhenASiteReturns() {
+        var readAlone = new AtomicInteger();
+        var seams = new Seams() {
+            @Override
+            public Hub.Parts hub(Hub.Parts parts) {
+                Store counting = Tampering.around(Store.class, parts.store(), "scan", (_, scan) -> {
+                    readAlone.addAndGet(isInCrew() ? 0 : 1);
+                    return scan.get();
+                });
+                return Tampering.replace(parts, Store.class, counting);
+            }
+        };
+        int owedWindows = 200;
+
+        Recording.of(
+                Scenario.calm(new Load(10, 300, 1.1, false, 170), StandingQuery.of(LISTING, 5))
+                        .with(OUTAGE, 1, 20, 5 * owedWindows, 0),
+                seams);
+
+        assertThat(readAlone).hasValueLessThan(owedWindows / 4);
+    }
+
+    private static boolean isInCrew() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(Crew.class.getName())));
     }
 
     private static long wideLargeGroups(Answer answer) {
