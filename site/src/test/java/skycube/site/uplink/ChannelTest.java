@@ -1,0 +1,120 @@
+package skycube.site.uplink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Filter;
+import skycube.cube.Key;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Range;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.cube.View;
+import skycube.site.Cube;
+import skycube.wire.FrameCodec;
+import skycube.wire.Message.Ask;
+import skycube.wire.Sieve;
+
+final class ChannelTest {
+    private static final View VIEW = new View(
+            Filter.ALL, List.of(Schema.CDN.column("domain").orElseThrow()), List.of(View.Measure.RECORDS), List.of());
+    private static final Span FIRST = new Span(0, 60_000);
+    private static final Span SECOND = new Span(60_000, 120_000);
+    private static final Now NOW = new Now(0, 0);
+    private static final long BYTES_PER_SECOND = 50_000;
+
+    private final FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();
+    private final FrameCodec.Decoder decoder = FrameCodec.STANDARD.decoder();
+    private final List<Integer> frameBytes = new ArrayList<>();
+
+    /** The names that the first window has sent are nearly free in the second, and its new ones come after them. */
+    @Test
+    void noTopUpHoldsTheLinkForOverASecondAndAHalfWhenAFloodsCheapNamesRunOut() {
+        var cube = new SealedCube(Map.of(FIRST, flood(100_000, 100_000), SECOND, flood(200_000, 100_000)));
+        var channel = new Channel(cube, VIEW, Schema.CDN);
+
+        assertThat(groupsSent(channel, FIRST)).isEqualTo(100_000);
+        assertThat(groupsSent(channel, SECOND)).isEqualTo(200_000);
+
+        assertThat(frameBytes).allSatisfy(bytes -> assertThat(bytes).isLessThan((int) (1.5 * BYTES_PER_SECOND)));
+    }
+
+    /** Asks for the whole window, and tops it up in frames that are meant to take half a second. */
+    private long groupsSent(Channel channel, Span window) {
+        var ask = new Ask(VIEW.id(), window, false, List.of(Sieve.OPEN), List.of(), List.of());
+        channel.windows().onAsk(ask, 0, SECOND.end(), NOW);
+        channel.poll(true, _ -> {}, NOW); // Begins to load it.
+        channel.poll(true, _ -> {}, NOW);
+        Outbox outbox = List.copyOf(channel.windows().all()).getLast();
+        long groups = 0;
+        while (channel.backlogBytes(outbox) > 0) {
+            var draft = new Draft(encoder, frameBytes.size(), BYTES_PER_SECOND / 2, BYTES_PER_SECOND);
+            channel.topUp(List.of(outbox), draft.room(), draft, NOW);
+            byte[] frame = encoder.finish();
+            frameBytes.add(frame.length);
+            groups += decoder.decode(frame).reports().stream()
+                    .flatMap(report -> report.blocks().stream())
+                    .mapToLong(block -> block.totals().groups().size())
+                    .sum();
+        }
+        return groups;
+    }
+
+    /** The first so many of one series of random names. Those that are older have two records, and the rest one. */
+    private static Partial flood(int names, int older) {
+        var random = new SplittableRandom(1);
+        Partial flood = Partial.empty(VIEW.shape());
+        for (int name = 0; name < names; name++) {
+            var key = new Key().text("%010x.example.com".formatted(random.nextLong(1L << 40)));
+            flood.groups().set(flood.groups().row(key), 0, name < older ? 2 : 1);
+        }
+        return flood;
+    }
+
+    /** Has only past windows. */
+    private record SealedCube(Map<Span, Partial> windows) implements Cube {
+        @Override
+        public CompletableFuture<Partial> load(View view, Span span) {
+            return CompletableFuture.completedFuture(windows.get(span));
+        }
+
+        @Override
+        public long sealPosition(long millis) {
+            return 0;
+        }
+
+        @Override
+        public long late(Span span) {
+            return 0;
+        }
+
+        @Override
+        public long[] openSlices() {
+            return new long[0];
+        }
+
+        @Override
+        public Cut cut() {
+            return new Cut(0, SECOND.end(), Map.of());
+        }
+
+        @Override
+        public CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges) {
+            throw new AssertionError("the view has no percentile");
+        }
+
+        @Override
+        public void keep(Set<View> views) {}
+
+        @Override
+        public void stopCutting() {}
+    }
+}
