@@ -24,7 +24,7 @@ final class Query {
     private static final int REPLAYED_AT_ONCE = 16;
     private static final int LOOK_BACK_WINDOWS = 1_000;
 
-    private static final class Feed {
+    private static final class Subscription {
         final Hub.Follower follower;
         /** The windows that it has yet to be shown the present answer of, up to those that had begun when it came. */
         Series owed;
@@ -34,7 +34,7 @@ final class Query {
         @Nullable
         Revision after;
 
-        Feed(Hub.Follower follower, Series owed, long owedUpTo, @Nullable Revision after) {
+        Subscription(Hub.Follower follower, Series owed, long owedUpTo, @Nullable Revision after) {
             this.follower = follower;
             this.owed = owed;
             this.owedUpTo = owedUpTo;
@@ -55,7 +55,7 @@ final class Query {
     private final Definition definition;
     private final Topic topic;
     private final Finals finals;
-    private final List<Feed> feeds = new ArrayList<>();
+    private final List<Subscription> subscriptions = new ArrayList<>();
     private final Showcase showcase = new Showcase();
     /** The windows not yet opened: old ones, up to where the recent ones began, and those that have not begun. */
     private Series old;
@@ -90,7 +90,7 @@ final class Query {
     }
 
     boolean hasFollowers() {
-        return !feeds.isEmpty();
+        return !subscriptions.isEmpty();
     }
 
     /** The start of the oldest window that may not be final. */
@@ -138,52 +138,55 @@ final class Query {
     }
 
     void follow(Hub.Follower follower, OptionalLong from, @Nullable Revision after, long time) {
-        var feed = new Feed(follower, from(windows(), from.orElse(time + 1)), time, after);
-        feeds.add(feed);
+        var subscription = new Subscription(follower, from(windows(), from.orElse(time + 1)), time, after);
+        subscriptions.add(subscription);
         if (from.isEmpty()) {
-            newestFinal(time).ifPresent(answer -> feed.show(Shown.ofFinal(answer)));
+            newestFinal(time).ifPresent(answer -> subscription.show(Shown.ofFinal(answer)));
             topic.questions().values().stream()
                     .filter(question -> windows().has(question.window()))
-                    .forEach(question -> greet(feed, question));
+                    .forEach(question -> greet(subscription, question));
         }
     }
 
     /** Forgets the followers that have gone, and shows the others some more of what they are owed. */
     void serveFollowers(Now now) {
-        feeds.removeIf(feed -> !feed.follower.isOpen());
+        subscriptions.removeIf(subscription -> !subscription.follower.isOpen());
         showcase.poll(hasFollowers(), now);
-        for (Feed feed : feeds) {
-            for (int shown = 0; feed.owed.first() <= feed.owedUpTo && shown < REPLAYED_AT_ONCE; shown++) {
-                Span window = feed.owed.window(feed.owed.first());
-                feed.owed = next(feed.owed);
+        for (Subscription subscription : subscriptions) {
+            for (int shown = 0;
+                    subscription.owed.first() <= subscription.owedUpTo && shown < REPLAYED_AT_ONCE;
+                    shown++) {
+                Span window = subscription.owed.window(subscription.owed.first());
+                subscription.owed = next(subscription.owed);
                 Optional.ofNullable(topic.questions().get(window))
                         .ifPresentOrElse(
-                                question -> greet(feed, question),
+                                question -> greet(subscription, question),
                                 () -> topic.finalAnswer(window, finals)
                                         .map(Shown::ofFinal)
-                                        .ifPresent(feed::show));
+                                        .ifPresent(subscription::show));
             }
-            Question awaited =
-                    feed.after == null ? null : topic.questions().get(windows().window(feed.after.start()));
+            Question awaited = subscription.after == null
+                    ? null
+                    : topic.questions().get(windows().window(subscription.after.start()));
             if (awaited != null) {
-                awaited.await(requireNonNull(feed.after), now);
+                awaited.await(requireNonNull(subscription.after), now);
             }
         }
     }
 
     void publish(Shown shown) {
         long start = shown.answer().window().start();
-        feeds.stream()
-                .filter(feed -> start < feed.owed.first() || start > feed.owedUpTo)
-                .forEach(feed -> feed.show(shown));
+        subscriptions.stream()
+                .filter(subscription -> start < subscription.owed.first() || start > subscription.owedUpTo)
+                .forEach(subscription -> subscription.show(shown));
     }
 
     void end() {
-        feeds.forEach(feed -> feed.follower.onEnd());
+        subscriptions.forEach(subscription -> subscription.follower.onEnd());
     }
 
-    private void greet(Feed feed, Question question) {
-        question.current().ifPresentOrElse(feed::show, question::touch);
+    private void greet(Subscription subscription, Question question) {
+        question.current().ifPresentOrElse(subscription::show, question::touch);
     }
 
     private Optional<Answer> newestFinal(long time) {
