@@ -104,3 +104,18 @@ batch, and a full disk then stopped the node. The library is now loaded at the s
 
 The independent check's `leaders` found three punctual batches booked late. Seals wait for a producer that is behind, and a
 batch that was refused with 409 had counted as that producer catching up. Only a batch that gets a receipt counts now.
+
+## A failure that was the harness's
+
+`aLeaderThatWasPausedForOverAMinuteGivesWayAndLaterFollows` once found its paused node gone. That node's log showed that it had
+been woken after 19 s of the 63, and its calls ended 350 ms later. The tests were running in the background of a shell. When
+such a shell ends, its process group is orphaned, and the kernel sends SIGHUP and SIGCONT to a member that is stopped.
+
+| while the leader is paused, the shell ends | the leader | the other two, and the test |
+| --- | --- | --- |
+| as it was | wakes, logs the same two lines, and exits with 129 | go on |
+| with SIGHUP ignored | wakes early, and follows | go on |
+| with each node in a process group of its own | stays paused, and follows once it is resumed | go on |
+
+Ignoring the signal would have let the test pass on a shorter pause than it claims, so `NodeMain` takes a group of its own. It
+stays in the session, so that a paused node still ends if the test is killed. No limit, time or load was changed.

@@ -1,9 +1,13 @@
 package skycube.site.log;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,7 +75,8 @@ final class NodeMain implements SiteLog.Listener {
                         4 << 20));
     }
 
-    public static void main(String[] arguments) throws Exception {
+    public static void main(String[] arguments) throws Throwable {
+        leaveProcessGroup();
         List<LogConfig.Member> members = IntStream.range(0, 3)
                 .mapToObj(i -> new LogConfig.Member("n" + i, "127.0.0.1", Integer.parseInt(arguments[2 + i])))
                 .toList();
@@ -194,6 +199,19 @@ final class NodeMain implements SiteLog.Listener {
         boolean isKnown = log.catalog().has(definition);
         log.remember(List.of(definition));
         return String.valueOf(isKnown);
+    }
+
+    /**
+     * When the shell that began a process group ends, the kernel hangs up on a paused member and wakes it. In a group of
+     * its own, that befalls a node only when the test has gone. Ignoring the hang-up would still cut the pause short.
+     */
+    private static void leaveProcessGroup() throws Throwable {
+        Linker linker = Linker.nativeLinker();
+        MethodHandle setpgid = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("setpgid"), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+        if ((int) setpgid.invokeExact(0, 0) != 0) {
+            throw new IllegalStateException("cannot begin a process group");
+        }
     }
 
     private static void halt(Throwable cause) {
