@@ -64,6 +64,11 @@ final class Evaluation {
                     .orElse(Now.LONG_AGO);
         }
 
+        /** Whether some site still had the window open after that time. */
+        boolean hasOpenReportAfter(long millis) {
+            return witnesses.stream().anyMatch(one -> !one.isComplete() && one.cutAt() > millis);
+        }
+
         /** Whether all that can be heard has been, so that asks will not be overtaken by more records. */
         boolean isSettled() {
             return unreachable.containsAll(unheard)

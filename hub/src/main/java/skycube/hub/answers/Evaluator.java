@@ -242,7 +242,12 @@ final class Evaluator {
             blur = Blur.SLIGHT;
         }
         question.onEvaluated(
-                conclusion.shown(), blur, blur != Blur.NONE && hasBacklog(question), evaluation.workMillis(), now);
+                conclusion.shown(),
+                evaluation.roll(),
+                blur,
+                blur != Blur.NONE && hasBacklog(question),
+                evaluation.workMillis(),
+                now);
     }
 
     private boolean hasBacklog(Question question) {

@@ -20,7 +20,7 @@ final class Holding {
     private Blur blur = Blur.NONE;
     private boolean behindBacklog;
 
-    /** @param staleSince that of the answer that readers have */
+    /** @param staleSince that of the answer that readers have; now, if it lacks only what is under no time limit */
     Holding(long staleSince, Now now) {
         this.staleSince = staleSince;
         since = advancedAt = now.elapsed();

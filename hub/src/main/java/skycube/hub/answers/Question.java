@@ -70,6 +70,8 @@ final class Question {
     private int copies;
     private int denials;
     private boolean writtenOff;
+    /** When it was last seen to lack only sites that were out of reach. Their backlog is under no limit of 15 s. */
+    private long arrearsAt = Now.LONG_AGO;
 
     Question(Topic topic, Span window) {
         this.topic = topic;
@@ -161,14 +163,21 @@ final class Question {
     }
 
     /** @param workMillis about how long it took */
-    void onEvaluated(Shown result, Blur blur, boolean isBehindBacklog, long workMillis, Now now) {
+    void onEvaluated(Shown result, Evaluation.Roll roll, Blur blur, boolean isBehindBacklog, long workMillis, Now now) {
         evaluating = false;
         this.workMillis = workMillis;
         evaluatedAt = now.elapsed();
         restsUntil = now.elapsed() + Math.clamp(REST_FACTOR * workMillis, LEAST_GAP_MILLIS, LONGEST_GAP_MILLIS);
         tricklesUntil = now.elapsed() + Math.clamp(TRICKLE_FACTOR * workMillis, LEAST_GAP_MILLIS, FORGET_MILLIS / 2);
+        if (roll.hasOpenReportAfter(arrearsAt)) {
+            arrearsAt = Now.LONG_AGO;
+        }
         if (holding == null) {
-            holding = new Holding(shown == null ? Now.LONG_AGO : shown.staleSince(), now);
+            long staleSince = shown == null ? Now.LONG_AGO : shown.staleSince();
+            holding = new Holding(arrearsAt == Now.LONG_AGO ? staleSince : now.elapsed(), now);
+        }
+        if (roll.isSettled() && !roll.unreachable().isEmpty()) {
+            arrearsAt = now.elapsed();
         }
         holding.onEvaluated(blur, held == null || !held.revision().covers(result.revision()), isBehindBacklog, now);
         Shown latest = held != null ? held : shown;
@@ -179,7 +188,7 @@ final class Question {
     }
 
     void poll(Now now) {
-        if (holding != null && holding.isOver(now)) {
+        if (holding != null && (holding.isOver(now) || (shown == null && hasReaders() && holding.hasWaited(now)))) {
             release(now);
         } else if (holding != null && shown != null && holding.hasWaited(now)) {
             serveReaders(shown, now);

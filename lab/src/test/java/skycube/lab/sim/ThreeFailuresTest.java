@@ -7,6 +7,7 @@ import static skycube.lab.sim.Fault.Kind.KILL_LEADER;
 import static skycube.lab.sim.Fault.Kind.OUTAGE;
 import static skycube.lab.sim.Fault.Kind.SQUEEZE;
 import static skycube.lab.sim.Fault.Kind.SQUEEZE_HUB_LINK;
+import static skycube.lab.sim.Fault.Kind.STARVE;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,8 @@ import skycube.hub.Hub;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.Timeline;
+import skycube.sql.Row;
 import skycube.wire.Frame;
 import skycube.wire.Report.Status;
 
@@ -82,6 +85,27 @@ class ThreeFailuresTest {
                 .isNotEmpty()
                 .allMatch(seen -> seen.answer().missing().equals(List.of("s1")));
         assertThat(run.outcome().backfillMillis()).isLessThan(THREE_MINUTES);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void theRankingsThatASiteMissedAreNotShownWideWhileItCatchesUp() {
+        int back = 320;
+        var run = Recording.of(Scenario.calm(BUSY, ERRORS, TOP)
+                .with(OUTAGE, 1, 20, back - 20, 0)
+                .with(STARVE, 1, back - 1, 120, 8_000));
+
+        List<Answer> caughtUp = run.seen().stream()
+                .filter(seen -> seen.query().equals("q1") && seen.second() >= back)
+                .map(Recording.Seen::answer)
+                .filter(answer -> answer.window().start() >= Timeline.EPOCH + 30_000
+                        && answer.window().end() <= Timeline.EPOCH + 1_000L * (back - 30)
+                        && answer.missing().isEmpty())
+                .toList();
+        assertThat(caughtUp).isNotEmpty();
+        assertThat(caughtUp.stream().flatMap(answer -> answer.rows().page(0, 100).stream()))
+                .noneMatch(row -> row.values().get(1) instanceof Row.Bounded bytes
+                        && ((Number) bytes.high()).doubleValue() > 1.02 * ((Number) bytes.low()).doubleValue());
     }
 
     @Test
