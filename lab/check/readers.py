@@ -94,15 +94,19 @@ class Readers:
                       self.chance.choice((1999, 7001)), 25)
 
     def hold_cursors(self, hub):
-        """For a hub that is about to be killed: begins on each query's oldest, newest and newest final window."""
+        """For a hub that is about to be killed: begins on each query's oldest, newest and newest final window.
+        Another reader of that final goes on at the other hub."""
         for subject in [each for each in self.record.subjects if each.first_window]:
             windows = self.windows(subject)
             finals = sorted({*windows} - {start for start, _ in self.unfinished(subject, hub)})
+            limit = 97 if subject.query.lists_every_group else 7
             for start in {*windows[:1], *windows[-1:], *finals[-1:]}:
-                spawn(self.read_slowly, subject, hub, start, 97 if subject.query.lists_every_group else 7, 5)
+                spawn(self.read_slowly, subject, hub, start, limit, 5)
+            for start in finals[-1:]:
+                spawn(self.read_slowly, subject, hub, start, limit, 5, HUBS[1 - HUBS.index(hub)])
         time.sleep(2)
 
-    def read_slowly(self, subject, hub, start, limit, pause_seconds):
+    def read_slowly(self, subject, hub, start, limit, pause_seconds, then_at=None):
         """Pauses after the first page, and asks again for a minute while the hub is away."""
         path = f"/v1/queries/{quote(subject.name)}/windows/{start}?limit={limit}"
         pages = [self.web.call(hub, "GET", path)]
@@ -110,7 +114,7 @@ class Readers:
         time.sleep(pause_seconds)
         page = pages[0]
         while page.status == 200 and (cursor := page.json["cursor"]):
-            pages.append(self.web.call(hub, "GET", f"{path}&cursor={quote(cursor)}", timeout=15))
+            pages.append(self.web.call(then_at or hub, "GET", f"{path}&cursor={quote(cursor)}", timeout=15))
             if pages[-1].status in (0, 503) and now() < page.got + (pause_seconds + 60) * 1000:
                 time.sleep(1)
             else:

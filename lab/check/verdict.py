@@ -16,8 +16,8 @@ PROCESSES = 4
 STREAM_LAG = 10_000
 SLICE = 5000
 CURSOR_LIFE = 30_000
-HELD_CURSORS = ("final-cursors", "open-cursors")
-ADMITTED = {"open-cursors"}  # The README's limits own up to these. They are counted and shown, but fail no run.
+HELD_CURSORS = ("final-cursors", "moved-cursors", "open-cursors", "lost-disk-cursors")
+ADMITTED = {"lost-disk-cursors"}  # The README's limits own up to these. They are counted and shown, but fail no run.
 
 
 class Findings:
@@ -124,7 +124,7 @@ class Court:
         spans_restart = is_slow and self.timeline.lost_its_hub(reading)
         reply, answer = reading.pages[0], joined(reading, check, (200, 410) if spans_restart else (0, 200))
         if spans_restart:
-            judge_held_cursor(reading, answer, check)
+            judge_held_cursor(self.record, reading, answer, check)
         elif is_slow:
             check("slow-pages", answer["is_whole"] and all(page.status == 200 for page in reading.pages),
                   lambda: f"{len(answer['rows'])} of {answer['row_count']} rows; {reading.pages[-1].text[:200]}")
@@ -154,13 +154,18 @@ class Court:
                     check_at(polled)("stream-finals", polled.start in carried, lambda: f"skipped by {client}")
 
 
-def judge_held_cursor(reading, answer, check):
-    """The hub was killed after the first page. A 410 says nothing if the hub took longer than the 30 s to return."""
-    last, giver = reading.pages[-1], [page for page in reading.pages if page.status == 200][-1]
-    age = last.got - giver.sent
-    if len(reading.pages) > 1 and (answer["is_whole"] or last.status == 410 and age < CURSOR_LIFE):
-        check("final-cursors" if answer["final"] else "open-cursors", answer["is_whole"],
-              lambda: f"410 after {age} ms: {last.text[:200]}")
+def judge_held_cursor(record, reading, answer, check):
+    """The hub was killed after the first page. A final's cursor has no end; another may have, if the hub took 30 s."""
+    first, last = reading.pages[0], reading.pages[-1]
+    age = last.got - [page for page in reading.pages if page.status == 200][-1].sent
+    if answer["final"]:
+        promise = "final-cursors" if last.node == first.node else "moved-cursors"
+    elif any(node == first.node and first.sent <= time <= last.got for node, time in record.disk_changes):
+        promise = "lost-disk-cursors"
+    else:
+        promise = "open-cursors"
+    if last is not first and (answer["is_whole"] or answer["final"] or last.status == 410 and age < CURSOR_LIFE):
+        check(promise, answer["is_whole"], lambda: f"{last.status} after {age} ms: {last.text[:200]}")
 
 
 def joined(reading, check, last_statuses):
