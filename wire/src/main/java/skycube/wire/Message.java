@@ -83,8 +83,19 @@ public sealed interface Message {
      * @param anew whether to forget the watched groups first
      * @param watch groups to keep current in every report
      * @param unwatch by {@link #tagOf}; a clash of tags costs only a repeated order
+     * @param awaited whether an answer is running out of time for the replies, so that the site should make way for them
      */
-    record Steer(long view, long length, List<Sieve> sieves, boolean anew, List<Name> watch, List<Integer> unwatch) {
+    record Steer(
+            long view,
+            long length,
+            List<Sieve> sieves,
+            boolean anew,
+            List<Name> watch,
+            List<Integer> unwatch,
+            boolean awaited) {
+        /** How long {@code awaited} holds, if the order that ends it is lost or never given. */
+        public static final long AWAITED_MILLIS = 4_000;
+
         public static int tagOf(Name group) {
             return group.hashCode() * 0x9e3779b9 >>> 11;
         }

@@ -20,7 +20,8 @@ final class OrderFormat {
             writeSieves(steer.sieves(), out);
             out.flag(steer.anew())
                     .list(steer.watch(), name -> out.bytes(name.bytes()))
-                    .list(steer.unwatch(), tag -> out.varint(tag));
+                    .list(steer.unwatch(), tag -> out.varint(tag))
+                    .flag(steer.awaited());
         });
         out.list(orders.asks(), ask -> {
             Plain.write(ask.window(), out.fixed(ask.view()));
@@ -40,7 +41,8 @@ final class OrderFormat {
                         readSieves(in),
                         in.flag(),
                         readNames(in),
-                        in.list(() -> in.below(Integer.MAX_VALUE)))),
+                        in.list(() -> in.below(Integer.MAX_VALUE)),
+                        in.flag())),
                 in.list(() -> new Ask(
                         in.fixed(),
                         Plain.readSpan(in),

@@ -54,7 +54,8 @@ final class MessagesFuzzTest {
                             List.of(new Sieve(1, 0, 0.125f)),
                             true,
                             List.of(GROUP),
-                            List.of(Steer.tagOf(GROUP)))),
+                            List.of(Steer.tagOf(GROUP)),
+                            true)),
                     List.of(new Ask(
                             5,
                             WINDOW,

@@ -182,8 +182,17 @@ final class Evaluation {
     }
 
     /** By site. */
-    Map<String, Steering.Wish> wishes(Conclusion conclusion) {
-        return Steering.of(question.board(), plan, evidence, conclusion.result, conclusion.focus);
+    Map<String, Steering.Wish> wishes(Conclusion conclusion, boolean awaited) {
+        return Steering.of(question.board(), plan, evidence, conclusion.result, conclusion.focus, awaited);
+    }
+
+    /** Whether it is a ranking that is wide only for want of a few groups, and all sites can still name them. */
+    boolean lacksOnlyNames(Conclusion conclusion) {
+        Focus focus = conclusion.focus;
+        return !plan.listsAll()
+                && focus.blur() == Focus.Blur.WIDE
+                && focus.candidates().length <= focus.watch().length
+                && roll.unreachable.isEmpty();
     }
 
     /**

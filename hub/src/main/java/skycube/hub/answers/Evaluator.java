@@ -215,9 +215,11 @@ final class Evaluator {
     private Advice advise(Concluded one, Now now) {
         Question question = one.evaluation.question();
         boolean overflows = question.topic().takesTails() && ledger.full().contains(question.board());
+        boolean awaited =
+                question.isRunningOut(now) && one.evaluation.lacksOnlyNames(one.conclusion) && hasBacklog(question);
         return new Advice(
                 one,
-                one.evaluation.wishes(one.conclusion),
+                one.evaluation.wishes(one.conclusion, awaited),
                 one.evaluation.asks(one.conclusion, question.isSharpened(now), overflows));
     }
 

@@ -13,6 +13,8 @@ final class Holding {
     private static final long LONGEST_MILLIS = 2_000;
     /** Bounds wider than promised are worth a longer wait, until a batch has gone uncovered for this long. */
     private static final long STALEST_MILLIS = 12_500;
+    /** A refresh of 5 s and its replies have usually made the next answer by now. */
+    private static final long OVERDUE_MILLIS = 7_000;
 
     private final long since;
     private final long staleSince;
@@ -24,6 +26,11 @@ final class Holding {
     Holding(long staleSince, Now now) {
         this.staleSince = staleSince;
         since = advancedAt = now.elapsed();
+    }
+
+    /** Whether the next answer is overdue, but there is still time to wait for one that is not wide. */
+    static boolean isRunningOut(long staleSince, Now now) {
+        return now.since(staleSince) >= OVERDUE_MILLIS && now.since(staleSince) < STALEST_MILLIS;
     }
 
     /**

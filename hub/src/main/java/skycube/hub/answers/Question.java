@@ -148,6 +148,10 @@ final class Question {
         return held != null;
     }
 
+    boolean isRunningOut(Now now) {
+        return shown != null && Holding.isRunningOut(shown.staleSince(), now);
+    }
+
     boolean hasReaders() {
         return !readers.isEmpty();
     }

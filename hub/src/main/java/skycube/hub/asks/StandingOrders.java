@@ -1,6 +1,7 @@
 package skycube.hub.asks;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import skycube.cube.Name;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.wire.Message.Steer;
 import skycube.wire.Sieve;
 
@@ -35,13 +37,17 @@ final class StandingOrders {
     /** @param wholeAt all those names have been noted as wanted since then */
     private record Watched(List<Name> names, long wholeAt) {}
 
+    private record Waiter(long plan, Span window) {}
+
     private final long view;
     private final long length;
     private final Map<Long, Basis> byPlan = new TreeMap<>();
     private final Map<Long, Watched> watched = new TreeMap<>();
     private final Map<Name, Long> wantedAt = new LinkedHashMap<>();
     private final List<Name> untold = new ArrayList<>();
+    private final Map<Waiter, Long> waitingAt = new HashMap<>();
     private List<Sieve> toldSieves = List.of();
+    private boolean toldAwaited;
     private long renewedAt = Now.LONG_AGO;
     private long toldAt = Now.LONG_AGO;
 
@@ -51,6 +57,8 @@ final class StandingOrders {
     }
 
     void add(Steering.Wish wish, Now now) {
+        waitingAt.compute(
+                new Waiter(wish.plan(), wish.board().window()), (_, _) -> wish.awaited() ? now.elapsed() : null);
         Basis basis = byPlan.get(wish.plan());
         // A site that withholds nothing needs no orders, unless that is only because this plan once wanted everything.
         if (!wish.withholds()
@@ -89,9 +97,12 @@ final class StandingOrders {
         List<Sieve> sieves = finestSieves();
         boolean anew = now.since(renewedAt) > RENEW_MILLIS;
         boolean sievesHold = isCloseTo(sieves, toldSieves);
-        if (!anew && sievesHold && untold.isEmpty()) {
+        waitingAt.values().removeIf(at -> now.since(at) > Steer.AWAITED_MILLIS);
+        boolean awaited = !waitingAt.isEmpty();
+        if (!anew && sievesHold && untold.isEmpty() && awaited == toldAwaited) {
             return Optional.empty();
         }
+        toldAwaited = awaited;
         List<Name> stale = wantedAt.entrySet().stream()
                 .filter(entry -> now.since(entry.getValue()) > WATCH_MILLIS)
                 .map(Map.Entry::getKey)
@@ -114,7 +125,8 @@ final class StandingOrders {
                 toldSieves,
                 anew,
                 watch,
-                anew ? List.of() : stale.stream().map(Steer::tagOf).toList()));
+                anew ? List.of() : stale.stream().map(Steer::tagOf).toList(),
+                awaited));
     }
 
     /** For each measure, the lowest floor and the lowest share that any plan wants. */

@@ -24,6 +24,7 @@ public final class Steering {
      * @param records how many the wish was drawn from, which says how far to trust its sieves
      * @param inexact those of the watched groups that the site has not kept current
      * @param withholds whether the site withholds anything now
+     * @param awaited whether the answer is running out of time for the replies
      */
     public record Wish(
             long plan,
@@ -32,14 +33,16 @@ public final class Steering {
             long records,
             Watch watch,
             List<Name> inexact,
-            boolean withholds) {}
+            boolean withholds,
+            boolean awaited) {}
 
     private static final int MOST_REMINDERS = 100;
 
     private Steering() {}
 
     /** By site, for those that have an open window. */
-    public static Map<String, Wish> of(BoardId id, Plan plan, Evidence evidence, Result result, Focus focus) {
+    public static Map<String, Wish> of(
+            BoardId id, Plan plan, Evidence evidence, Result result, Focus focus, boolean awaited) {
         var wishes = new TreeMap<String, Wish>();
         var names = new HashMap<String, List<Name>>();
         for (int row : focus.watch()) {
@@ -63,7 +66,8 @@ public final class Steering {
                                     records,
                                     watch,
                                     inexact.getOrDefault(witness.site(), List.of()),
-                                    witness.caps() != null)));
+                                    witness.caps() != null,
+                                    awaited)));
         }
         return wishes;
     }

@@ -31,6 +31,16 @@ final class HoldingTest {
         assertThat(holding.isOver(later)).isFalse();
     }
 
+    @Test
+    void timeRunsOutFromWhenTheNextAnswerIsOverdueUntilAWideOneIsShown() {
+        var now = new Now(EVALUATED_AT, 0);
+
+        assertThat(LongStream.of(6_000, 8_000, 12_000, 13_000)
+                        .mapToObj(stale -> Holding.isRunningOut(EVALUATED_AT - stale, now)))
+                .containsExactly(false, true, true, false);
+        assertThat(Holding.isRunningOut(Now.LONG_AGO, now)).isFalse();
+    }
+
     private static long millisHeld(Blur blur, long staleMillis) {
         Holding holding = holding(blur, staleMillis);
         return LongStream.iterate(0, millis -> millis + 100)

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Name;
@@ -28,11 +29,36 @@ final class StandingOrdersTest {
         assertThat(wish(26, "steady", "last").unwatch()).containsExactly(Steer.tagOf(name("old")));
     }
 
+    @Test
+    void aSiteIsToldWhenTheFirstWindowAwaitsRepliesAndWhenTheLastNoLongerDoes() {
+        assertThat(await(0, 0, false).map(Steer::awaited)).contains(false);
+
+        assertThat(await(1, 0, true).map(Steer::awaited)).contains(true);
+        assertThat(await(1, 5_000, true)).isEmpty();
+        assertThat(await(2, 0, false)).isEmpty();
+        assertThat(await(2, 5_000, false).map(Steer::awaited)).contains(false);
+    }
+
+    @Test
+    void aWindowThatIsNoLongerSteeredStopsAwaiting() {
+        assertThat(await(0, 0, true).map(Steer::awaited)).contains(true);
+
+        assertThat(await(5, 5_000, false).map(Steer::awaited)).contains(false);
+    }
+
+    private Optional<Steer> await(int second, long start, boolean awaited) {
+        var now = new Now(1_000L * second, 0);
+        var board = new BoardId(1, new Span(start, start + 60_000));
+        orders.add(new Steering.Wish(7, board, List.of(), 1, new Watch(List.of()), List.of(), true, awaited), now);
+        return orders.news(now);
+    }
+
     private Steer wish(int second, String... names) {
         var now = new Now(1_000L * second, 0);
         var watch = new Watch(Stream.of(names).map(StandingOrdersTest::name).toList());
         orders.add(
-                new Steering.Wish(7, new BoardId(1, new Span(0, 60_000)), List.of(), 1, watch, List.of(), true), now);
+                new Steering.Wish(7, new BoardId(1, new Span(0, 60_000)), List.of(), 1, watch, List.of(), true, false),
+                now);
         return orders.news(now).orElseThrow();
     }
 

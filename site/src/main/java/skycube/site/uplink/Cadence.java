@@ -1,6 +1,9 @@
 package skycube.site.uplink;
 
+import java.util.HashMap;
+import java.util.Map;
 import skycube.cube.Now;
+import skycube.wire.Message.Steer;
 
 /** When a view's next report is due. Reporting less often is the first thing that a pressed view gives up. */
 final class Cadence {
@@ -21,9 +24,13 @@ final class Cadence {
 
     private static final long JITTER_MILLIS = 100;
 
+    /** By the length of the windows, when a hub last said that it awaits replies. */
+    private final Map<Long, Long> awaitedAt = new HashMap<>();
+
     private long refreshMillis = LONGEST_MILLIS;
     private long intervalMillis;
     private long dueAt = Now.LONG_AGO;
+    private long reportedAt = Now.LONG_AGO;
 
     void refreshEvery(long millis) {
         refreshMillis = Math.min(millis, LONGEST_MILLIS);
@@ -33,8 +40,18 @@ final class Cadence {
         dueAt = Now.LONG_AGO;
     }
 
+    void onSteer(Steer steer, Now now) {
+        awaitedAt.compute(steer.length(), (_, _) -> steer.awaited() ? now.elapsed() : null);
+    }
+
+    boolean isAwaited(Now now) {
+        return awaitedAt.values().stream().anyMatch(at -> now.since(at) < Steer.AWAITED_MILLIS);
+    }
+
+    /** Each report brings newcomers that the hub must ask about, so it waits a little while replies are awaited. */
     boolean isDue(Now now) {
-        return now.elapsed() >= dueAt;
+        return now.elapsed() >= dueAt
+                && (dueAt == Now.LONG_AGO || now.since(reportedAt) >= LONGEST_MILLIS || !isAwaited(now));
     }
 
     boolean isSlowed() {
@@ -49,5 +66,6 @@ final class Cadence {
                 : refreshMillis;
         long sincePhase = Math.floorMod(now.wall() - PHASE_MILLIS + JITTER_MILLIS, intervalMillis) - JITTER_MILLIS;
         dueAt = now.elapsed() + intervalMillis - sincePhase;
+        reportedAt = now.elapsed();
     }
 }

@@ -16,6 +16,7 @@ import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.Cube;
+import skycube.wire.Message.Steer;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
@@ -72,6 +73,15 @@ final class Channel {
         if (windows.lacksSeries(sealedBefore)) {
             cadence.hurry();
         }
+    }
+
+    void onSteer(Steer steer, Now now) {
+        cadence.onSteer(steer, now);
+        windows.onSteer(steer);
+    }
+
+    boolean isAwaited(Now now) {
+        return cadence.isAwaited(now);
     }
 
     boolean isDue(Now now) {

@@ -20,10 +20,12 @@ import skycube.wire.Message.Gone;
 import skycube.wire.Message.Orders;
 import skycube.wire.Message.Outlook;
 import skycube.wire.Message.Progress;
+import skycube.wire.Message.Steer;
 
 /**
  * Builds one chain's frames. Each spends its bytes in this order: the refreshes that are due, cheapest first, none
  * beyond a fair share of the link; then top-ups, the window that is nearest to done first, at the hubs' {@link Pace}.
+ * While a hub {@linkplain Steer#awaited awaits} replies, top-ups are small and long tails wait.
  */
 final class Feed {
     /** Cuts made only to see whether the cube has caught up with a new view are no closer than this. */
@@ -39,6 +41,9 @@ final class Feed {
     private static final long IDLE_WHEN_SHORT_MILLIS = 3_000;
 
     private static final long SMALL_BYTES = 1 << 20;
+
+    /** The largest top-up while a hub awaits replies: a tenth of a second on the thinnest link. */
+    private static final long MAKING_WAY_BYTES = 25_000;
 
     private static final int MOST_EARLY_ORDERS = 64;
     private static final long EARLY_MILLIS = 5_000;
@@ -113,7 +118,11 @@ final class Feed {
         if (!early.isEmpty() && earlyOrders.size() < MOST_EARLY_ORDERS) {
             earlyOrders.add(new Early(new Orders(orders.chain(), orders.seen(), List.of(), early), now.elapsed()));
         }
-        orders.steers().forEach(steer -> withView(steer.view(), windows -> windows.onSteer(steer)));
+        for (Steer steer : orders.steers()) {
+            if (channels.get(steer.view()) instanceof Channel channel) {
+                channel.onSteer(steer, now);
+            }
+        }
         orders.asks()
                 .forEach(ask ->
                         withView(ask.view(), windows -> windows.onAsk(ask, orders.seen(), cut.sealedBefore(), now)));
@@ -227,8 +236,10 @@ final class Feed {
         }
         List<Errand> errands = errands();
         backlogBytes = errands.stream().mapToLong(Errand::bytes).sum();
+        // Replies that a hub awaits, and the next round of them, would queue behind a long tail.
+        boolean makesWay = channels.values().stream().anyMatch(channel -> channel.isAwaited(now));
         for (Errand errand : errands) {
-            if (errand.urgentBytes() == 0 && !pace.hasRoom()) {
+            if (errand.urgentBytes() == 0 && (!pace.hasRoom() || (makesWay && errand.bytes() > MAKING_WAY_BYTES))) {
                 continue;
             }
             long portion = errand.portion(maxBytes);
@@ -238,7 +249,8 @@ final class Feed {
                 return;
             }
             if (errand.outbox().backlog() > 0) {
-                long bytes = portion < errand.bytes() ? portion : draft.room();
+                long wanted = portion < errand.bytes() ? portion : draft.room();
+                long bytes = makesWay ? Math.min(wanted, MAKING_WAY_BYTES) : wanted;
                 pace.spend(errand.channel().topUp(List.of(errand.outbox()), bytes, draft, now));
             }
             backlogBytes -= errand.bytes() - errand.channel().backlogBytes(errand.outbox());
