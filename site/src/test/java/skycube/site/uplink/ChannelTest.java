@@ -5,20 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
 import skycube.cube.Key;
 import skycube.cube.Now;
 import skycube.cube.Partial;
-import skycube.cube.Range;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.cube.Split;
 import skycube.cube.View;
-import skycube.site.Cube;
 import skycube.wire.FrameCodec;
 import skycube.wire.Message.Ask;
 import skycube.wire.Sieve;
@@ -77,44 +72,5 @@ final class ChannelTest {
             flood.groups().set(flood.groups().row(key), 0, name < older ? 2 : 1);
         }
         return flood;
-    }
-
-    /** Has only past windows. */
-    private record SealedCube(Map<Span, Partial> windows) implements Cube {
-        @Override
-        public CompletableFuture<Partial> load(View view, Span span) {
-            return CompletableFuture.completedFuture(windows.get(span));
-        }
-
-        @Override
-        public long sealPosition(long millis) {
-            return 0;
-        }
-
-        @Override
-        public long late(Span span) {
-            return 0;
-        }
-
-        @Override
-        public long[] openSlices() {
-            return new long[0];
-        }
-
-        @Override
-        public Cut cut() {
-            return new Cut(0, SECOND.end(), Map.of());
-        }
-
-        @Override
-        public CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges) {
-            throw new AssertionError("the view has no percentile");
-        }
-
-        @Override
-        public void keep(Set<View> views) {}
-
-        @Override
-        public void stopCutting() {}
     }
 }

@@ -1,0 +1,131 @@
+package skycube.site.uplink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Demand;
+import skycube.cube.Filter;
+import skycube.cube.Key;
+import skycube.cube.Name;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.site.CatalogKeeper;
+import skycube.wire.Catalog;
+import skycube.wire.Chain;
+import skycube.wire.Definition;
+import skycube.wire.FrameCodec;
+import skycube.wire.Layout;
+import skycube.wire.LinkBudget;
+import skycube.wire.Message.Ask;
+import skycube.wire.Message.Orders;
+import skycube.wire.Message.Steer;
+import skycube.wire.Sieve;
+
+final class FeedTest {
+    private static final View VIEW = new View(
+            Filter.ALL, List.of(Schema.CDN.column("domain").orElseThrow()), List.of(View.Measure.RECORDS), List.of());
+    private static final Span WINDOW = new Span(0, 60_000);
+    private static final Now NOW = new Now(0, 0);
+
+    private final Feed feed = feedOfFlood();
+    private long frames;
+
+    @BeforeEach
+    void getTheTailGoing() {
+        nextFrameBytes(); // A window that cannot fit begins with a few groups.
+        nextFrameBytes(); // Those say little of what the rest cost.
+        assertThat(nextFrameBytes()).isGreaterThan(50_000);
+    }
+
+    @Test
+    void aLongTailWaitsWhileAHubAwaitsRepliesAndThenGoesOn() {
+        steer(true);
+        assertThat(nextFrameBytes()).isZero();
+
+        steer(false);
+        assertThat(nextFrameBytes()).isGreaterThan(50_000);
+    }
+
+    @Test
+    void whatIsUrgentGoesOnMeanwhileInSmallFrames() {
+        steer(true);
+        List<Name> names = new SplittableRandom(2)
+                .longs(20_000)
+                .mapToObj(noise -> new Name(keyOf(noise).toArray()))
+                .toList();
+        var ask = new Ask(VIEW.id(), WINDOW, false, List.of(), names, List.of());
+        feed.onOrders(new Orders(Chain.NONE, frames, List.of(), List.of(ask)), NOW);
+
+        assertThat(nextFrameBytes()).isBetween(10_000, 50_000);
+    }
+
+    private void steer(boolean awaited) {
+        var steer = new Steer(VIEW.id(), WINDOW.length(), List.of(), false, List.of(), List.of(), awaited);
+        feed.onOrders(new Orders(Chain.NONE, frames, List.of(steer), List.of()), NOW);
+    }
+
+    private int nextFrameBytes() {
+        return feed.build(frames++, 250_000, Long.MAX_VALUE, NOW)
+                .map(built -> built.frame().length)
+                .orElse(0);
+    }
+
+    /** It has been asked for all of a past window of random names, and has loaded that. */
+    private static Feed feedOfFlood() {
+        var random = new SplittableRandom(1);
+        Partial flood = Partial.empty(VIEW.shape());
+        for (int name = 0; name < 100_000; name++) {
+            flood.groups().set(flood.groups().row(keyOf(random.nextLong())), 0, 1);
+        }
+        var site = new Layout.Site(new Place("fra", "europe"), "east");
+        var feed = new Feed(new Uplink.Parts(
+                new Layout(Schema.CDN, List.of("east"), List.of(site)),
+                site,
+                new SealedCube(Map.of(WINDOW, flood)),
+                new NoCatalog(),
+                _ -> Optional.empty(),
+                OptionalLong::empty,
+                _ -> {
+                    throw new AssertionError("a feed does not dial");
+                },
+                FrameCodec.STANDARD,
+                new LinkBudget(),
+                random,
+                Long.MAX_VALUE));
+        var demand = new Demand(VIEW, new Series(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
+        feed.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
+        var ask = new Ask(VIEW.id(), WINDOW, false, List.of(Sieve.OPEN), List.of(), List.of());
+        feed.onOrders(new Orders(Chain.NONE, 0, List.of(), List.of(ask)), NOW);
+        feed.poll(_ -> {}, NOW); // Begins to load it.
+        feed.poll(_ -> {}, NOW);
+        return feed;
+    }
+
+    private static Key keyOf(long noise) {
+        return new Key().text("%016x".formatted(noise));
+    }
+
+    private record NoCatalog() implements CatalogKeeper {
+        @Override
+        public Catalog catalog() {
+            return Catalog.EMPTY;
+        }
+
+        @Override
+        public void remember(List<Definition> definitions) {
+            throw new AssertionError("a feed stores no query");
+        }
+    }
+}

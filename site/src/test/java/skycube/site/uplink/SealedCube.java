@@ -1,0 +1,51 @@
+package skycube.site.uplink;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import skycube.cube.Partial;
+import skycube.cube.Range;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.cube.View;
+import skycube.site.Cube;
+
+/** Has only past windows. */
+record SealedCube(Map<Span, Partial> windows) implements Cube {
+    @Override
+    public CompletableFuture<Partial> load(View view, Span span) {
+        return CompletableFuture.completedFuture(windows.get(span));
+    }
+
+    @Override
+    public long sealPosition(long millis) {
+        return 0;
+    }
+
+    @Override
+    public long late(Span span) {
+        return 0;
+    }
+
+    @Override
+    public long[] openSlices() {
+        return new long[0];
+    }
+
+    @Override
+    public Cut cut() {
+        return new Cut(0, windows.keySet().stream().mapToLong(Span::end).max().orElseThrow(), Map.of());
+    }
+
+    @Override
+    public CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges) {
+        throw new AssertionError("the view has no percentile");
+    }
+
+    @Override
+    public void keep(Set<View> views) {}
+
+    @Override
+    public void stopCutting() {}
+}
