@@ -67,6 +67,45 @@ the flood's onset. Each time the replies came one to three seconds too late. The
 That is not all. With these mended, seeds 2 and 9 passed, but seed 3 still had two wide top lists of 99, on a crowded
 machine. That run had no such log, and its cause is not known.
 
+## A target that moved
+
+On 530726c `deluge` 13 failed again, just after a hub's return. We had looked for one slow reply. A log of every frame and
+evaluation caught five such answers in two runs, and showed none: most orders were answered within a second or two. But **every
+report that advances a ranking brings newcomers,** and the hub has only the newest state. An answer is narrow only if a whole round
+of replies fits between two such reports. Usually all sites report together, and then nothing for 5 s. Around a new chain they
+report one after the other, and soon again at the usual phase. In one case seven reports came in 5 s. The answer was within
+one row of narrow once, and truly narrow 0.6 s after it had to be shown. A flood's onset does the same, by making refreshes late.
+
+| way out | |
+| --- | --- |
+| hold longer | no: 12.5 s is what freshness can spare |
+| keep the sheets as they were, and finish that answer | no: a reply is about the newest position, so it is no exact total for an older one |
+| sites pause whenever they are asked for names | no: in a flood that is a third of the time, and only the hub knows when it matters |
+| **the hub says when time is running out** | built |
+
+Once the answer that readers have is 7 s stale, and the next is a ranking that is wide for want of a few names, and some site has
+a backlog, the hub marks its `Steer` as *awaited*. Until the hub takes that back, or for 4 s, a site
+
+- puts off that view's refresh, but never beyond 7.5 s from the last, which is the gap that a refresh of 10 s has anyway;
+- keeps long tails off the link, and sends other top-ups in pieces of 25 kB, so that a round is short.
+
+These runs had the log and no judge, on three or four cores of a busy machine. They count the revisions of the top list by bytes that
+were shown from 15 s into a window, by a hub that had a fresh one before. The second scenario is `deluge` with six restarts of hubs.
+
+| | `deluge` 13: revisions, over 10 s stale, wide | six restarts |
+| --- | --- | --- |
+| before | 51, 4, **3**; and on three cores 46, 6, **2** | 44, 6, **4** |
+| refreshes and tails wait | 90, 0, 0 | 49, 3, **2** |
+| and top-ups are small | 92, 0, 0 | 54, 1, 0 |
+
+That is one run each, and the two versions did not meet the same phases. The check itself then passed with `deluge` 13, 21 and 3,
+and `marathon` 11, on four cores each; their longest waits for coverage were 11.8, 9.8, 11.8 and 9.0 s. The simulator's seeds 1 to 1000 passed.
+`bin/skycube trial --sites 3 --reels 3 --queries bounded,3,400` gives the same bytes and freshness before and after. Flooded
+links carried about as much: 29 MB for 30, and 44 for 38.
+
+We could not make a simulator test of it. With a flood that fills its links, one seed takes over half a minute. On links of 18 kB/s,
+far below what is promised, the one seed that we tried had six wide answers before and six after.
+
 ## What is left
 
 Freshness wins when the two promises collide. If a site cannot answer before a batch has gone uncovered for 12.5 s, the
@@ -74,5 +113,9 @@ wide answer is shown. That can happen when a site is out of reach, and in the se
 It also happens where the hundredth row is no larger than a few of a flood's requests, so that thousands of its groups are
 candidates: in the simulator, with names of 400 random bytes on squeezed links and a hub's restart, in six runs of nine
 before these changes. That was not measured again.
+Making way does not help where the link is already full of something else. Of the two wide answers in the table's middle row, one came while a site
+still believed in ten times its link's rate, and was silent for 4 s. In the other the sites had sealed the window, and so got asks, which carry no mark.
+Listings do not ask for way. A restarted hub's first answers are often wide, since it has none before them.
 An answer with none before it, such as a look back, is held for 2 s at most. A frame can still come out at several
 times its intended size when a view's names turn from known to new: 493 kB for 100 was the worst that we saw.
+Since then one top-up of a sealed window came out at 940 kB, after an ask for 184 groups, and left another view 12.8 s stale. Its cause is not known.
