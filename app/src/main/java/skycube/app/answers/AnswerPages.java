@@ -30,26 +30,26 @@ public final class AnswerPages {
     /** The files of cursors may take this many times their memory. */
     private static final long DISK_FACTOR = 16;
 
-    private final Shelf shelf;
+    private final CursorFolder folder;
     private final Pins pins;
     private final Mover mover;
     private final RowText rows = new RowText();
     private final LongAdder refusals = new LongAdder();
 
-    AnswerPages(long memoryBytes, Shelf shelf, LongSupplier elapsed) {
-        this.shelf = shelf;
+    AnswerPages(long memoryBytes, CursorFolder folder, LongSupplier elapsed) {
+        this.folder = folder;
         this.pins = new Pins(memoryBytes, elapsed);
-        this.mover = new Mover(pins, shelf, elapsed);
+        this.mover = new Mover(pins, folder, elapsed);
     }
 
     /**
      * Starts a thread that lasts as long as the process.
      *
      * @param memoryBytes what cursors may hold of the heap
-     * @param folder for the revisions that do not fit there; it is emptied first
+     * @param path for the revisions that do not fit there; it is emptied first
      */
-    public static AnswerPages start(long memoryBytes, Path folder) throws IOException {
-        var pages = new AnswerPages(memoryBytes, new Shelf(folder, DISK_FACTOR * memoryBytes), Clock::elapsed);
+    public static AnswerPages start(long memoryBytes, Path path) throws IOException {
+        var pages = new AnswerPages(memoryBytes, new CursorFolder(path, DISK_FACTOR * memoryBytes), Clock::elapsed);
         Thread.ofPlatform().name("cursors").daemon().start(() -> {
             while (true) {
                 pages.tidy();
@@ -123,7 +123,7 @@ public final class AnswerPages {
     public void report(Metrics metrics) {
         metrics.gauge(
                 "skycube_cursor_bytes", "The estimated memory of the revisions that cursors hold.", pins.heldBytes());
-        metrics.gauge("skycube_cursor_disk_bytes", "The files of the revisions that cursors hold.", shelf.heldBytes());
+        metrics.gauge("skycube_cursor_disk_bytes", "The files of the revisions that cursors hold.", folder.heldBytes());
         metrics.counter(
                 "skycube_cursor_refusals_total", "Pages put off for want of room for their cursor.", refusals.sum());
     }

@@ -17,24 +17,24 @@ import skycube.cube.CorruptException;
  * memory. It is neither mapped nor kept open, so it costs no resident memory and no descriptor. Safe for any thread.
  */
 final class BlockFile {
-    private final Shelf shelf;
+    private final CursorFolder folder;
     private final Path path;
     private final LongArrayList starts = LongArrayList.of(0);
     private final IntArrayList checksums = new IntArrayList();
 
-    BlockFile(Shelf shelf, Path path) {
-        this.shelf = shelf;
+    BlockFile(CursorFolder folder, Path path) {
+        this.folder = folder;
         this.path = path;
     }
 
     /** If it fails, the blocks before it are still good. */
     synchronized void append(byte[] block) throws IOException {
-        shelf.reserve(block.length);
+        folder.reserve(block.length);
         try (var file = new RandomAccessFile(path.toFile(), "rw")) {
             file.seek(starts.topLong());
             file.write(block);
         } catch (IOException e) {
-            shelf.release(block.length);
+            folder.release(block.length);
             throw e;
         }
         starts.add(starts.topLong() + block.length);
@@ -47,7 +47,7 @@ final class BlockFile {
     }
 
     synchronized void delete() {
-        shelf.release(starts.topLong());
+        folder.release(starts.topLong());
         try {
             Files.deleteIfExists(path);
         } catch (IOException _) {

@@ -13,7 +13,7 @@ import skycube.cube.Keys;
  */
 final class KeyFile {
     final Object lineage;
-    /** Guarded by the shelf. */
+    /** Guarded by the folder. */
     int users;
 
     private final BlockFile blocks;
@@ -27,7 +27,7 @@ final class KeyFile {
     /** Writes those that it lacks. */
     void extendTo(Keys keys) throws IOException {
         while (size < keys.size()) {
-            int end = Math.min(keys.size(), size + ShelvedRows.ROWS_IN_BLOCK);
+            int end = Math.min(keys.size(), size + RowFiles.ROWS_IN_BLOCK);
             blocks.append(encode(keys, size, end));
             size = end;
         }

@@ -12,7 +12,7 @@ import skycube.cube.Now;
 import skycube.hub.Answer;
 
 /**
- * Moves pinned rows from the heap to the shelf, oldest first, and deletes those that have expired. It does so in the
+ * Moves pinned rows from the heap to the folder, oldest first, and deletes those that have expired. It does so in the
  * background, and whoever outruns that does the work instead. Safe for any thread.
  */
 final class Mover {
@@ -21,16 +21,16 @@ final class Mover {
     private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
 
     private final Pins pins;
-    private final Shelf shelf;
+    private final CursorFolder folder;
     private final LongSupplier elapsed;
     /** Rows are never deleted while they move. It is fair, so that a request waits for one revision and not for all. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
     private long failedAt = Now.LONG_AGO;
 
-    Mover(Pins pins, Shelf shelf, LongSupplier elapsed) {
+    Mover(Pins pins, CursorFolder folder, LongSupplier elapsed) {
         this.pins = pins;
-        this.shelf = shelf;
+        this.folder = folder;
         this.elapsed = elapsed;
     }
 
@@ -68,7 +68,7 @@ final class Mover {
             return false;
         }
         try {
-            oldest.rows.moveTo(shelf);
+            oldest.rows.moveTo(folder);
             pins.discharge(oldest);
             return true;
         } catch (IOException e) {

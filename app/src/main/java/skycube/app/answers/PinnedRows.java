@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 
-/** Rows that are the same whether they are still in memory or have moved to the shelf. Any thread may read. */
+/** Rows that are the same whether they are still in memory or have moved to the folder. Any thread may read. */
 final class PinnedRows implements Rows {
     private final int count;
     /** The hub keeps a window's newest revision anyway, and while it does, the files need not be read. */
     private final WeakReference<Rows> original;
 
     private volatile @Nullable Rows kept;
-    private volatile @Nullable ShelvedRows shelved;
+    private volatile @Nullable RowFiles files;
 
     PinnedRows(Rows rows) {
         count = rows.count();
@@ -38,7 +38,7 @@ final class PinnedRows implements Rows {
     @Override
     public List<Row> page(int offset, int limit) {
         Rows rows = original.get();
-        return rows != null ? rows.page(offset, limit) : requireNonNull(shelved).page(offset, limit);
+        return rows != null ? rows.page(offset, limit) : requireNonNull(files).page(offset, limit);
     }
 
     /** Empty once they have moved and nobody else keeps them. */
@@ -47,15 +47,15 @@ final class PinnedRows implements Rows {
     }
 
     /** Once at most, and only if the original has a listing. */
-    void moveTo(Shelf shelf) throws IOException {
-        shelved = new ShelvedRows(shelf, requireNonNull(kept).listing().orElseThrow());
+    void moveTo(CursorFolder folder) throws IOException {
+        files = new RowFiles(folder, requireNonNull(kept).listing().orElseThrow());
         kept = null;
     }
 
     /** Once, when nobody reads or moves them any more. */
     void discard() {
-        if (shelved instanceof ShelvedRows files) {
-            files.delete();
+        if (files instanceof RowFiles written) {
+            written.delete();
         }
     }
 }

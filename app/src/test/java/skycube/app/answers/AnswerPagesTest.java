@@ -35,7 +35,7 @@ class AnswerPagesTest {
 
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
-        pages = new AnswerPages(BUDGET_BYTES, new Shelf(folder, BUDGET_BYTES), elapsed::get);
+        pages = new AnswerPages(BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
     }
 
     @Test

@@ -154,9 +154,9 @@ class MoverTest {
     @Test
     void revisionsShareTheirKeysOnDiskAndTheLastToExpireLeavesNothing() throws IOException {
         Files.writeString(folder.resolve("1.keys"), "from before a restart");
-        var shelf = new Shelf(folder, AMPLE_BYTES);
+        var cursorFolder = new CursorFolder(folder, AMPLE_BYTES);
         assertThat(folder).isEmptyDirectory();
-        var pages = new AnswerPages(MEMORY_BYTES, shelf, elapsed::get);
+        var pages = new AnswerPages(MEMORY_BYTES, cursorFolder, elapsed::get);
         for (int round = 0; round < 9; round++) {
             pin(pages, grown(LISTING, 1_000));
         }
@@ -178,11 +178,11 @@ class MoverTest {
         elapsed.addAndGet(Pins.HOLD_MILLIS + 1);
         pages.tidy();
         assertThat(folder).isEmptyDirectory();
-        assertThat(shelf.heldBytes()).isZero();
+        assertThat(cursorFolder.heldBytes()).isZero();
     }
 
     @Test
-    void aFullShelfRefusesFirstPagesButBreaksNoCursor() throws IOException {
+    void aFullFolderRefusesFirstPagesButBreaksNoCursor() throws IOException {
         long diskBytes = 500_000;
         AnswerPages pages = pages(diskBytes);
         Revision revision = grown(LISTING, 5_000);
@@ -254,7 +254,7 @@ class MoverTest {
     }
 
     private AnswerPages pages(long diskBytes) throws IOException {
-        return new AnswerPages(MEMORY_BYTES, new Shelf(folder, diskBytes), elapsed::get);
+        return new AnswerPages(MEMORY_BYTES, new CursorFolder(folder, diskBytes), elapsed::get);
     }
 
     private Revision grown(String sql, int moreKeys) {
@@ -281,7 +281,7 @@ class MoverTest {
     }
 
     private List<String> expected(Revision revision, int limit) throws IOException {
-        var pages = new AnswerPages(AMPLE_BYTES, new Shelf(unused, 0), () -> 0);
+        var pages = new AnswerPages(AMPLE_BYTES, new CursorFolder(unused, 0), () -> 0);
         return read(pages, cursorOf(pages.first("q", revision.answer(), 0).orElseThrow()), limit);
     }
 

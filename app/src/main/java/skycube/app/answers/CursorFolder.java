@@ -13,22 +13,22 @@ import skycube.cube.Keys;
  * The folder for the revisions that cursors hold and memory does not. A node cannot do without room on its disk, so they
  * take no more than a quarter of what is free. Safe for any thread.
  */
-final class Shelf {
+final class CursorFolder {
     private static final int FREE_SHARES = 4;
 
     /** Sorting takes a whole revision into memory, so whoever does it holds this. */
     final Object sorting = new Object();
 
-    private final Path folder;
+    private final Path path;
     private final long maxBytes;
     private final AtomicLong files = new AtomicLong();
     private final AtomicLong heldBytes = new AtomicLong();
     private final Map<Object, KeyFile> byLineage = new HashMap<>();
 
-    Shelf(Path folder, long maxBytes) throws IOException {
-        this.folder = Files.createDirectories(folder);
+    CursorFolder(Path path, long maxBytes) throws IOException {
+        this.path = Files.createDirectories(path);
         this.maxBytes = maxBytes;
-        try (Stream<Path> left = Files.list(folder)) {
+        try (Stream<Path> left = Files.list(path)) {
             for (Path file : left.toList()) {
                 Files.delete(file);
             }
@@ -40,7 +40,7 @@ final class Shelf {
     }
 
     BlockFile newFile(String kind) {
-        return new BlockFile(this, folder.resolve(files.incrementAndGet() + "." + kind));
+        return new BlockFile(this, path.resolve(files.incrementAndGet() + "." + kind));
     }
 
     /** The one file for all snapshots of those keys, until each who took it has given it back. */
@@ -58,10 +58,10 @@ final class Shelf {
     }
 
     void reserve(long bytes) throws IOException {
-        long allowed = Math.min(maxBytes, (folder.toFile().getUsableSpace() + heldBytes()) / FREE_SHARES);
+        long allowed = Math.min(maxBytes, (path.toFile().getUsableSpace() + heldBytes()) / FREE_SHARES);
         if (heldBytes.addAndGet(bytes) > allowed) {
             release(bytes);
-            throw new IOException(folder + " may hold no more than " + allowed + " bytes");
+            throw new IOException(path + " may hold no more than " + allowed + " bytes");
         }
     }
 

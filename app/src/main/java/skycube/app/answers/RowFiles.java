@@ -15,10 +15,10 @@ import skycube.sql.Row;
  * the keys that no earlier revision had. The first reader sorts them into a further file, where each block of keys is
  * followed by its totals, and from then on a page costs only its own blocks. Safe for any thread.
  */
-final class ShelvedRows {
+final class RowFiles {
     static final int ROWS_IN_BLOCK = 2_048;
 
-    private final Shelf shelf;
+    private final CursorFolder folder;
     private final ListingCodec codec;
     private final int count;
     private final int keyCount;
@@ -28,14 +28,14 @@ final class ShelvedRows {
     private volatile @Nullable BlockFile sorted;
 
     /** One thread at a time may make these. */
-    ShelvedRows(Shelf shelf, Listing listing) throws IOException {
-        this.shelf = shelf;
+    RowFiles(CursorFolder folder, Listing listing) throws IOException {
+        this.folder = folder;
         codec = new ListingCodec(listing);
         count = listing.count();
         keyCount = listing.keys().size();
         keyBytes = listing.keys().keyBytes();
-        keys = shelf.take(listing.keys());
-        totals = shelf.newFile("totals");
+        keys = folder.take(listing.keys());
+        totals = folder.newFile("totals");
         try {
             keys.extendTo(listing.keys());
             for (int from = 0; from < count; from += ROWS_IN_BLOCK) {
@@ -54,7 +54,7 @@ final class ShelvedRows {
 
     /** Once, when nobody reads any more. */
     void delete() {
-        shelf.giveBack(keys);
+        folder.giveBack(keys);
         totals.delete();
         if (sorted instanceof BlockFile file) {
             file.delete();
@@ -62,7 +62,7 @@ final class ShelvedRows {
     }
 
     private List<Row> sortAndPage(int offset, int limit) {
-        synchronized (shelf.sorting) {
+        synchronized (folder.sorting) {
             if (sorted instanceof BlockFile file) {
                 return read(file, offset, limit);
             }
@@ -74,7 +74,7 @@ final class ShelvedRows {
     }
 
     private void keep(Listing inOrder) {
-        BlockFile file = shelf.newFile("sorted");
+        BlockFile file = folder.newFile("sorted");
         try {
             for (int from = 0; from < count; from += ROWS_IN_BLOCK) {
                 Listing part = inOrder.part(from, from + sizeOfBlockAt(from));
