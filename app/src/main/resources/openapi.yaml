@@ -242,7 +242,7 @@ components:
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 100000, default: 1000}}
-    cursor: {name: cursor, in: query, description: From the page before and for the same node., schema: {type: string}}
+    cursor: {name: cursor, in: query, description: From the page before. It is for the same node or for either hub if the answer is a hub's final one., schema: {type: string}}
     after: {name: after, in: query, description: A revision that the answer must not regress from., schema: {type: string}}
 
   requestBodies:

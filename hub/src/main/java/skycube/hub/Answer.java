@@ -29,22 +29,6 @@ public record Answer(
         List<String> rollupColumns,
         List<Row> rollups) {
 
-    public Answer withRows(Rows same) {
-        return new Answer(
-                window,
-                revision,
-                isFinal,
-                exact,
-                sites,
-                missing,
-                writtenOff,
-                columns,
-                same,
-                unlisted,
-                rollupColumns,
-                rollups);
-    }
-
     public enum Degradation {
         TIME,
         DIMENSIONS,

@@ -12,8 +12,12 @@ import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.View;
 
-/** @param where with the tests of site and region that the view leaves out */
+/**
+ * @param sql what it was compiled from, or the plan that it rolls up
+ * @param where with the tests of site and region that the view leaves out
+ */
 record CompiledPlan(
+        String sql,
         View view,
         Filter where,
         List<Column> groupBy,
@@ -25,6 +29,7 @@ record CompiledPlan(
         long fingerprint)
         implements Plan {
     CompiledPlan(
+            String sql,
             View view,
             Filter where,
             List<Column> groupBy,
@@ -34,6 +39,7 @@ record CompiledPlan(
             List<Ordering.Sort> orderBy,
             OptionalInt limit) {
         this(
+                sql,
                 view,
                 where,
                 groupBy,
@@ -105,6 +111,7 @@ record CompiledPlan(
         var coarse = new View(view.filter(), viewKeys(keys), view.measures(), view.distributions());
         var mostRecords = new Ordering.Sort(Quantity.integer(new Total.Count(0)), true);
         return new CompiledPlan(
+                sql,
                 coarse,
                 where,
                 keys,

@@ -30,7 +30,8 @@ final class Compiler {
         this.names = new QueryNames(schema, select.items());
     }
 
-    static Plan compile(Schema schema, Syntax.Select select) {
+    static CompiledPlan compile(Schema schema, String sql) {
+        Syntax.Select select = Parser.parse(sql);
         if (!select.table().is(schema.table())) {
             throw select.table()
                     .at()
@@ -38,12 +39,12 @@ final class Compiler {
         }
         var compiler = new Compiler(schema, select);
         // The first pass only learns which totals are needed; the second finds them in their final order.
-        compiler.plan();
+        compiler.plan(sql);
         compiler.slots.sort();
-        return compiler.plan();
+        return compiler.plan(sql);
     }
 
-    private Plan plan() {
+    private CompiledPlan plan(String sql) {
         Filter written = new FilterBinder(names::requireColumn).bind(select.where());
         Filter where = NormalForm.of(written);
         List<Column> groupBy = groupBy();
@@ -60,7 +61,7 @@ final class Compiler {
         View view = slots.view(withoutPlaces(where), CompiledPlan.viewKeys(groupBy));
         // A WHERE that no record can pass rules out no site by its name, so answers still say how far each has come.
         Filter coverage = where.equals(Filter.NONE) ? written : where;
-        return new CompiledPlan(view, coverage, groupBy, slots.percentiles(), outputs, having, orderBy, limit());
+        return new CompiledPlan(sql, view, coverage, groupBy, slots.percentiles(), outputs, having, orderBy, limit());
     }
 
     /** Leaves out each term that is decided by where a record was saved. */

@@ -8,7 +8,11 @@ public final class ListedRows implements Rows {
     private final Listing sorted;
 
     public ListedRows(Result source) {
-        sorted = source.listing().orElseThrow().part(0, source.count()).sorted();
+        this(source.listing().orElseThrow().part(0, source.count()));
+    }
+
+    public ListedRows(Listing listing) {
+        sorted = listing.sorted();
     }
 
     @Override

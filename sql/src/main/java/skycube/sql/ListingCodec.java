@@ -5,13 +5,16 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Keys;
+import skycube.cube.Schema;
 
 /**
  * The totals of a listing and of its parts as blocks of bytes, without their keys. It keeps no row alive. The bytes mean
- * something only to the codec that wrote them, so they have no version.
+ * something only to the codec that wrote them, and whoever stores that gives them a version.
  *
  * <pre>
+ * codec  the plan's text and fingerprint; the number of slots; which of them are exact, as bits
  * block  the number of places; for each, twice the step from the row before, plus one if it is in doubt;
  *        then slot after slot: for each place its low end, and unless the slot is exact, how far above that the high one is
  * </pre>
@@ -19,12 +22,30 @@ import skycube.cube.Keys;
 public final class ListingCodec {
     private final CompiledPlan plan;
     private final int slots;
-    private final BitSet oneEnded = new BitSet();
+    private final BitSet oneEnded;
 
     public ListingCodec(Listing listing) {
-        plan = listing.plan;
-        slots = listing.groups.low().length;
+        this(listing.plan, listing.groups.low().length, new BitSet());
         IntStream.range(0, slots).filter(listing::hasOneEnd).forEach(oneEnded::set);
+    }
+
+    private ListingCodec(CompiledPlan plan, int slots, BitSet oneEnded) {
+        this.plan = plan;
+        this.slots = slots;
+        this.oneEnded = oneEnded;
+    }
+
+    /** @throws SqlException if the text no longer fits the schema */
+    public static ListingCodec read(Schema schema, ByteReader in) {
+        CompiledPlan plan = Compiler.compile(schema, in.text());
+        if (plan.fingerprint() != in.fixed()) {
+            throw new CorruptException("the listing's query now compiles to another plan");
+        }
+        return new ListingCodec(plan, in.below(Integer.MAX_VALUE), BitSet.valueOf(in.bytes()));
+    }
+
+    public void write(ByteWriter out) {
+        out.text(plan.sql()).fixed(plan.fingerprint()).varint(slots).bytes(oneEnded.toByteArray());
     }
 
     public byte[] encode(Listing listing, int from, int to) {

@@ -40,7 +40,7 @@ public interface Plan {
 
     /** @throws SqlException for anything outside the dialect, with the place in the text */
     static Plan compile(Schema schema, String sql) {
-        return Compiler.compile(schema, Parser.parse(sql));
+        return Compiler.compile(schema, sql);
     }
 
     /** Equal for plans that give the same rows, however their text was spelled. Aliases count. */

@@ -2,6 +2,7 @@ package skycube.sql;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Rows in their order, a page at a time. Immutable, and safe for any thread. */
 public interface Rows {
@@ -16,5 +17,10 @@ public interface Rows {
     /** What the rows are made from, which costs nothing to hand out. Empty if they are not made from memory. */
     default Optional<Listing> listing() {
         return Optional.empty();
+    }
+
+    /** The {@link Plan#fingerprint} under which both hubs keep these rows. Empty unless they are a stored final answer's. */
+    default OptionalLong storedUnder() {
+        return OptionalLong.empty();
     }
 }

@@ -5,16 +5,17 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 
 /**
- * Blocks of bytes, one after another in a file that need not outlast the process: their places and checksums stay in
- * memory. It is neither mapped nor kept open, so it costs no resident memory and no descriptor. Safe for any thread.
+ * Blocks of bytes, one after another in a file that is never synced: their places and checksums stay in memory, and
+ * in each {@link Ticket} that needs them. It is neither mapped nor kept open, so it costs no resident memory and no descriptor. Safe for any thread.
  */
 final class BlockFile {
     private final CursorFolder folder;
@@ -25,6 +26,24 @@ final class BlockFile {
     BlockFile(CursorFolder folder, Path path) {
         this.folder = folder;
         this.path = path;
+    }
+
+    /** The blocks that an earlier process {@linkplain #describe described}. Its folder deletes them. */
+    static Supplier<byte[]> described(CursorFolder folder, ByteReader in) {
+        var file = new BlockFile(folder, folder.resolve(in.text()));
+        for (int left = in.count(); left > 0; left--) {
+            file.starts.add(file.starts.topLong() + in.varint());
+            file.checksums.add((int) in.signed());
+        }
+        return file.from(0);
+    }
+
+    /** The file's name; the number of blocks so far; the length and checksum of each. */
+    synchronized void describe(ByteWriter out) {
+        out.text(path.getFileName().toString()).varint(checksums.size());
+        for (int index = 0; index < checksums.size(); index++) {
+            out.varint(starts.getLong(index + 1) - starts.getLong(index)).signed(checksums.getInt(index));
+        }
     }
 
     /** If it fails, the blocks before it are still good. */
@@ -47,12 +66,7 @@ final class BlockFile {
     }
 
     synchronized void delete() {
-        folder.release(starts.topLong());
-        try {
-            Files.deleteIfExists(path);
-        } catch (IOException _) {
-            // The next start empties the folder.
-        }
+        folder.delete(path, starts.topLong());
     }
 
     private synchronized byte[] read(int index) {
@@ -69,7 +83,7 @@ final class BlockFile {
         return block;
     }
 
-    private static int checksum(byte[] block) {
+    static int checksum(byte[] block) {
         var crc = new CRC32C();
         crc.update(block);
         return (int) crc.getValue();

@@ -3,15 +3,18 @@ package skycube.app.answers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import skycube.cube.Keys;
 
 /**
- * The folder for the revisions that cursors hold and memory does not. A node cannot do without room on its disk, so they
- * take no more than a quarter of what is free. Safe for any thread.
+ * The folder for the revisions that cursors hold. A node cannot do without room on its disk, so they take no more than a
+ * quarter of what is free, together with those left over from earlier processes. Safe for any thread.
  */
 final class CursorFolder {
     private static final int FREE_SHARES = 4;
@@ -21,16 +24,22 @@ final class CursorFolder {
 
     private final Path path;
     private final long maxBytes;
-    private final AtomicLong files = new AtomicLong();
+    /** Random at first, so that no name is that of a leftover. */
+    private final AtomicLong files = new AtomicLong(new SecureRandom().nextLong(1L << 62));
+
     private final AtomicLong heldBytes = new AtomicLong();
     private final Map<Object, KeyFile> byLineage = new HashMap<>();
+    /** With their sizes. */
+    private final Map<Path, Long> leftovers = new ConcurrentHashMap<>();
 
     CursorFolder(Path path, long maxBytes) throws IOException {
         this.path = Files.createDirectories(path);
         this.maxBytes = maxBytes;
         try (Stream<Path> left = Files.list(path)) {
             for (Path file : left.toList()) {
-                Files.delete(file);
+                long bytes = Files.size(file);
+                leftovers.put(file, bytes);
+                heldBytes.addAndGet(bytes);
             }
         }
     }
@@ -39,8 +48,24 @@ final class CursorFolder {
         return heldBytes.get();
     }
 
+    List<Path> leftovers(String kind) {
+        return leftovers.keySet().stream()
+                .filter(file -> file.toString().endsWith("." + kind))
+                .toList();
+    }
+
+    /** One thread at a time. */
+    void deleteLeftovers() {
+        leftovers.forEach(this::delete);
+        leftovers.clear();
+    }
+
+    Path resolve(String name) {
+        return path.resolve(name);
+    }
+
     BlockFile newFile(String kind) {
-        return new BlockFile(this, path.resolve(files.incrementAndGet() + "." + kind));
+        return new BlockFile(this, resolve(files.incrementAndGet() + "." + kind));
     }
 
     /** The one file for all snapshots of those keys, until each who took it has given it back. */
@@ -62,6 +87,15 @@ final class CursorFolder {
         if (heldBytes.addAndGet(bytes) > allowed) {
             release(bytes);
             throw new IOException(path + " may hold no more than " + allowed + " bytes");
+        }
+    }
+
+    void delete(Path file, long bytes) {
+        release(bytes);
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException _) {
+            // The next process finds it left over.
         }
     }
 

@@ -9,7 +9,7 @@ import skycube.cube.Keys;
 
 /**
  * The keys of one {@link Keys#lineage}, each written once however many revisions have it. In a block, each key is its
- * length and its bytes. One thread at a time may extend it, while any read.
+ * length and its bytes. Safe for any thread.
  */
 final class KeyFile {
     final Object lineage;
@@ -25,7 +25,7 @@ final class KeyFile {
     }
 
     /** Writes those that it lacks. */
-    void extendTo(Keys keys) throws IOException {
+    synchronized void extendTo(Keys keys) throws IOException {
         while (size < keys.size()) {
             int end = Math.min(keys.size(), size + RowFiles.ROWS_IN_BLOCK);
             blocks.append(encode(keys, size, end));
@@ -36,6 +36,10 @@ final class KeyFile {
     /** The first so many. */
     Keys read(int count, long keyBytes) {
         return decode(count, keyBytes, blocks.from(0));
+    }
+
+    void describe(ByteWriter out) {
+        blocks.describe(out);
     }
 
     void delete() {

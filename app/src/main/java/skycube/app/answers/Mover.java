@@ -9,16 +9,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
-import skycube.hub.Answer;
+import skycube.sql.Rows;
 
 /**
- * Moves pinned rows from the heap to the folder, oldest first, and deletes those that have expired. It does so in the
- * background, and whoever outruns that does the work instead. Safe for any thread.
+ * Writes each pinned revision to the folder, and deletes those that have expired. When the heap fills it lets go of their
+ * rows, oldest first. It does so in the background, and whoever outruns that does the work instead. Safe for any thread.
  */
 final class Mover {
     static final long RETRY_MILLIS = 2_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+
+    private interface Writing {
+        void run() throws IOException;
+    }
 
     private final Pins pins;
     private final CursorFolder folder;
@@ -26,27 +30,47 @@ final class Mover {
     /** Rows are never deleted while they move. It is fair, so that a request waits for one revision and not for all. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
-    private long failedAt = Now.LONG_AGO;
+    private final long startedAt;
+    private volatile long failedAt = Now.LONG_AGO;
 
     Mover(Pins pins, CursorFolder folder, LongSupplier elapsed) {
         this.pins = pins;
         this.folder = folder;
         this.elapsed = elapsed;
+        this.startedAt = elapsed.getAsLong();
     }
 
     void tidy() {
+        if (elapsed.getAsLong() > startedAt + Pins.HOLD_MILLIS) {
+            folder.deleteLeftovers();
+        }
         boolean moved = true;
         while (moved) {
             moved = inTurn(() -> pins.isFilling() && moveOldest());
         }
     }
 
-    /** Empty if nothing more can be moved, or the disk does not take it. */
-    Optional<Pins.Pin> makeRoomAndPin(@Nullable String query, Answer answer) {
+    /**
+     * Returns once the revision would outlast the process, unless the disk fails: it is then held in memory only. Empty
+     * if there is no room there either.
+     *
+     * @param id null for any
+     */
+    Optional<Pins.Pin> pin(@Nullable String id, Heading heading, Rows rows) {
+        Optional<Pins.Pin> pin = pins.pin(id, heading, rows).or(() -> makeRoomAndPin(id, heading, rows));
+        if (pin.isPresent() && rows.listing().isPresent()) {
+            try (var _ = pins.hold(pin.get())) {
+                tryDisk(() -> pin.get().ticket.writeTo(folder));
+            }
+        }
+        return pin;
+    }
+
+    private Optional<Pins.Pin> makeRoomAndPin(@Nullable String id, Heading heading, Rows rows) {
         return inTurn(() -> {
-            Optional<Pins.Pin> pin = pins.pin(query, answer);
+            Optional<Pins.Pin> pin = pins.pin(id, heading, rows);
             while (pin.isEmpty() && moveOldest()) {
-                pin = pins.pin(query, answer);
+                pin = pins.pin(id, heading, rows);
             }
             return pin;
         });
@@ -55,7 +79,7 @@ final class Mover {
     private <T> T inTurn(Supplier<T> work) {
         lock.lock();
         try {
-            pins.takeExpired().forEach(PinnedRows::discard);
+            pins.takeDiscards().forEach(Runnable::run);
             return work.get();
         } finally {
             lock.unlock();
@@ -64,16 +88,27 @@ final class Mover {
 
     private boolean moveOldest() {
         Pins.Share oldest = pins.oldestMovable().orElse(null);
-        if (oldest == null || elapsed.getAsLong() < failedAt + RETRY_MILLIS) {
+        if (oldest == null || !(oldest.rows.isWritten() || tryDisk(() -> oldest.rows.writeTo(folder)))) {
+            return false;
+        }
+        oldest.rows.leaveMemory();
+        pins.discharge(oldest);
+        return true;
+    }
+
+    /** Whether it was done. After a failure the disk is left alone for a while. */
+    private boolean tryDisk(Writing writing) {
+        if (elapsed.getAsLong() < failedAt + RETRY_MILLIS) {
             return false;
         }
         try {
-            oldest.rows.moveTo(folder);
-            pins.discharge(oldest);
+            writing.run();
             return true;
         } catch (IOException e) {
             if (elapsed.getAsLong() > failedAt + Pins.HOLD_MILLIS) {
-                LOG.warn("Cursors stay in memory, so large answers may be refused: {}", e.toString());
+                LOG.warn(
+                        "Cursors stay in memory, so a restart ends them and large answers may be refused: {}",
+                        e.toString());
             }
             failedAt = elapsed.getAsLong();
             return false;

@@ -46,9 +46,20 @@ final class PinnedRows implements Rows {
         return Optional.ofNullable(original.get());
     }
 
-    /** Once at most, and only if the original has a listing. */
-    void moveTo(CursorFolder folder) throws IOException {
-        files = new RowFiles(folder, requireNonNull(kept).listing().orElseThrow());
+    /** Writes them unless that has been done. Only if the original has a listing. */
+    synchronized RowFiles writeTo(CursorFolder folder) throws IOException {
+        if (files == null) {
+            files = new RowFiles(folder, requireNonNull(kept).listing().orElseThrow());
+        }
+        return files;
+    }
+
+    boolean isWritten() {
+        return files != null;
+    }
+
+    /** Only once they are written. */
+    void leaveMemory() {
         kept = null;
     }
 

@@ -2,6 +2,7 @@ package skycube.app.answers;
 
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,7 +13,6 @@ import java.util.WeakHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Problem;
-import skycube.hub.Answer;
 import skycube.sql.Rows;
 
 /**
@@ -24,10 +24,8 @@ final class Pins {
     /** The promised 30 s, and time for the page that carries the cursor to reach its reader. */
     static final long HOLD_MILLIS = 35_000;
 
-    private static final long BYTES_PER_SITE = 64;
-    private static final long BYTES_PER_ROLLUP_VALUE = 64;
     private static final long BYTES_PER_PIN = 512;
-    /** Less is not worth two files. */
+    /** Less is not worth reading back. */
     private static final long LEAST_MOVED_BYTES = 16 << 10;
 
     /** Keeps a pin from expiring while a page of it is written, however slow the reader, and then renews it. */
@@ -37,18 +35,20 @@ final class Pins {
     }
 
     static final class Pin {
-        final long id;
-        final @Nullable String query;
-        final Answer answer;
+        final String id;
+        final Heading heading;
+        final PinnedRows rows;
+        final Ticket ticket;
 
         private final Share share;
         private long expiresAt;
         private int holds;
 
-        private Pin(long id, @Nullable String query, Answer answer, Share share) {
+        private Pin(String id, Heading heading, Share share) {
             this.id = id;
-            this.query = query;
-            this.answer = answer;
+            this.heading = heading;
+            this.rows = share.rows;
+            this.ticket = new Ticket(id, heading, rows);
             this.share = share;
         }
     }
@@ -68,14 +68,14 @@ final class Pins {
     private final long budgetBytes;
     private final LongSupplier elapsed;
     /** Earliest expiry first. */
-    private final LinkedHashMap<Long, Pin> byId = new LinkedHashMap<>();
+    private final LinkedHashMap<String, Pin> byId = new LinkedHashMap<>();
     /** By the identity of the rows as they came, which it does not keep alive. */
     private final Map<Rows, Share> shares = new WeakHashMap<>();
     /** Oldest first. */
     private final LinkedHashSet<Share> movable = new LinkedHashSet<>();
 
-    private final List<PinnedRows> expired = new ArrayList<>();
-    /** Random at first, so that a cursor from before a restart finds nothing. */
+    private final List<Runnable> discards = new ArrayList<>();
+    /** Random at first, so that no two processes give the same. */
     private long nextId = new SecureRandom().nextLong();
 
     private long heldBytes;
@@ -85,32 +85,35 @@ final class Pins {
         this.elapsed = elapsed;
     }
 
-    /** Holds the answer from now on, or for longer. Empty if there is no room. */
-    synchronized Optional<Pin> pin(@Nullable String query, Answer answer) {
+    /**
+     * Holds the revision from now on, or for longer. Empty if there is no room.
+     *
+     * @param id null for any
+     */
+    synchronized Optional<Pin> pin(@Nullable String id, Heading heading, Rows rows) {
         dropExpired();
-        Share share = Objects.requireNonNullElseGet(
-                shares.get(answer.rows()), () -> new Share(new PinnedRows(answer.rows())));
-        Answer pinned = answer.withRows(share.rows);
-        return share.pins.stream()
-                .filter(known -> Objects.equals(known.query, query) && known.answer.equals(pinned))
-                .findFirst()
-                .or(() -> admit(new Pin(nextId++, query, pinned, share), answer.rows()))
+        Share share = Objects.requireNonNullElseGet(shares.get(rows), () -> new Share(new PinnedRows(rows)));
+        Optional<Pin> known = id != null
+                ? Optional.ofNullable(byId.get(id))
+                : share.pins.stream().filter(pin -> pin.heading.equals(heading)).findFirst();
+        return known.or(() ->
+                        admit(new Pin(id != null ? id : HexFormat.of().toHexDigits(nextId++), heading, share), rows))
                 .map(this::renew);
     }
 
     /** Finding a pin renews it, so that paging on is never refused. */
-    synchronized Pin find(long id) {
+    synchronized Optional<Pin> find(String id) {
         dropExpired();
-        Pin pin = byId.get(id);
-        if (pin == null) {
-            throw new Problem(410, "that cursor's revision is gone; begin again without a cursor");
-        }
-        return renew(pin);
+        return Optional.ofNullable(byId.get(id)).map(this::renew);
     }
 
     synchronized Hold hold(Pin pin) {
-        find(pin.id).holds++;
+        find(pin.id).filter(pin::equals).orElseThrow(Pins::gone).holds++;
         return () -> release(pin);
+    }
+
+    static Problem gone() {
+        return new Problem(410, "that cursor's revision is gone; begin again without a cursor");
     }
 
     synchronized long heldBytes() {
@@ -134,11 +137,11 @@ final class Pins {
         share.chargedBytes = 0;
     }
 
-    /** The rows that have lost their last pin since this was last asked. */
-    synchronized List<PinnedRows> takeExpired() {
+    /** What deletes the files of all that has expired since this was last asked. */
+    synchronized List<Runnable> takeDiscards() {
         dropExpired();
-        List<PinnedRows> taken = List.copyOf(expired);
-        expired.clear();
+        List<Runnable> taken = List.copyOf(discards);
+        discards.clear();
         return taken;
     }
 
@@ -146,7 +149,7 @@ final class Pins {
         Share share = pin.share;
         // An answer beyond any share must still be readable. At half the budget, only one such is held at a time.
         long rowBytes = share.pins.isEmpty() ? Math.min(rows.memoryBytes(), budgetBytes / 2) : 0;
-        long bytes = ownBytes(pin.answer) + rowBytes;
+        long bytes = ownBytes(pin.heading) + rowBytes;
         if (heldBytes + bytes > (bytes > budgetBytes / 1_000 ? budgetBytes / 4 * 3 : budgetBytes)) {
             return Optional.empty();
         }
@@ -184,19 +187,16 @@ final class Pins {
     private void drop(Pin pin) {
         Share share = pin.share;
         share.pins.remove(pin);
-        heldBytes -= ownBytes(pin.answer);
+        heldBytes -= ownBytes(pin.heading);
+        discards.add(pin.ticket::discard);
         if (share.pins.isEmpty()) {
             share.rows.original().ifPresent(shares::remove);
             discharge(share);
-            expired.add(share.rows);
+            discards.add(share.rows::discard);
         }
     }
 
-    private static long ownBytes(Answer answer) {
-        return BYTES_PER_PIN
-                + BYTES_PER_SITE * answer.sites().size()
-                + BYTES_PER_ROLLUP_VALUE
-                        * answer.rollups().size()
-                        * answer.rollupColumns().size();
+    private static long ownBytes(Heading heading) {
+        return BYTES_PER_PIN + heading.before().length() + heading.after().length();
     }
 }

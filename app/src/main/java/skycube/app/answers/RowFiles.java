@@ -5,10 +5,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 import skycube.cube.Keys;
+import skycube.cube.Schema;
+import skycube.sql.ListedRows;
 import skycube.sql.Listing;
 import skycube.sql.ListingCodec;
 import skycube.sql.Row;
+import skycube.sql.Rows;
 
 /**
  * One revision's rows on disk. Hardly any is read again, so they are written as they lie: the totals unsorted, and only
@@ -27,7 +32,6 @@ final class RowFiles {
     private final BlockFile totals;
     private volatile @Nullable BlockFile sorted;
 
-    /** One thread at a time may make these. */
     RowFiles(CursorFolder folder, Listing listing) throws IOException {
         this.folder = folder;
         codec = new ListingCodec(listing);
@@ -45,6 +49,20 @@ final class RowFiles {
             delete();
             throw e;
         }
+    }
+
+    /** Loads and sorts the rows that an earlier process {@linkplain #describe described}, checking every block. */
+    static Rows described(CursorFolder folder, Schema schema, ByteReader in) {
+        var codec = ListingCodec.read(schema, in);
+        Keys keys = KeyFile.decode(in.below(Integer.MAX_VALUE), in.varint(), BlockFile.described(folder, in));
+        return new ListedRows(codec.decode(keys, in.below(Integer.MAX_VALUE), BlockFile.described(folder, in)));
+    }
+
+    /** The codec; the number of keys, their bytes and their file; the number of rows and their totals' file. */
+    void describe(ByteWriter out) {
+        codec.write(out);
+        keys.describe(out.varint(keyCount).varint(keyBytes));
+        totals.describe(out.varint(count));
     }
 
     List<Row> page(int offset, int limit) {

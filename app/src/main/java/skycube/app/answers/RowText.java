@@ -10,8 +10,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import skycube.app.http.Json;
-import skycube.hub.Answer;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 
@@ -33,13 +33,14 @@ final class RowText {
             .build();
 
     /** Writes rows {@code from} up to {@code to}, which must exist, without brackets around them. */
-    void write(Answer answer, int from, int to, OutputStream out) throws IOException {
+    void write(List<String> columns, Rows rows, int from, int to, OutputStream out) throws IOException {
         if (from == 0 && to > 0 && to <= MAX_CACHED_ROWS) {
             Rendered rendered = firstRows
                     .asMap()
                     .compute(
-                            answer.rows(),
-                            (_, known) -> known != null && known.ends().length >= to ? known : render(answer, 0, to));
+                            rows,
+                            (_, known) ->
+                                    known != null && known.ends().length >= to ? known : render(columns, rows, 0, to));
             out.write(requireNonNull(rendered).text(), 0, rendered.ends()[to - 1]);
             return;
         }
@@ -47,18 +48,19 @@ final class RowText {
             if (part > from) {
                 out.write(',');
             }
-            out.write(render(answer, part, Math.min(ROWS_PER_PART, to - part)).text());
+            out.write(render(columns, rows, part, Math.min(ROWS_PER_PART, to - part))
+                    .text());
         }
     }
 
-    private static Rendered render(Answer answer, int offset, int count) {
+    private static Rendered render(List<String> columns, Rows rows, int offset, int count) {
         var text = new ByteArrayOutputStream(64 * count);
         var ends = new int[count];
-        var writer = new RowJson(answer.columns());
+        var writer = new RowJson(columns);
         try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
             json.setRootValueSeparator(new SerializedString(","));
             int row = 0;
-            for (Row each : answer.rows().page(offset, count)) {
+            for (Row each : rows.page(offset, count)) {
                 writer.write(each, json);
                 ends[row++] = text.size() + json.getOutputBuffered();
             }

@@ -31,7 +31,9 @@ record HubProcess(HttpServer http) {
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls());
         loop.start(hub);
         var pages = AnswerPages.start(
-                Runtime.getRuntime().maxMemory() / 4, node.data().path().resolve("cursors"));
+                node.topology().schema(),
+                Runtime.getRuntime().maxMemory() / 4,
+                node.data().path().resolve("cursors"));
         var http = node.serve(HubRoutes.of(node, new Desk(loop, hub), pages));
         LOG.info(
                 "Hub {} takes links on {} and serves {}",

@@ -72,7 +72,7 @@ final class SiteNode {
         uplink = new Uplink(uplinkParts());
         hubsNeedFrom = () -> Math.max(0, uplink.neededFrom());
         intake = new Intake(schema, log::clockMillis, log::append, HEAP_BYTES / 4);
-        pages = AnswerPages.start(HEAP_BYTES / 8, folder("cursors"));
+        pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
         repeat("catalog", () -> {
             catalog.refresh();

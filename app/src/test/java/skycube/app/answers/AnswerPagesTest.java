@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.app.Web;
 import skycube.app.http.Problem;
+import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.sql.Row;
@@ -35,7 +37,7 @@ class AnswerPagesTest {
 
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
-        pages = new AnswerPages(BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+        pages = new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
     }
 
     @Test
@@ -80,13 +82,13 @@ class AnswerPagesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {999, 1_000, 1_001, 10_000, 10_001, 25_000, 100_000})
-    void thePagesHoldEveryRowOnceAndInOrder(int limit) throws IOException {
+    void thePagesHoldEveryRowOnceAndInOrder(int limit) throws Exception {
         var seen = new ArrayList<Integer>();
         JsonNode page = json(pages.first("q", Answers.of(25_000), 0).orElseThrow());
         assertThat(page.get("rows")).isEmpty();
 
         while (page.hasNonNull("cursor")) {
-            page = json(pages.next("q", page.get("cursor").asText(), limit));
+            page = json(pages.next("q", page.get("cursor").asText(), limit, Answers::unasked));
             assertThat(page.get("rows").size()).isEqualTo(Math.min(limit, 25_000 - seen.size()));
             page.get("rows").forEach(row -> seen.add(row.get("n").asInt()));
         }
@@ -108,20 +110,22 @@ class AnswerPagesTest {
     }
 
     @Test
-    void aCursorLastsThirtySecondsFromEachPageAndIsThenGone() throws IOException {
+    void aCursorLastsThirtySecondsFromEachPageAndIsThenGone() throws Exception {
         String cursor = json(pages.first("q", Answers.of(10), 1).orElseThrow())
                 .get("cursor")
                 .asText();
         for (int page = 0; page < 3; page++) {
             elapsed.addAndGet(30_000);
-            cursor = json(pages.next("q", cursor, 1)).get("cursor").asText();
+            cursor = json(pages.next("q", cursor, 1, Answers::unasked))
+                    .get("cursor")
+                    .asText();
         }
         String last = cursor;
-        assertThatThrownBy(() -> pages.next("other", last, 1)).hasMessageContaining("another answer");
+        assertThatThrownBy(() -> pages.next("other", last, 1, Answers::unasked)).hasMessageContaining("another answer");
 
         elapsed.addAndGet(Pins.HOLD_MILLIS + 1);
 
-        assertThatThrownBy(() -> pages.next("q", last, 1))
+        assertThatThrownBy(() -> pages.next("q", last, 1, Answers::unasked))
                 .isInstanceOfSatisfying(
                         Problem.class, gone -> assertThat(gone.status()).isEqualTo(410));
     }
@@ -137,12 +141,64 @@ class AnswerPagesTest {
         assertThat(cursors.size() * Answers.of(50_000).rows().memoryBytes()).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES);
         assertThat(pages.first("small", Answers.of(100), 1)).isPresent();
         assertThat(cursors)
-                .allSatisfy(
-                        cursor -> assertThat(json(pages.next("big", cursor, 1)).hasNonNull("cursor"))
-                                .isTrue());
+                .allSatisfy(cursor -> assertThat(json(pages.next("big", cursor, 1, Answers::unasked))
+                                .hasNonNull("cursor"))
+                        .isTrue());
         elapsed.addAndGet(Pins.HOLD_MILLIS + 1);
         assertThat(pages.first("giant", Answers.of(100_000_000), 1)).isPresent();
         assertThat(pages.first("giant", Answers.of(100_000_000), 1)).isEmpty();
+    }
+
+    @Test
+    void anotherNodeContinuesAStoredFinalAnswerAndNoOther(@TempDir Path elsewhere) throws Exception {
+        var other = new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(elsewhere, 0), elapsed::get);
+        String cursor = json(pages.first("q", stored(7, 0, 42, List.of()), 4).orElseThrow())
+                .get("cursor")
+                .asText();
+        Map<AnswerPages.Source, Integer> statuses = Map.of(
+                () -> stored(8, 0, 42, List.of()), 410,
+                () -> stored(7, 5_000, 42, List.of()), 410,
+                () -> stored(7, 0, 43, List.of()), 410,
+                () -> stored(7, 0, 42, List.of("lax")), 410,
+                () -> {
+                            throw new Problem(404, "deleted");
+                        },
+                        410,
+                () -> {
+                            throw new Problem(503, "catching up");
+                        },
+                        503,
+                () -> Answers.of(10), 503);
+
+        statuses.forEach((source, status) -> assertThatThrownBy(() -> other.next("q", cursor, 4, source))
+                .isInstanceOfSatisfying(
+                        Problem.class, refusal -> assertThat(refusal.status()).isEqualTo(status)));
+
+        assertThat(text(other.next("q", cursor, 4, () -> stored(7, 0, 42, List.of()))))
+                .contains("[{\"n\":4},")
+                .isEqualTo(text(pages.next("q", cursor, 4, Answers::unasked)));
+    }
+
+    private static Answer stored(long plan, long start, long through, List<String> writtenOff) {
+        var rows = new Answers.Counting(10) {
+            @Override
+            public OptionalLong storedUnder() {
+                return OptionalLong.of(plan);
+            }
+        };
+        return new Answer(
+                new Span(start, start + 5_000),
+                "r",
+                true,
+                true,
+                List.of(new Answer.Coverage("fra", through, true, 0, Set.of())),
+                List.of(),
+                writtenOff,
+                List.of("n"),
+                rows,
+                null,
+                List.of(),
+                List.of());
     }
 
     private static JsonNode json(Page page) throws IOException {

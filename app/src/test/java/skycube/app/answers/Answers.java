@@ -13,7 +13,7 @@ import skycube.sql.Rows;
 public final class Answers {
     private Answers() {}
 
-    public static final class Counting implements Rows {
+    public static class Counting implements Rows {
         public final AtomicInteger pagesTaken = new AtomicInteger();
         private final int count;
 
@@ -38,6 +38,11 @@ public final class Answers {
                     .mapToObj(n -> new Row(List.of(new Row.Exact(n)), false))
                     .toList();
         }
+    }
+
+    /** The source for a cursor that must not need one. */
+    static Answer unasked() {
+        throw new AssertionError("the answer was looked up again");
     }
 
     public static Answer of(int rows) {

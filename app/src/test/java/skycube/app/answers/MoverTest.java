@@ -11,6 +11,7 @@ import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.app.Web;
+import skycube.app.http.Problem;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Key;
@@ -119,6 +121,9 @@ class MoverTest {
             assertThat(read(pages, alone, limit)).isEqualTo(expected);
         }
         assertThat(files(".sorted")).hasSize(2);
+        AnswerPages restarted = pages(AMPLE_BYTES);
+        assertThat(read(restarted, whole, 700)).isEqualTo(expected(revision, 700));
+        assertThat(read(restarted, alone, 700)).isEqualTo(expected(revision, 700));
         assertThat(String.join("", expected(revision, 100_000)))
                 .contains("_bounds", sql.contains("HAVING") || sql.contains("LIMIT") ? "\"_maybe\":true" : "path");
     }
@@ -153,10 +158,9 @@ class MoverTest {
 
     @Test
     void revisionsShareTheirKeysOnDiskAndTheLastToExpireLeavesNothing() throws IOException {
-        Files.writeString(folder.resolve("1.keys"), "from before a restart");
+        Files.writeString(folder.resolve("1.sorted"), "from before a restart");
         var cursorFolder = new CursorFolder(folder, AMPLE_BYTES);
-        assertThat(folder).isEmptyDirectory();
-        var pages = new AnswerPages(MEMORY_BYTES, cursorFolder, elapsed::get);
+        var pages = new AnswerPages(Schema.CDN, MEMORY_BYTES, cursorFolder, elapsed::get);
         for (int round = 0; round < 9; round++) {
             pin(pages, grown(LISTING, 1_000));
         }
@@ -203,9 +207,9 @@ class MoverTest {
     void aFailingDiskRefusesFirstPagesUntilItIsBack() throws IOException {
         AnswerPages pages = pages(AMPLE_BYTES);
         Revision revision = grown(LISTING, 5_000);
+        Files.delete(folder);
         String cursor = pin(pages, revision);
 
-        Files.delete(folder);
         assertThat(pages.first("q", revision.answer(), 0)).isEmpty();
         Files.createDirectory(folder);
         elapsed.addAndGet(Mover.RETRY_MILLIS);
@@ -231,10 +235,62 @@ class MoverTest {
     }
 
     @Test
+    void aCursorOutlastsRestartsFromTheMomentOfItsPageAndItsFilesGoInTheEnd() throws IOException {
+        AnswerPages first =
+                new AnswerPages(Schema.CDN, AMPLE_BYTES, new CursorFolder(folder, AMPLE_BYTES), elapsed::get);
+        Revision early = grown(LISTING, 20);
+        String cursor = pin(first, early);
+        String unread = pin(first, grown(LISTING, 3_000));
+
+        pages(AMPLE_BYTES).tidy();
+        AnswerPages third = pages(AMPLE_BYTES);
+        elapsed.addAndGet(30_000);
+        third.tidy();
+        assertThat(read(third, cursor, 7)).isEqualTo(expected(early, 7));
+
+        elapsed.addAndGet(30_000);
+        third.tidy();
+        AnswerPages fourth = pages(AMPLE_BYTES);
+        assertThat(read(fourth, cursor, 7)).isEqualTo(expected(early, 7));
+        assertGone(fourth, unread);
+
+        elapsed.addAndGet(Pins.HOLD_MILLIS + 1);
+        fourth.tidy();
+        assertThat(folder).isEmptyDirectory();
+        assertGone(fourth, cursor);
+    }
+
+    @Test
+    void afterARestartAnyDamagedTornOrMissingFileMeansThatTheRevisionIsGone() throws IOException {
+        Revision revision = grown(LISTING, 5_000);
+        String cursor = pin(pages(AMPLE_BYTES), revision);
+        var random = new SplittableRandom(1);
+        assertThat(files("")).hasSize(3);
+
+        for (Path file : files("")) {
+            byte[] whole = Files.readAllBytes(file);
+            for (int round = 0; round < 20; round++) {
+                byte[] flipped = whole.clone();
+                flipped[random.nextInt(whole.length)] ^= (byte) (1 << random.nextInt(8));
+                for (byte[] bytes :
+                        List.of(flipped, Arrays.copyOf(whole, random.nextInt(whole.length)), new byte[whole.length])) {
+                    Files.write(file, bytes);
+                    assertGone(pages(AMPLE_BYTES), cursor);
+                }
+            }
+            Files.delete(file);
+            assertGone(pages(AMPLE_BYTES), cursor);
+            Files.write(file, whole);
+        }
+
+        assertThat(read(pages(AMPLE_BYTES), cursor, 2_000)).isEqualTo(expected(revision, 2_000));
+    }
+
+    @Test
     void aPageThatIsReadSlowlyKeepsItsFilesAndItsCursorButNoMemory() throws IOException {
         AnswerPages pages = pages(AMPLE_BYTES);
         Revision revision = grown(LISTING, 30_000);
-        Page page = pages.next("q", pin(pages, revision), 25_000);
+        Page page = next(pages, pin(pages, revision), 25_000);
         var slow = new ByteArrayOutputStream() {
             @Override
             public synchronized void write(byte[] bytes, int from, int length) {
@@ -248,13 +304,13 @@ class MoverTest {
         page.writeTo(slow);
 
         elapsed.addAndGet(30_000);
-        String rest = text(
-                pages.next("q", Web.json(slow.toString(UTF_8)).get("cursor").asText(), 25_000));
+        String rest =
+                text(next(pages, Web.json(slow.toString(UTF_8)).get("cursor").asText(), 25_000));
         assertThat(List.of(withoutPin(slow.toString(UTF_8)), withoutPin(rest))).isEqualTo(expected(revision, 25_000));
     }
 
     private AnswerPages pages(long diskBytes) throws IOException {
-        return new AnswerPages(MEMORY_BYTES, new CursorFolder(folder, diskBytes), elapsed::get);
+        return new AnswerPages(Schema.CDN, MEMORY_BYTES, new CursorFolder(folder, diskBytes), elapsed::get);
     }
 
     private Revision grown(String sql, int moreKeys) {
@@ -281,7 +337,7 @@ class MoverTest {
     }
 
     private List<String> expected(Revision revision, int limit) throws IOException {
-        var pages = new AnswerPages(AMPLE_BYTES, new CursorFolder(unused, 0), () -> 0);
+        var pages = new AnswerPages(Schema.CDN, AMPLE_BYTES, new CursorFolder(unused, 0), () -> 0);
         return read(pages, cursorOf(pages.first("q", revision.answer(), 0).orElseThrow()), limit);
     }
 
@@ -294,11 +350,25 @@ class MoverTest {
     private static List<String> read(AnswerPages pages, String firstCursor, int limit) {
         var texts = new ArrayList<String>();
         for (String cursor = firstCursor; cursor != null; ) {
-            String text = text(pages.next("q", cursor, limit));
+            String text = text(next(pages, cursor, limit));
             texts.add(withoutPin(text));
             cursor = Web.json(text).get("cursor").textValue();
         }
         return texts;
+    }
+
+    private static Page next(AnswerPages pages, String cursor, int limit) {
+        try {
+            return pages.next("q", cursor, limit, Answers::unasked);
+        } catch (IOException | InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static void assertGone(AnswerPages pages, String cursor) {
+        assertThatThrownBy(() -> next(pages, cursor, 1))
+                .isInstanceOfSatisfying(
+                        Problem.class, gone -> assertThat(gone.status()).isEqualTo(410));
     }
 
     private static String withoutPin(String page) {

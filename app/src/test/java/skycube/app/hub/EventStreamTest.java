@@ -40,7 +40,8 @@ class EventStreamTest {
     @BeforeEach
     void follow(@TempDir Path folder) throws Exception {
         var cluster = SmallCluster.in(folder, false);
-        var pages = AnswerPages.start(Runtime.getRuntime().maxMemory() / 4, folder.resolve("cursors"));
+        var pages = AnswerPages.start(
+                cluster.topology().schema(), Runtime.getRuntime().maxMemory() / 4, folder.resolve("cursors"));
         server = cluster.open("east").serve(new Routes().add("GET", "/stream", Routes.Access.OPERATOR, call -> {
                     following.complete(new Mailbox(elapsed::get, call::disconnect));
                     try {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +151,11 @@ final class Finals {
         @Override
         public long memoryBytes() {
             return 0;
+        }
+
+        @Override
+        public OptionalLong storedUnder() {
+            return OptionalLong.of(plan.fingerprint());
         }
 
         @Override

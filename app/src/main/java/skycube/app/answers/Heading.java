@@ -1,0 +1,134 @@
+package skycube.app.answers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import skycube.app.http.Json;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.hub.Answer;
+import skycube.sql.Row;
+
+/**
+ * What all pages of a revision have in common.
+ *
+ * @param query null for an answer to {@code /v1/sql}
+ * @param before the members that come before the rows, as JSON without its braces
+ * @param after likewise, those that come after the cursor
+ */
+record Heading(@Nullable String query, List<String> columns, String before, String after) {
+    private interface Members {
+        void writeTo(JsonGenerator json) throws IOException;
+    }
+
+    static Heading of(@Nullable String query, Answer answer) {
+        String before = render(json -> {
+            writeHead(query, answer, json);
+            writeCoverage(answer, json);
+        });
+        String after = render(json -> {
+            writeUnlisted(answer, json);
+            writeRollups(answer, json);
+        });
+        return new Heading(query, answer.columns(), before, after);
+    }
+
+    static Heading read(ByteReader in) {
+        return new Heading(in.flag() ? in.text() : null, in.list(in::text), in.text(), in.text());
+    }
+
+    void write(ByteWriter out) {
+        out.flag(query != null);
+        if (query != null) {
+            out.text(query);
+        }
+        out.list(columns, out::text).text(before).text(after);
+    }
+
+    private static String render(Members members) {
+        var text = new ByteArrayOutputStream(512);
+        try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
+            json.writeStartObject();
+            members.writeTo(json);
+            json.writeEndObject();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new String(text.toByteArray(), 1, text.size() - 2, UTF_8);
+    }
+
+    private static void writeHead(@Nullable String query, Answer answer, JsonGenerator json) throws IOException {
+        json.writeStringField("query", query);
+        json.writeObjectFieldStart("window");
+        json.writeNumberField("start", answer.window().start());
+        json.writeNumberField("end", answer.window().end());
+        json.writeEndObject();
+        json.writeStringField("revision", answer.revision());
+        json.writeBooleanField("final", answer.isFinal());
+        json.writeBooleanField("exact", answer.exact());
+        writeNames("columns", answer.columns(), json);
+    }
+
+    private static void writeCoverage(Answer answer, JsonGenerator json) throws IOException {
+        json.writeObjectFieldStart("sites");
+        for (Answer.Coverage site : answer.sites()) {
+            json.writeObjectFieldStart(site.site());
+            json.writeNumberField("through", site.through());
+            json.writeBooleanField("complete", site.complete());
+            if (site.late() > 0) {
+                json.writeNumberField("late", site.late());
+            }
+            if (!site.degradedBy().isEmpty()) {
+                writeNames("degraded_by", AnswerPages.words(site.degradedBy()), json);
+            }
+            json.writeEndObject();
+        }
+        json.writeEndObject();
+        writeNames("missing", answer.missing(), json);
+        if (!answer.writtenOff().isEmpty()) {
+            writeNames("written_off", answer.writtenOff(), json);
+        }
+    }
+
+    private static void writeUnlisted(Answer answer, JsonGenerator json) throws IOException {
+        Map<String, Row.Bounded> unlisted = answer.unlisted();
+        if (unlisted == null) {
+            json.writeNullField("unlisted");
+            return;
+        }
+        json.writeObjectFieldStart("unlisted");
+        for (String column : answer.columns()) {
+            Row.Bounded bounded = unlisted.get(column);
+            if (bounded != null) {
+                json.writeFieldName(column);
+                RowJson.ends(bounded, json);
+            }
+        }
+        json.writeEndObject();
+    }
+
+    private static void writeRollups(Answer answer, JsonGenerator json) throws IOException {
+        if (!answer.rollups().isEmpty()) {
+            var writer = new RowJson(answer.rollupColumns());
+            json.writeArrayFieldStart("rollups");
+            for (Row row : answer.rollups()) {
+                writer.write(row, json);
+            }
+            json.writeEndArray();
+        }
+    }
+
+    private static void writeNames(String field, List<String> names, JsonGenerator json) throws IOException {
+        json.writeArrayFieldStart(field);
+        for (String name : names) {
+            json.writeString(name);
+        }
+        json.writeEndArray();
+    }
+}

@@ -1,0 +1,102 @@
+package skycube.app.answers;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
+import skycube.cube.Schema;
+import skycube.sql.Rows;
+import skycube.sql.SqlException;
+
+/**
+ * The file by which the next process finds a pin's revision. It is written after the rows and never synced, so it
+ * outlasts its process, but perhaps not a power cut. Whatever is torn or missing fails a checksum, and the revision is
+ * then gone. Safe for any thread.
+ *
+ * <pre>
+ * file  the body's length and bytes; its CRC32C
+ * body  the version, {@value #VERSION}; the pin's id; its {@link Heading}; what {@link RowFiles#describe} says
+ * </pre>
+ */
+final class Ticket {
+    /** It also stands for the form of keys and totals, and for how a plan makes rows of them. */
+    private static final int VERSION = 1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Ticket.class);
+
+    record Revision(Heading heading, Rows rows) {}
+
+    private final String id;
+    private final Heading heading;
+    private final PinnedRows rows;
+    private volatile @Nullable BlockFile file;
+
+    Ticket(String id, Heading heading, PinnedRows rows) {
+        this.id = id;
+        this.heading = heading;
+        this.rows = rows;
+    }
+
+    /** The revision that an earlier process pinned under that id. It takes all of it into memory. */
+    static Optional<Revision> redeem(String id, CursorFolder folder, Schema schema) {
+        for (Path path : folder.leftovers(id)) {
+            try {
+                ByteReader in = body(id, Files.readAllBytes(path));
+                synchronized (folder.sorting) {
+                    return Optional.of(new Revision(Heading.read(in), RowFiles.described(folder, schema, in)));
+                }
+            } catch (IOException | UncheckedIOException | CorruptException | SqlException e) {
+                LOG.warn("The cursor of {} is lost: {}", path, e.toString());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Writes the rows and then itself, unless that has been done. */
+    synchronized void writeTo(CursorFolder folder) throws IOException {
+        if (file != null) {
+            return;
+        }
+        var out = new ByteWriter().varint(VERSION).text(id);
+        heading.write(out);
+        rows.writeTo(folder).describe(out);
+        byte[] body = out.toArray();
+        BlockFile written = folder.newFile(id);
+        try {
+            written.append(new ByteWriter()
+                    .bytes(body)
+                    .signed(BlockFile.checksum(body))
+                    .toArray());
+        } catch (IOException e) {
+            written.delete();
+            throw e;
+        }
+        file = written;
+    }
+
+    /** Once, when nobody writes it any more. */
+    void discard() {
+        if (file instanceof BlockFile written) {
+            written.delete();
+        }
+    }
+
+    private static ByteReader body(String id, byte[] bytes) {
+        var whole = new ByteReader(bytes);
+        byte[] body = whole.bytes();
+        var in = new ByteReader(body);
+        if (whole.signed() != BlockFile.checksum(body)
+                || in.varint() != VERSION
+                || !in.text().equals(id)) {
+            throw new CorruptException("it is damaged, or of another version");
+        }
+        return in;
+    }
+}

@@ -1,0 +1,119 @@
+package skycube.lab.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.lab.client.Api;
+import skycube.lab.client.Clients;
+import skycube.lab.client.Standing;
+import skycube.lab.client.Wait;
+import skycube.lab.load.Load;
+import skycube.lab.load.TrafficOptions;
+import skycube.lab.traffic.Query;
+
+/** Real processes under load are killed between two pages. The oracle is the page that the same cursor gave before. */
+@Timeout(value = 6, unit = TimeUnit.MINUTES)
+class CursorsTest {
+    private static final String SQL = "SELECT domain, %s AS n FROM requests GROUP BY domain ORDER BY n DESC";
+    private static final String COUNTS = SQL.formatted("count(*)");
+    private static final int LIMIT = 20;
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    /** @param lookBack the body for {@code /v1/sql}, or empty for a window */
+    private record Request(Api node, String path, String lookBack) {
+        Api.Reply send() throws IOException, InterruptedException {
+            return lookBack.isEmpty()
+                    ? node.get(path)
+                    : node.send(node.request(path).POST(HttpRequest.BodyPublishers.ofString(lookBack)));
+        }
+
+        /** The first reply that does not invite a retry. */
+        Api.Reply settle() throws IOException, InterruptedException {
+            Wait.until(path + " to be served", PATIENCE, () -> send().status() != 503);
+            return send();
+        }
+
+        Request at(Api other) {
+            return new Request(other, path, lookBack);
+        }
+
+        Request secondPage(boolean isFinal) throws IOException, InterruptedException {
+            Wait.until(path + " to have a second page", PATIENCE, () -> {
+                JsonNode page = send().body();
+                return page.hasNonNull("cursor") && page.get("final").asBoolean() == isFinal;
+            });
+            return new Request(
+                    node, path + "&cursor=" + send().body().get("cursor").asText(), lookBack);
+        }
+    }
+
+    @Test
+    void aCursorContinuesItsRevisionAfterItsNodeIsKilledAndNeverAnother(@TempDir Path folder) throws Exception {
+        try (Cluster cluster = Cluster.start(Blueprint.local(1), folder);
+                Load _ = TrafficOptions.of(2_000, 1_000, 2)
+                        .load(cluster.clients(), "s0", folder)
+                        .start(Wait.next(1_000), Long.MAX_VALUE / 2)) {
+            Clients clients = cluster.clients();
+            Api east = clients.node("east");
+            Standing brief = register(clients, new Query("brief", COUNTS, 5));
+            long start = Math.max(brief.fromMillis(), Wait.next(5_000));
+            String lookBack = Api.JSON.writeValueAsString(Map.of("sql", COUNTS, "from", start, "to", start + 5_000));
+            Request ofFinal = new Request(east, brief.path(start, LIMIT), "").secondPage(true);
+            Request atHub = new Request(east, "/v1/sql?limit=" + LIMIT, lookBack).secondPage(true);
+            Request atSite = new Request(clients.node("s0-1"), "/v1/sql?limit=" + LIMIT, lookBack).secondPage(true);
+            Request open = openWindow(east, start).secondPage(false);
+            List<Request> requests = List.of(open, atSite, atHub, ofFinal);
+            var before = new ArrayList<Api.Reply>();
+            for (Request request : requests) {
+                before.add(request.send());
+            }
+            assertThat(before)
+                    .allSatisfy(page -> assertThat(page.body().path("rows")).isNotEmpty());
+
+            for (String node : List.of("east", "s0-1")) {
+                cluster.node(node).kill();
+                cluster.node(node).start();
+            }
+
+            for (int index = 0; index < requests.size(); index++) {
+                assertThat(requests.get(index).settle()).isEqualTo(before.get(index));
+            }
+            assertThat(ofFinal.at(clients.node("west")).settle()).isEqualTo(before.getLast());
+
+            assertThat(east.send(east.request("/v1/queries/brief").DELETE()).isOk())
+                    .isTrue();
+            put(east, "brief", Map.of("sql", SQL.formatted("sum(bytes)"), "window", "5s", "since", start));
+            new Request(east, brief.path(start, LIMIT), "").secondPage(true);
+            cluster.node("east").kill();
+            cluster.node("east").start();
+            assertThat(ofFinal.settle().status()).isEqualTo(410);
+            assertThat(cluster.crashes()).isEmpty();
+        }
+    }
+
+    private static Standing register(Clients clients, Query query) throws Exception {
+        return Standing.register(clients.hubs(), List.of(query)).getFirst();
+    }
+
+    /** An hour that has just begun, so that it stays open and is revised all through the test. */
+    private static Request openWindow(Api hub, long millis) throws Exception {
+        long start = millis - millis % 60_000;
+        put(hub, "long", Map.of("sql", COUNTS, "window", "1h", "slide", "1m", "refresh", "1s", "since", start));
+        return new Request(hub, "/v1/queries/long/windows/" + start + "?limit=" + LIMIT, "");
+    }
+
+    private static void put(Api hub, String name, Map<String, Object> definition) throws Exception {
+        assertThat(hub.put("/v1/queries/" + name, definition).status()).isEqualTo(201);
+    }
+}
