@@ -66,8 +66,49 @@ cost two revisions for each open window of each plan, whatever the number of rea
 Four heap histograms of a hub in `deluge` bear that out. It had 16 to 30 open questions and 17 to 37 evaluations alive, pinned
 ones included, while 48 to 92 revisions were on disk. At most 196 of its 512 MB were live.
 
+## Through a restart
+
+A cursor was 410 as soon as its process ended, which broke the 30 s.
+
+**A hub's final answers** are on disk already, so their cursors keep nothing. The id is a digest of the plan, the window,
+each site's position and the sites written off. A hub that does not know the id looks the answer up by the URL and compares.
+The query's id would have been less: it does not tell two finals apart that differ by a write-off. Nor does a final's
+`revision`, which names only the window.
+
+**Any other revision** exists only where it was computed.
+
+| option | why not |
+| --- | --- |
+| write it in the background | a kill right after the page, the very case to mend, still loses it |
+| write only those that a reader has paged into | the first cursor is the one that is at risk |
+| sync what is written | a disk's round trip in each first page, on the disk that frames wait for |
+| **write it before its first page, unsynced** | |
+
+It is written as the `Mover` wrote it before, and then a `Ticket` with its heading, its SQL and the checksum of each block.
+Moving is now only letting go. A new process reads nothing until a cursor asks, and deletes what it found after 35 s.
+
+We expected this to be too dear, since hardly any cursor is used. But the hubs for which it is dear were writing most of
+their revisions already, for want of memory. On four cores of a busy machine, in two turns each:
+
+| | before | after |
+| --- | ---: | ---: |
+| first page of a new revision of 10,000 rows, median ms | 2.0, 1.9 | 2.3, 2.5 |
+| the same of 2 million rows | 34, 34 | 81, 87 |
+| and of its window's first revision, which writes all keys | 36, 34 | 192, 196 |
+| a hub of 3 GB that streams 400 listings of 10,000 rows: cores | 0.32, 0.29 | 0.34, 0.33 |
+| its events with a cursor, a second | 87, 53 | 67, 80 |
+| its polled first pages, median ms | 5.2, 5.7 | 6.8, 6.8 |
+| its `cursors/`, MB | 156, 159 | 197, 176 |
+
+The first three are from a throwaway loop around `AnswerPages`, the others from a throwaway script with real processes.
+In `bin/skycube bench --sites 1 --rate 10000 --domains 10000 --queries 400 --seconds 75`, where few answers have a second
+page, a hub took 0.13 cores before and 0.14 after, in one turn each.
+
 ## What is weak
 
+- A first page with a cursor now waits for the page cache to take its revision, and so for a disk that is far behind.
+- If the disk fails or is full, the page is still sent, and its cursor ends with the process.
+- A final's cursor does not hold the SQL. So after a restart it needs its query to exist, or its look back's body.
 - The first reader of a moved revision takes all of it into memory for the sort, outside the budget, and large keys
   go into a mapped `Slab` until the next collection. A node sorts one at a time, so such readers queue.
   If the disk has no room for the sorted copy, each of their pages sorts again.
