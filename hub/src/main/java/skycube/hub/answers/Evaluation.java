@@ -46,8 +46,14 @@ final class Evaluation {
      *
      * @param unheard those that have said nothing of it
      * @param unreachable those, heard or not, that are not complete and have fallen silent
+     * @param returns when those that have been out of reach were heard again
      */
-    record Roll(List<Witness> witnesses, List<String> unheard, List<String> unreachable, List<String> writtenOff) {
+    record Roll(
+            List<Witness> witnesses,
+            List<String> unheard,
+            List<String> unreachable,
+            List<String> writtenOff,
+            Map<String, Long> returns) {
         List<String> missing() {
             return Stream.concat(unheard.stream(), unreachable.stream())
                     .distinct()
@@ -59,7 +65,7 @@ final class Evaluation {
         long staleSince() {
             return witnesses.stream()
                     .filter(one -> !one.isComplete() && !unreachable.contains(one.site()))
-                    .mapToLong(Witness::cutAt)
+                    .mapToLong(one -> Math.max(one.cutAt(), returns.getOrDefault(one.site(), Now.LONG_AGO)))
                     .min()
                     .orElse(Now.LONG_AGO);
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,7 @@ final class Evaluator {
     private static final long OLD_WORK_MILLIS = 100;
     private static final int OLD_AT_ONCE = 256;
     private static final long CHEAP_MILLIS = 3;
+    private static final long NEW_CHAIN_MILLIS = 10_000;
 
     private record Concluded(Evaluation evaluation, Evaluation.Conclusion conclusion) {}
 
@@ -192,7 +194,8 @@ final class Evaluator {
     }
 
     private Evaluation.Roll callRoll(Question question, @Nullable Board board, Now now) {
-        var roll = new Evaluation.Roll(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        var roll = new Evaluation.Roll(
+                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new HashMap<>());
         for (Layout.Site site : question.topic().sites()) {
             if (!site.existsIn(question.window())) {
                 continue;
@@ -204,9 +207,11 @@ final class Evaluator {
             }
             Optional<Witness> witness = ledger.witness(site.place(), question.board(), board);
             witness.ifPresentOrElse(roll.witnesses()::add, () -> roll.unheard().add(site.name()));
-            if (witness.filter(Witness::isComplete).isEmpty()
-                    && !links.line(site.name()).isReachable(now)) {
+            SiteLine line = links.line(site.name());
+            if (witness.filter(Witness::isComplete).isEmpty() && !line.isReachable(now)) {
                 roll.unreachable().add(site.name());
+            } else if (line.returnedAt() != Now.LONG_AGO) {
+                roll.returns().put(site.name(), line.returnedAt());
             }
         }
         return roll;
@@ -241,7 +246,8 @@ final class Evaluator {
                 && question.wasExact()
                 && evaluation.isPressed()
                 && !conclusion.shown().answer().exact()) {
-            blur = Blur.SLIGHT;
+            // A new chain sends its windows again, which presses a link for a moment however much room it has.
+            blur = hasNewChain(question, now) ? Blur.WIDE : Blur.SLIGHT;
         }
         question.onEvaluated(
                 conclusion.shown(),
@@ -250,6 +256,11 @@ final class Evaluator {
                 blur != Blur.NONE && hasBacklog(question),
                 evaluation.workMillis(),
                 now);
+    }
+
+    private boolean hasNewChain(Question question, Now now) {
+        return question.topic().sites().stream()
+                .anyMatch(site -> now.since(links.line(site.name()).chainBeganAt()) < NEW_CHAIN_MILLIS);
     }
 
     private boolean hasBacklog(Question question) {

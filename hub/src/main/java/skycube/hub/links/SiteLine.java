@@ -67,6 +67,7 @@ public final class SiteLine {
     private boolean relayed;
     private boolean leads;
     private long heardAt;
+    private long returnedAt = Now.LONG_AGO;
     private long appliedAt = Now.LONG_AGO;
     private long behindAt = Now.LONG_AGO;
     private long chainBeganAt;
@@ -94,6 +95,11 @@ public final class SiteLine {
     /** A site gets the benefit of the doubt for a while after the hub starts. */
     public boolean isReachable(Now now) {
         return silentMillis(now) < UNREACHABLE_MILLIS;
+    }
+
+    /** When it was last heard again after being out of reach. */
+    public long returnedAt() {
+        return returnedAt;
     }
 
     /** Whether frames are coming, so that orders can be expected to arrive. */
@@ -161,6 +167,7 @@ public final class SiteLine {
             return;
         }
         relayed = isRelayed;
+        returnedAt = isReachable(now) ? returnedAt : now.elapsed();
         heardAt = now.elapsed();
         if (age != 0 && facts.number() == 0 && facts.progress().position() >= knownPosition) {
             begin(facts.chain());

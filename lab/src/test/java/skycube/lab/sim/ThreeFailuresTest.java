@@ -102,10 +102,32 @@ class ThreeFailuresTest {
                         && answer.window().end() <= Timeline.EPOCH + 1_000L * (back - 30)
                         && answer.missing().isEmpty())
                 .toList();
-        assertThat(caughtUp).isNotEmpty();
-        assertThat(caughtUp.stream().flatMap(answer -> answer.rows().page(0, 100).stream()))
-                .noneMatch(row -> row.values().get(1) instanceof Row.Bounded bytes
-                        && ((Number) bytes.high()).doubleValue() > 1.02 * ((Number) bytes.low()).doubleValue());
+        assertNarrow(caughtUp);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void theRankingThatIsOpenWhenASiteReturnsIsNotShownWide() {
+        var top = StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
+        var run = Recording.of(
+                Scenario.calm(BUSY, top).with(OUTAGE, 1, 100, 50, 0).with(STARVE, 1, 149, 40, 3_000));
+
+        assertNarrow(
+                run.live("q0", 150, 180).stream().map(Recording.Seen::answer).toList());
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void anExactListingStaysExactWhileANewLeaderSendsItsWindowAgain() {
+        var listing = StandingQuery.of(Question.by("domain", Value.HITS), 120);
+        var run = Recording.of(Scenario.calm(new Load(10, 300, 1.1, false, 40), listing)
+                .with(FLOOD, 0, 120, 120, 100)
+                .with(STARVE, 0, 1, 270, 100_000)
+                .with(KILL_LEADER, 0, 213, 5, 0));
+
+        assertThat(run.live("q0", 190, 238))
+                .isNotEmpty()
+                .allMatch(seen -> seen.answer().exact());
     }
 
     @Test
@@ -151,5 +173,12 @@ class ThreeFailuresTest {
 
     private static Scenario headline(Load load) {
         return Scenario.calm(load, ERRORS, TOP, LATENCY);
+    }
+
+    private static void assertNarrow(List<Answer> rankings) {
+        assertThat(rankings).isNotEmpty();
+        assertThat(rankings.stream().flatMap(answer -> answer.rows().page(0, 100).stream()))
+                .noneMatch(row -> row.values().get(1) instanceof Row.Bounded bytes
+                        && ((Number) bytes.high()).doubleValue() > 1.02 * ((Number) bytes.low()).doubleValue());
     }
 }
