@@ -17,7 +17,7 @@ STREAM_LAG = 10_000
 SLICE = 5000
 CURSOR_LIFE = 30_000
 HELD_CURSORS = ("final-cursors", "moved-cursors", "open-cursors", "lost-disk-cursors")
-ADMITTED = {"open-cursors", "lost-disk-cursors"}  # Among the README's limits: counted and shown, but they fail no run.
+ADMITTED = {"lost-disk-cursors"}  # The README's limits own up to these. They are counted and shown, but fail no run.
 
 
 class Findings:
