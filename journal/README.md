@@ -37,6 +37,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [cursors](cursors.md): cursors that last 30 s in bounded memory, then on disk, and through a restart.
 - [hub-capacity](hub-capacity.md): a pace for backlogs, and listings that do not fit a hub's memory.
 - [hub-throughput](hub-throughput.md): what kept a hub from 300 sites, and why a restart hurt the other hub.
+- [return](return.md): why the hubs fell silent, and rankings were wide, when a site came back.
 - [missed-frames](missed-frames.md): honouring `after` at a hub that was down, by copying the other hub's sheets.
 - [console](console.md): charts that claim nothing that was not measured.
 

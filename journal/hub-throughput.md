@@ -83,8 +83,6 @@ answer 15.9 s stale in `lab/check/run deluge --seed 3`. A top-up now holds no mo
 ## What is weak
 
 - At 300 sites, 8 cores are all used, mostly on decoding. Sites share most names, and each still spells them out.
-- When a site returned from 30 minutes under 400 queries, both hubs fell silent for over 4 s, and every site dialled again.
-  We suspect `Chaser`, which reads each owed window's board from disk on the hub's thread, but have not shown it.
 - Names still cross again after a hub's restart: some 300 kB a site, and 10 s of work for both hubs.
 - One thread gathers a listing: 15 million cells at 300 sites.
 - A hub that is slow and is sent to directly still holds up the site's frames for the other.

@@ -118,4 +118,5 @@ still believed in ten times its link's rate, and was silent for 4 s. In the othe
 Listings do not ask for way. A restarted hub's first answers are often wide, since it has none before them.
 An answer with none before it, such as a look back, is held for 2 s at most. A frame can still come out at several
 times its intended size when a view's names turn from known to new: 493 kB for 100 was the worst that we saw.
-Since then one top-up of a sealed window came out at 940 kB, after an ask for 184 groups, and left another view 12.8 s stale. Its cause is not known.
+Since then one top-up of a sealed window came out at 940 kB, after an ask for 184 groups, and left another view 12.8 s stale. That is the cap on new
+names at work, 1.5 s of the link: the site believed in 590 kB/s, and another site's frame at that moment was 548 kB for 336 kB/s.
