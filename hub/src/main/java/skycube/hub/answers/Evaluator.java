@@ -210,7 +210,9 @@ final class Evaluator {
             SiteLine line = links.line(site.name());
             if (witness.filter(Witness::isComplete).isEmpty() && !line.isReachable(now)) {
                 roll.unreachable().add(site.name());
-            } else if (line.returnedAt() != Now.LONG_AGO) {
+            } else if (line.returnedAt() != Now.LONG_AGO
+                    && !question.topic().plan().listsAll()) {
+                // A ranking is narrow after a round of replies. A listing may need more than a starved link will bring.
                 roll.returns().put(site.name(), line.returnedAt());
             }
         }
