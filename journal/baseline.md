@@ -63,3 +63,31 @@ And once more, after the work on [the hub's throughput](hub-throughput.md):
 | CPU-s per million records | 7.57; 6.46; 7.88 | 3.37; 3.26; 3.22 |
 | freshness p99, s | 5.4; 5.4; 5.4 | 5.5; 5.5; 5.6 |
 | receipts p99, ms | 179; 72; 104 | 108; 100; 98 |
+
+And at the end, after cursors had begun to go to disk:
+
+| | baseline | c6d74f3 |
+| --- | ---: | ---: |
+| kB per site-minute | 3,991; 3,572; 3,819 | 294; 297; 283 |
+| CPU-s per million records | 8.10; 6.67; 6.77 | 3.38; 3.41; 3.48 |
+| freshness p99, s | 5.5; 5.4; 5.4 | 5.5; 5.5; 5.5 |
+| receipts p99, ms | 184; 76; 75 | 98; 110; 99 |
+
+## Every workload
+
+On c6d74f3, at full rate, once each, with no violation. `steady` is above. `capacity` and `sixty` had a machine of 32 cores to
+themselves, and the others 12 to 20 cores of it. CPU per record means little where a site takes few.
+
+| workload | seed | kB per site-minute | freshness p99, max, s | CPU | backfill, s |
+| --- | --- | ---: | ---: | ---: | ---: |
+| `smoke` | 2132573251 | 68 | 5.6, 6.0 | | |
+| `steady-bounded` | 1458650682 | **131: we aimed at 110** | 5.5, 6.3 | 3.1 | |
+| `operators` | 97989202 | 561 | 5.7, 7.3 | 4.7 | |
+| `capacity` | 656593154 | 531 | 5.3, 5.9 | 2.0 | |
+| `squeeze` | 920759464 | 565 | 5.9, 8.3 | 4.7 | 7 |
+| `flood` | 1459530904 | 3,024 | 8.2, 9.6 | 3.9 | 9 |
+| `starve` | 834548490 | 10,524 | 8.5, 11.7 | 6.8 | 40 |
+| `outage-short` | 1311921949 | 268 | 9.2, 12.3 | 2.9 | 4 |
+| `outage` | 890253344 | 332 | 5.5, 12.3 | 5.9 | 56 |
+| `crashes` | 1908123776 | 381 | 5.6, 8.9 | 12.2 | 5 |
+| `sixty` | 1946940564 | 52 | 5.5, 7.1 | | 6 |

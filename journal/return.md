@@ -48,6 +48,13 @@ several frames, and the hub showed the pieces as a degraded answer on a link tha
 is now held like a wide one while a chain is new. At other times it is not: at a flood's onset, that would make every listing
 12 s stale for nothing. `ThreeFailuresTest` has a case for each of the three, and each fails without its change.
 
+Counting the age from the return was at first done for listings too, and `DegradationsTest` caught that. A site on 5 kB/s
+is heard so seldom that it "returns", and no reply will make its listing narrow. The answer that named a flood's victim was
+held for nothing. Only rankings get that time now.
+
+With these changes the half-hour run was repeated on a new seed, on 12 cores of its own. No link was dropped at the return, no answer
+was late, and the backlog was final in 56 s, for 117 before. The widest hundredth of the rows is still 7.5% wide.
+
 ## The late start
 
 That run had shared its cores with others. The same start, with 240,000 records a second arriving at 11 new processes:
