@@ -188,8 +188,8 @@ final class Evaluation {
     }
 
     /** By site. */
-    Map<String, Steering.Wish> wishes(Conclusion conclusion, boolean awaited) {
-        return Steering.of(question.board(), plan, evidence, conclusion.result, conclusion.focus, awaited);
+    Map<String, Steering.Wish> wishes(Conclusion conclusion, Steering.Haste haste) {
+        return Steering.of(question.board(), plan, evidence, conclusion.result, conclusion.focus, haste);
     }
 
     /** Whether it is a ranking that is wide only for want of a few groups, and all sites can still name them. */

@@ -222,12 +222,21 @@ final class Evaluator {
     private Advice advise(Concluded one, Now now) {
         Question question = one.evaluation.question();
         boolean overflows = question.topic().takesTails() && ledger.full().contains(question.board());
-        boolean awaited =
-                question.isRunningOut(now) && one.evaluation.lacksOnlyNames(one.conclusion) && hasBacklog(question);
         return new Advice(
                 one,
-                one.evaluation.wishes(one.conclusion, awaited),
+                one.evaluation.wishes(one.conclusion, hasteOf(one, now)),
                 one.evaluation.asks(one.conclusion, question.isSharpened(now), overflows));
+    }
+
+    private Steering.Haste hasteOf(Concluded one, Now now) {
+        Question question = one.evaluation.question();
+        if (!question.isRunningOut(now) || !one.evaluation.lacksOnlyNames(one.conclusion)) {
+            return Steering.Haste.NONE;
+        }
+        if (hasBacklog(question)) {
+            return Steering.Haste.MAKE_WAY;
+        }
+        return hasNewChain(question, now) ? Steering.Haste.SEND_AHEAD : Steering.Haste.NONE;
     }
 
     private static void steer(SiteLine line, List<Advice> advice, Now now) {

@@ -43,7 +43,8 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
         WIDE
     }
 
-    public record Limit(int measure, long total) {}
+    /** @param narrow if they add up to no more than this, any group that enters the answer is narrow without a reply */
+    public record Limit(int measure, long total, long narrow) {}
 
     /** Takes time in proportion to the groups; any thread may call it. */
     public static Focus of(Plan plan, Groups groups, Result result, long records) {
@@ -60,8 +61,9 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
             boolean blurred = (groups.unseen() != null && groups.unseen().high()[0] >= listed)
                     || Arrays.stream(large).anyMatch(row -> counts[row] < mostCounts[row] && mostCounts[row] >= listed);
             int[] candidates = plan.percentiles().isEmpty() || result.exact() ? new int[0] : result.undecided();
-            return new Focus(candidates, large, blurred ? Blur.WIDE : Blur.NONE, Optional.of(new Limit(0, (long)
-                    (WITHHELD_SHARE * records))));
+            long withheld = (long) (WITHHELD_SHARE * records);
+            return new Focus(
+                    candidates, large, blurred ? Blur.WIDE : Blur.NONE, Optional.of(new Limit(0, withheld, withheld)));
         }
         int shown = Math.min(plan.limit().orElse(MOST_WATCHED), MOST_WATCHED);
         int[] leaders = result.leaders(2 * shown);
@@ -124,7 +126,8 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
                 long runnerUp = leaders.length == 2L * plan.limit().orElse(0) && leaders.length > 0
                         ? groups.low()[measure][leaders[leaders.length - 1]]
                         : 0;
-                best = new Limit(measure, Math.clamp(most - runnerUp, most / 16, most / 2));
+                best = new Limit(
+                        measure, Math.clamp(most - runnerUp, most / 16, most / 2), (long) (PROMISED_WIDTH * most));
                 fewestAbove = above;
             }
         }

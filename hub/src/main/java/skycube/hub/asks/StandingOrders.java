@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skycube.cube.Name;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -46,6 +47,7 @@ final class StandingOrders {
     private final Map<Name, Long> wantedAt = new LinkedHashMap<>();
     private final List<Name> untold = new ArrayList<>();
     private final Map<Waiter, Long> waitingAt = new HashMap<>();
+    private final Map<Waiter, Basis> ahead = new HashMap<>();
     private List<Sieve> toldSieves = List.of();
     private boolean toldAwaited;
     private long renewedAt = Now.LONG_AGO;
@@ -57,8 +59,11 @@ final class StandingOrders {
     }
 
     void add(Steering.Wish wish, Now now) {
-        waitingAt.compute(
-                new Waiter(wish.plan(), wish.board().window()), (_, _) -> wish.awaited() ? now.elapsed() : null);
+        var waiter = new Waiter(wish.plan(), wish.board().window());
+        waitingAt.compute(waiter, (_, _) -> wish.awaited() ? now.elapsed() : null);
+        ahead.compute(
+                waiter,
+                (_, _) -> wish.ahead().isEmpty() ? null : new Basis(wish.ahead(), wish.records(), now.elapsed()));
         Basis basis = byPlan.get(wish.plan());
         // A site that withholds nothing needs no orders, unless that is only because this plan once wanted everything.
         if (!wish.withholds()
@@ -93,6 +98,7 @@ final class StandingOrders {
     /** What the site must be told, if anything. Groups are unwatched only along with other news. */
     Optional<Steer> news(Now now) {
         byPlan.values().removeIf(basis -> now.since(basis.at) > SIEVE_MILLIS);
+        ahead.values().removeIf(basis -> now.since(basis.at) > Steer.AWAITED_MILLIS);
         watched.keySet().retainAll(byPlan.keySet());
         List<Sieve> sieves = finestSieves();
         boolean anew = now.since(renewedAt) > RENEW_MILLIS;
@@ -132,7 +138,7 @@ final class StandingOrders {
     /** For each measure, the lowest floor and the lowest share that any plan wants. */
     private List<Sieve> finestSieves() {
         var finest = new TreeMap<Integer, Sieve>();
-        byPlan.values().stream()
+        Stream.concat(byPlan.values().stream(), ahead.values().stream())
                 .flatMap(basis -> basis.sieves.stream())
                 .forEach(sieve -> finest.merge(
                         2 * sieve.measure() + (sieve.share() > 0 ? 1 : 0),

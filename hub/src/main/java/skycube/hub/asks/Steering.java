@@ -19,12 +19,22 @@ import skycube.wire.Sieve;
 
 /** Turns one plan's focus in an open window into what it wishes of each site's coming reports. */
 public final class Steering {
+    /** What the sites can do so that a wide ranking is narrow before it must be shown. */
+    public enum Haste {
+        NONE,
+        /** Their replies are queued behind other things. */
+        MAKE_WAY,
+        /** They may not all have a leader at once to reply, so they withhold too little for a reply to be needed. */
+        SEND_AHEAD
+    }
+
     /**
      * @param sieves empty leaves it to the site
      * @param records how many the wish was drawn from, which says how far to trust its sieves
      * @param inexact those of the watched groups that the site has not kept current
      * @param withholds whether the site withholds anything now
      * @param awaited whether the answer is running out of time for the replies
+     * @param ahead finer sieves that lapse unless they are wished again
      */
     public record Wish(
             long plan,
@@ -34,7 +44,8 @@ public final class Steering {
             Watch watch,
             List<Name> inexact,
             boolean withholds,
-            boolean awaited) {}
+            boolean awaited,
+            List<Sieve> ahead) {}
 
     private static final int MOST_REMINDERS = 100;
 
@@ -42,7 +53,7 @@ public final class Steering {
 
     /** By site, for those that have an open window. */
     public static Map<String, Wish> of(
-            BoardId id, Plan plan, Evidence evidence, Result result, Focus focus, boolean awaited) {
+            BoardId id, Plan plan, Evidence evidence, Result result, Focus focus, Haste haste) {
         var wishes = new TreeMap<String, Wish>();
         var names = new HashMap<String, List<Name>>();
         for (int row : focus.watch()) {
@@ -52,6 +63,12 @@ public final class Steering {
         Map<String, List<Name>> inexact = inexactOf(evidence, focus);
         for (List<Witness> panel : evidence.panels()) {
             List<Sieve> sieves = sievesFor(plan, panel, result, focus);
+            List<Sieve> ahead = focus
+                    .limit()
+                    .filter(_ -> haste == Haste.SEND_AHEAD)
+                    .map(limit -> shareOf(plan, panel, limit.measure(), limit.narrow()))
+                    .stream()
+                    .toList();
             long records =
                     panel.stream().mapToLong(witness -> totalOf(witness, 0)).sum();
             var watch = new Watch(names.getOrDefault(panel.getFirst().site(), List.of()));
@@ -67,7 +84,8 @@ public final class Steering {
                                     watch,
                                     inexact.getOrDefault(witness.site(), List.of()),
                                     witness.caps() != null,
-                                    awaited)));
+                                    haste == Haste.MAKE_WAY,
+                                    ahead)));
         }
         return wishes;
     }
@@ -108,9 +126,14 @@ public final class Steering {
         if (plan.listsAll()) {
             return List.of(new Sieve(0, 0, Focus.WITHHELD_SHARE));
         }
-        long total = panel.stream()
-                .mapToLong(witness -> totalOf(witness, limit.measure()))
-                .reduce(0, fold::merge);
-        return List.of(new Sieve(limit.measure(), 0, Math.min(1, (float) limit.total() / Math.max(1, total))));
+        return List.of(shareOf(plan, panel, limit.measure(), limit.total()));
+    }
+
+    /** The sieve with which the sites' caps on that measure add up to that much. */
+    private static Sieve shareOf(Plan plan, List<Witness> panel, int measure, long caps) {
+        Fold fold = plan.view().measures().get(measure).fold();
+        long total =
+                panel.stream().mapToLong(witness -> totalOf(witness, measure)).reduce(0, fold::merge);
+        return new Sieve(measure, 0, Math.min(1, (float) caps / Math.max(1, total)));
     }
 }

@@ -12,8 +12,12 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.BoardId;
 import skycube.wire.Message.Steer;
+import skycube.wire.Sieve;
 
 final class StandingOrdersTest {
+    private static final Sieve USUAL = new Sieve(0, 0, 0.01f);
+    private static final Sieve FINE = new Sieve(0, 0, 0.001f);
+
     private final StandingOrders orders = new StandingOrders(1, 60_000);
 
     @Test
@@ -46,10 +50,29 @@ final class StandingOrdersTest {
         assertThat(await(5, 5_000, false).map(Steer::awaited)).contains(false);
     }
 
+    @Test
+    void aSieveToSendAheadHoldsWhileAnyWindowWishesItAndThenLapses() {
+        assertThat(sift(0, 0, List.of(FINE)).map(Steer::sieves)).contains(List.of(FINE));
+        assertThat(sift(1, 5_000, List.of())).isEmpty();
+
+        assertThat(sift(5, 5_000, List.of()).map(Steer::sieves)).contains(List.of(USUAL));
+    }
+
+    private Optional<Steer> sift(int second, long start, List<Sieve> ahead) {
+        var now = new Now(1_000L * second, 0);
+        var board = new BoardId(1, new Span(start, start + 60_000));
+        orders.add(
+                new Steering.Wish(7, board, List.of(USUAL), 1, new Watch(List.of()), List.of(), true, false, ahead),
+                now);
+        return orders.news(now);
+    }
+
     private Optional<Steer> await(int second, long start, boolean awaited) {
         var now = new Now(1_000L * second, 0);
         var board = new BoardId(1, new Span(start, start + 60_000));
-        orders.add(new Steering.Wish(7, board, List.of(), 1, new Watch(List.of()), List.of(), true, awaited), now);
+        orders.add(
+                new Steering.Wish(7, board, List.of(), 1, new Watch(List.of()), List.of(), true, awaited, List.of()),
+                now);
         return orders.news(now);
     }
 
@@ -57,7 +80,8 @@ final class StandingOrdersTest {
         var now = new Now(1_000L * second, 0);
         var watch = new Watch(Stream.of(names).map(StandingOrdersTest::name).toList());
         orders.add(
-                new Steering.Wish(7, new BoardId(1, new Span(0, 60_000)), List.of(), 1, watch, List.of(), true, false),
+                new Steering.Wish(
+                        7, new BoardId(1, new Span(0, 60_000)), List.of(), 1, watch, List.of(), true, false, List.of()),
                 now);
         return orders.news(now).orElseThrow();
     }
