@@ -18,6 +18,7 @@ import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.asks.Focus.Blur;
 import skycube.hub.asks.Steering;
+import skycube.hub.asks.Steering.Haste;
 import skycube.hub.ledger.Board;
 import skycube.hub.ledger.Ledger;
 import skycube.hub.ledger.Witness;
@@ -43,8 +44,8 @@ final class Evaluator {
 
     private record Concluded(Evaluation evaluation, Evaluation.Conclusion conclusion) {}
 
-    /** Both by site. */
-    private record Advice(Concluded on, Map<String, Steering.Wish> wishes, Map<String, Ask> asks) {}
+    /** The maps are by site. */
+    private record Advice(Concluded on, Haste haste, Map<String, Steering.Wish> wishes, Map<String, Ask> asks) {}
 
     private final Layout layout;
     private final Ledger ledger;
@@ -222,21 +223,23 @@ final class Evaluator {
     private Advice advise(Concluded one, Now now) {
         Question question = one.evaluation.question();
         boolean overflows = question.topic().takesTails() && ledger.full().contains(question.board());
+        Haste haste = hasteOf(one, now);
         return new Advice(
                 one,
-                one.evaluation.wishes(one.conclusion, hasteOf(one, now)),
+                haste,
+                one.evaluation.wishes(one.conclusion, haste),
                 one.evaluation.asks(one.conclusion, question.isSharpened(now), overflows));
     }
 
-    private Steering.Haste hasteOf(Concluded one, Now now) {
+    private Haste hasteOf(Concluded one, Now now) {
         Question question = one.evaluation.question();
-        if (!question.isRunningOut(now) || !one.evaluation.lacksOnlyNames(one.conclusion)) {
-            return Steering.Haste.NONE;
-        }
+        boolean lacksNames = one.evaluation.lacksOnlyNames(one.conclusion);
         if (hasBacklog(question)) {
-            return Steering.Haste.MAKE_WAY;
+            return lacksNames && question.isRunningOut(now) ? Haste.MAKE_WAY : Haste.NONE;
         }
-        return hasNewChain(question, now) ? Steering.Haste.SEND_AHEAD : Steering.Haste.NONE;
+        return (lacksNames || question.haste() == Haste.SEND_AHEAD) && areLeadersChanging(question, now)
+                ? Haste.SEND_AHEAD
+                : Haste.NONE;
     }
 
     private static void steer(SiteLine line, List<Advice> advice, Now now) {
@@ -251,7 +254,7 @@ final class Evaluator {
         Evaluation evaluation = advice.on.evaluation;
         Evaluation.Conclusion conclusion = advice.on.conclusion;
         Question question = evaluation.question();
-        question.want(advice.asks, now);
+        question.want(advice.asks, advice.haste, now);
         Blur blur = conclusion.focus().blur();
         if (blur == Blur.NONE
                 && question.wasExact()
@@ -272,6 +275,14 @@ final class Evaluator {
     private boolean hasNewChain(Question question, Now now) {
         return question.topic().sites().stream()
                 .anyMatch(site -> now.since(links.line(site.name()).chainBeganAt()) < NEW_CHAIN_MILLIS);
+    }
+
+    /** One election is short enough to hold an answer through. */
+    private boolean areLeadersChanging(Question question, Now now) {
+        return question.topic().sites().stream()
+                        .filter(site -> now.since(links.line(site.name()).leaderChangedAt()) < NEW_CHAIN_MILLIS)
+                        .count()
+                > 1;
     }
 
     private boolean hasBacklog(Question question) {

@@ -13,6 +13,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.asks.Focus.Blur;
+import skycube.hub.asks.Steering.Haste;
 import skycube.hub.ledger.BoardId;
 import skycube.hub.ledger.Source;
 import skycube.wire.Message.Ask;
@@ -53,6 +54,7 @@ final class Question {
     private final List<Reader> readers = new ArrayList<>();
     private final Map<String, List<Source>> lacks = new TreeMap<>();
     private Map<String, Want> wants = Map.of();
+    private Haste haste = Haste.NONE;
     private @Nullable Shown shown;
     private @Nullable Shown held;
     private @Nullable Holding holding;
@@ -100,7 +102,12 @@ final class Question {
         return wants;
     }
 
-    void want(Map<String, Ask> asks, Now now) {
+    Haste haste() {
+        return haste;
+    }
+
+    void want(Map<String, Ask> asks, Haste wanted, Now now) {
+        haste = wanted;
         var next = new TreeMap<String, Want>();
         asks.forEach((site, ask) -> {
             Want old = wants.get(site);

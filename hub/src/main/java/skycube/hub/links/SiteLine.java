@@ -71,6 +71,7 @@ public final class SiteLine {
     private long appliedAt = Now.LONG_AGO;
     private long behindAt = Now.LONG_AGO;
     private long chainBeganAt;
+    private long leaderChangedAt = Now.LONG_AGO;
     private Set<Answer.Degradation> degradations = Set.of();
     private long degradedAt = Now.LONG_AGO;
 
@@ -129,6 +130,10 @@ public final class SiteLine {
         return chainBeganAt;
     }
 
+    public long leaderChangedAt() {
+        return leaderChangedAt;
+    }
+
     public Hub.SiteStatus status(Hub.Parts parts, Backlog.Debt debt, Now now) {
         String route = !isSpeaking(now)
                 ? ""
@@ -170,6 +175,9 @@ public final class SiteLine {
         returnedAt = isReachable(now) ? returnedAt : now.elapsed();
         heardAt = now.elapsed();
         if (age != 0 && facts.number() == 0 && facts.progress().position() >= knownPosition) {
+            if (!chain.equals(Chain.NONE) && facts.chain().term() != chain.term()) {
+                leaderChangedAt = now.elapsed();
+            }
             begin(facts.chain());
             chainBeganAt = now.elapsed();
         }

@@ -118,6 +118,20 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aRankingStaysNarrowWhileSiteAfterSiteLosesItsLeader() {
+        var top = StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
+        Scenario scenario = Scenario.calm(BUSY, top);
+        for (int death = 0; death < 12; death++) {
+            scenario = scenario.with(KILL_LEADER, death % 3, 80 + 2 * death, 2, 0);
+        }
+
+        assertNarrow(Recording.of(scenario).live("q0", 80, 120).stream()
+                .map(Recording.Seen::answer)
+                .toList());
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void anExactListingStaysExactWhileANewLeaderSendsItsWindowAgain() {
         var listing = StandingQuery.of(Question.by("domain", Value.HITS), 120);
         var run = Recording.of(Scenario.calm(new Load(10, 300, 1.1, false, 40), listing)
