@@ -106,6 +106,35 @@ links carried about as much: 29 MB for 30, and 44 for 38.
 We could not make a simulator test of it. With a flood that fills its links, one seed takes over half a minute. On links of 18 kB/s,
 far below what is promised, the one seed that we tried had six wide answers before and six after.
 
+## When the sites are never all there
+
+`marathon` 16 then showed one row 2.6% wide, on links with room. We read its record. From 80.9 s to 92.4 s there was no moment
+at which all three sites had a leader. Each new leader's report brought newcomers, and some other site was just then unable to
+answer for them. The hub showed the answer at 12.5 s of staleness, and it was narrow 1.3 s later.
+
+The simulator does the same if a leader is killed every 2 s, at one site after the other, twelve times. That is
+`ThreeFailuresTest.aRankingStaysNarrowWhileSiteAfterSiteLosesItsLeader`, here with 100 seeds and five phases of the first death.
+The other way out was the one that we had rejected on paper: caps so low that a newcomer needs no reply. It costs too much
+always, but need not be on always. We call it *sending ahead*, and the question was when.
+
+| | runs of 100 with a wide answer | kB a site, whole run |
+| --- | ---: | ---: |
+| before | 30 | 26 |
+| hold for 14 s instead of 12.5 | 21 | 26 |
+| send ahead while a wide answer is 7 s stale and a chain is new (8dd4d64) | 13 | 38 |
+| the same, and go on while chains are new | 4 | 45 |
+| every ranking, after any change of leader | 1 | 47 |
+| every ranking, once two sites have changed leader within 10 s | 1 | 46 |
+| **the same, but only from when the ranking is first wide** | 1 | 46 |
+
+We had guessed that the cure could wait until time runs out, as making way does. It cannot: by then the site that should send
+ahead is the one without a leader. The third row also cost 13% more bytes after a single death, which holding alone gets through.
+The last row costs nothing there, and spares a ranking that has no newcomers. Three deaths 2 s apart cost 19 kB for 13, and
+needed none of it. On 200 new seeds, 58 runs had a wide answer before, and 1 has now.
+
+In the one such run that we traced, the first deaths came just as replies were due, and the answer's time was all but spent
+before two sites had new leaders. Nobody sends ahead while any site has a backlog, since that would lengthen the queue that replies wait in.
+
 ## What is left
 
 Freshness wins when the two promises collide. If a site cannot answer before a batch has gone uncovered for 12.5 s, the
