@@ -26,7 +26,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [facts](facts.md): why a site keeps what is unsent, not what was sent.
 - [codec](codec.md): three codecs, the distance to the entropy, and the waste that lay outside the coding.
 - [top-k](top-k.md): asking for the contenders, against sending the view whole.
-- [narrow-bounds](narrow-bounds.md): keeping a top 100 within 2%, and the five reasons why it was not.
+- [narrow-bounds](narrow-bounds.md): keeping a top 100 within 2% through floods and elections.
 - [relay](relay.md): one hub passes frames on, so each fact crosses a thin link once.
 - [link-controller](link-controller.md): a measured rate, against a ladder of levels.
 - [scaling](scaling.md): how bytes grow, what a failover costs, and foretelling a backlog's end.
