@@ -135,6 +135,19 @@ needed none of it. On 200 new seeds, 58 runs had a wide answer before, and 1 has
 In the one such run that we traced, the first deaths came just as replies were due, and the answer's time was all but spent
 before two sites had new leaders. Nobody sends ahead while any site has a backlog, since that would lengthen the queue that replies wait in.
 
+## A site with nothing to say
+
+The check of that change had a new scenario, `dominoes`, and it showed 14 wide rows when nothing was more than 3 s stale. One site
+had had no traffic for 25 s. The hub dated a site's cut by when its *position* last moved, so every answer with that site in it
+seemed overdue, and none was held. Seals move the position too, which had hidden it. But a new leader holds its seals.
+
+The hub cannot tell by itself: a frame at the old position may be a top-up, for which the site did not look at its log. So a
+frame now says whether its cut was just made. That is one byte, and version 5 of the link protocol.
+
+Our first three simulator tests passed without the fix, since the idle site went on sealing or the traffic had no newcomers. With the idle
+site's leader killed, and another site's 16 or 17 s later, 24 runs of 24 broke the promise before, and none after. The random scenarios have no idle
+site, which is why they never found it.
+
 ## What is left
 
 Freshness wins when the two promises collide. If a site cannot answer before a batch has gone uncovered for 12.5 s, the

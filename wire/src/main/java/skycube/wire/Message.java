@@ -47,9 +47,16 @@ public sealed interface Message {
      * How a site was doing when it built a frame.
      *
      * @param position of its latest cut; no report of a chain is older than its first frame's
+     * @param isJustCut whether that cut was made for this frame, so that an unchanged position means no new batches
      * @param clock the leader's, which crosses to the nearest second
      */
-    record Progress(long position, long sealedBefore, long clock, long kilobytesPerSecond, long backlogKilobytes) {}
+    record Progress(
+            long position,
+            boolean isJustCut,
+            long sealedBefore,
+            long clock,
+            long kilobytesPerSecond,
+            long backlogKilobytes) {}
 
     /** The site no longer has the records of a window that was asked for. */
     record Gone(long view, Span window) implements FromSite {}

@@ -31,7 +31,7 @@ import skycube.wire.Message.Taken;
  * {@link Hello} carries the protocol's version. Lists of definitions and orders are compressed.
  */
 public final class Messages {
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
 
     private Messages() {}
 
@@ -118,6 +118,7 @@ public final class Messages {
         return out.varint(facts.number())
                 .varint(facts.role().ordinal())
                 .varint(progress.position())
+                .flag(progress.isJustCut())
                 .signed(progress.sealedBefore() / Span.SLICE_MILLIS)
                 .signed(Math.floorDiv(progress.clock() - progress.sealedBefore() + 500, 1_000))
                 .varint(progress.kilobytesPerSecond())
@@ -136,8 +137,10 @@ public final class Messages {
 
     private static Progress readProgress(ByteReader in) {
         long position = in.varint();
+        boolean isJustCut = in.flag();
         long sealedBefore = in.signed() * Span.SLICE_MILLIS;
-        return new Progress(position, sealedBefore, sealedBefore + 1_000 * in.signed(), in.varint(), in.varint());
+        return new Progress(
+                position, isJustCut, sealedBefore, sealedBefore + 1_000 * in.signed(), in.varint(), in.varint());
     }
 
     private static ByteWriter write(SheetWanted sheet, ByteWriter out) {

@@ -40,7 +40,7 @@ final class MessagesFuzzTest {
                     CHAIN,
                     12,
                     Message.Role.FOLLOW,
-                    new Message.Progress(1042, WINDOW.end(), WINDOW.end() + 3_000, 250, 0),
+                    new Message.Progress(1042, true, WINDOW.end(), WINDOW.end() + 3_000, 250, 0),
                     new byte[] {1, 2}),
             new Message.Gone(5, WINDOW),
             new Message.Relayed("fra", new Ack(CHAIN, 13, true)),

@@ -22,7 +22,7 @@ final class Bookmarks {
     private static final long ABANDONED_MILLIS = 600_000;
     /**
      * @param open the rest of {@code series}, after the windows that were reported as sealed
-     * @param cutAt when the site was at that position, by this hub's elapsed time; not stored
+     * @param cutAt when the site was last seen at that position, by this hub's elapsed time; not stored
      */
     private record Mark(Chain chain, Series series, Series open, long position, long cutAt) {}
 
@@ -59,8 +59,13 @@ final class Bookmarks {
         return marks.stream().anyMatch(mark -> mark.chain.equals(chain) && mark.open.has(window) && isReported(mark));
     }
 
-    /** Returns the earliest start of a window whose coverage has grown, or the greatest long if there is none. */
-    long advance(Chain chain, Report report, long cutAt) {
+    /**
+     * Returns the earliest start of a window whose coverage has grown, or the greatest long if there is none. A site
+     * without traffic stays at its position, and its coverage grows only in time.
+     *
+     * @param latest the site's position at {@code cutAt}
+     */
+    long advance(Chain chain, Report report, long latest, long cutAt) {
         long grownFrom = Long.MAX_VALUE;
         for (Series series : report.series()) {
             Mark old = marks.stream()
@@ -68,7 +73,9 @@ final class Bookmarks {
                     .findFirst()
                     .orElse(null);
             Series open = old == null ? series : old.open;
-            if (old == null || old.position < report.position()) {
+            boolean grows =
+                    old == null || old.position < report.position() || (old.position == latest && old.cutAt < cutAt);
+            if (grows) {
                 grownFrom = Math.min(grownFrom, open.first());
             }
             for (Status status : report.statuses()) {
@@ -77,7 +84,7 @@ final class Bookmarks {
                         : open;
             }
             marks.remove(old);
-            long since = old != null && old.position >= report.position() ? old.cutAt : cutAt;
+            long since = old == null || grows ? cutAt : old.cutAt;
             marks.add(new Mark(chain, series, open, report.position(), since));
         }
         reported = report.series();

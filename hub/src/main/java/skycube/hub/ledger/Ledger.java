@@ -40,7 +40,7 @@ public final class Ledger {
     /** The other hub may still be asking about a window that is final here. */
     public static final long LINGER_MILLIS = 20_000;
 
-    /** @param cutAt when the site was at the frame's position, by this hub's elapsed time */
+    /** @param cutAt when the site was last seen at the frame's position, by this hub's elapsed time */
     public record Arrival(String site, Chain chain, long number, Message.Progress progress, long cutAt, Frame frame) {}
 
     /**
@@ -280,7 +280,8 @@ public final class Ledger {
                 updates.computeIfAbsent(board, _ -> new ArrayList<>()).add(update);
             }
         });
-        long grownFrom = marks.advance(arrival.chain(), report, arrival.cutAt());
+        long grownFrom =
+                marks.advance(arrival.chain(), report, arrival.progress().position(), arrival.cutAt());
         if (grownFrom != Long.MAX_VALUE || !statuses.isEmpty()) {
             changes.add(save(report.view(), arrival.site(), marks));
         }

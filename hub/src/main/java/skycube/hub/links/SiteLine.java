@@ -59,7 +59,7 @@ public final class SiteLine {
     private long applied;
     private @Nullable Waiting unacknowledged;
     private OrderBook orders = new OrderBook();
-    private Progress progress = new Progress(0, Long.MIN_VALUE, 0, 0, 0);
+    private Progress progress = new Progress(0, false, Long.MIN_VALUE, 0, 0, 0);
     /** The least by which a frame's arrival has trailed the site's clock: the two clocks' difference, and no queue. */
     private long leastLag = Long.MAX_VALUE;
 
@@ -218,6 +218,7 @@ public final class SiteLine {
             account(frame, facts.frame().length, now);
             leastLag = Math.min(leastLag, now.elapsed() - facts.progress().clock());
             cutAt = facts.progress().position() == progress.position()
+                            && !facts.progress().isJustCut()
                     ? cutAt
                     : facts.progress().clock() + leastLag;
             progress = facts.progress();

@@ -44,8 +44,10 @@ final class Producer {
         this.load = load;
         this.history = new History(site);
         this.place = site.layout().place();
-        // The site has no seal, and so takes no records, before its first election.
-        timeline.after(1_000 + random.nextInt(500), () -> timeline.every(BATCH_MILLIS, this::produce));
+        if (!world.seams().isIdle(place.site())) {
+            // The site has no seal, and so takes no records, before its first election.
+            timeline.after(1_000 + random.nextInt(500), () -> timeline.every(BATCH_MILLIS, this::produce));
+        }
     }
 
     History history() {

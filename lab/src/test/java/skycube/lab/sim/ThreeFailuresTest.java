@@ -132,6 +132,22 @@ class ThreeFailuresTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aSiteWithoutTrafficDoesNotMakeAWideRankingSeemOverdue() {
+        var seams = new Seams() {
+            @Override
+            public boolean isIdle(String site) {
+                return site.equals("s2");
+            }
+        };
+        // A new leader holds its seals, so that s2's position stands quite still.
+        var run = Recording.of(
+                Scenario.calm(BUSY, TOP).with(KILL_LEADER, 2, 33, 2, 0).with(KILL_LEADER, 0, 49, 5, 0), seams);
+
+        assertNarrow(run.live("q0", 45, 60).stream().map(Recording.Seen::answer).toList());
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void anExactListingStaysExactWhileANewLeaderSendsItsWindowAgain() {
         var listing = StandingQuery.of(Question.by("domain", Value.HITS), 120);
         var run = Recording.of(Scenario.calm(new Load(10, 300, 1.1, false, 40), listing)

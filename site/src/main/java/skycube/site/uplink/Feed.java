@@ -178,7 +178,12 @@ final class Feed {
         return Optional.of(new Built(
                 encoder.finish(),
                 new Progress(
-                        cut.position(), cut.sealedBefore(), now.wall(), bytesPerSecond / 1_000, backlogBytes / 1_000)));
+                        cut.position(),
+                        cutAt == now.elapsed(),
+                        cut.sealedBefore(),
+                        now.wall(),
+                        bytesPerSecond / 1_000,
+                        backlogBytes / 1_000)));
     }
 
     void close() {

@@ -77,7 +77,11 @@ final class HubLineTest implements Connection {
             turn(50);
             line.send(
                     new Message.Facts(
-                            CHAIN, number + 1, Message.Role.LEAD, new Message.Progress(0, 0, 0, 0, 0), new byte[10]),
+                            CHAIN,
+                            number + 1,
+                            Message.Role.LEAD,
+                            new Message.Progress(0, true, 0, 0, 0, 0),
+                            new byte[10]),
                     now());
             turn(50);
             line.onDelivered(CHAIN, number + 1, 95, now());
@@ -151,7 +155,7 @@ final class HubLineTest implements Connection {
 
     private static Message frame(int number) {
         return new Message.Facts(
-                CHAIN, number, Message.Role.LEAD, new Message.Progress(0, 0, 0, 0, 0), new byte[100_000]);
+                CHAIN, number, Message.Role.LEAD, new Message.Progress(0, true, 0, 0, 0, 0), new byte[100_000]);
     }
 
     private void turn(long afterMillis) {

@@ -29,6 +29,11 @@ public interface Seams extends Network.Tap {
         return command;
     }
 
+    /** Whether that site gets no records at all. */
+    default boolean isIdle(String site) {
+        return false;
+    }
+
     /** What a hub is told, given the revision that a client has seen. */
     default @Nullable String after(String revision) {
         return revision;
