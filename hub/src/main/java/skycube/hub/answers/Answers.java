@@ -233,7 +233,7 @@ public final class Answers implements Links.Listener {
 
     private void sweep(Now now) {
         for (SiteLine line : links.lines()) {
-            List<Object> state = List.of(line.chain(), line.isReachable(now));
+            List<Object> state = List.of(line.chain(), line.isReachable(now), line.leads());
             if (!state.equals(siteStates.put(line.site().name(), state))) {
                 topics.all().forEach(topic -> topic.onChangeOf(line.site().name()));
             }

@@ -149,6 +149,11 @@ final class Feed {
         }
     }
 
+    /** The next frame is built even if it is empty. */
+    void breakSilence() {
+        builtAt = Now.LONG_AGO;
+    }
+
     /** The next frame, if there is anything to say. Call it only when the link can take one. */
     Optional<Built> build(long number, long bytesPerSecond, long boldestBytes, Now now) {
         boolean resumes = !due.isEmpty();

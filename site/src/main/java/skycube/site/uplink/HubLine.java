@@ -98,12 +98,14 @@ final class HubLine {
         outlook = news;
     }
 
-    void poll(long term, Catalog catalog, Now now) {
+    /** Returns whether a session has ended. */
+    boolean poll(long term, Catalog catalog, Now now) {
         dialing.poll(term, catalog, now);
         // What the last turn sent left only when that turn was over.
         inFlight.replaceAll(sent ->
                 sent.flight().sentAt() >= polledAt ? sent.noSoonerThan(now.elapsed() - BETWEEN_TURNS_MILLIS) : sent);
         polledAt = now.elapsed();
+        boolean hasEnded = session != null && session != dialing.session();
         if (session != dialing.session()) {
             inFlight.forEach(sent -> budget.onAbandoned(sent.flight()));
             inFlight.clear();
@@ -120,6 +122,7 @@ final class HubLine {
         if (!inFlight.isEmpty()) {
             budget.onWaiting(inFlight.getFirst().flight(), now);
         }
+        return hasEnded;
     }
 
     void send(Message message, Now now) {

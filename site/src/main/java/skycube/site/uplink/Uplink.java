@@ -130,7 +130,12 @@ public final class Uplink implements Endpoint {
             return;
         }
         Catalog catalog = parts.catalog().catalog();
-        lines.forEach(line -> line.poll(leading.getAsLong(), catalog, now));
+        for (HubLine line : lines) {
+            // That hub's last orders may be lost, and only a frame tells the other that it must give its own.
+            if (line.poll(leading.getAsLong(), catalog, now) && broadcast != null) {
+                broadcast.feed().breakSilence();
+            }
+        }
         shareCatalog(catalog, now);
         renewChain(leading.getAsLong(), now);
         if (broadcast != null) {
