@@ -12,7 +12,9 @@ final class Holding {
     /** Each site's frame may blur it anew, and starts that time over, but only up to this. */
     private static final long LONGEST_MILLIS = 2_000;
     /** Bounds wider than promised are worth a longer wait, until a batch has gone uncovered for this long. */
-    private static final long STALEST_MILLIS = 12_500;
+    private static final long STALEST_MILLIS = 13_500;
+    /** A backlog is a sign of busy nodes as well, which need more slack. */
+    private static final long STALEST_BEHIND_BACKLOG_MILLIS = 12_500;
     /** A refresh of 5 s and its replies have usually made the next answer by now. */
     private static final long OVERDUE_MILLIS = 7_000;
 
@@ -28,9 +30,9 @@ final class Holding {
         since = advancedAt = now.elapsed();
     }
 
-    /** Whether the next answer is overdue, but there is still time to wait for one that is not wide. */
+    /** Whether the next answer is overdue behind a backlog, but there is still time to wait for one that is not wide. */
     static boolean isRunningOut(long staleSince, Now now) {
-        return now.since(staleSince) >= OVERDUE_MILLIS && now.since(staleSince) < STALEST_MILLIS;
+        return now.since(staleSince) >= OVERDUE_MILLIS && now.since(staleSince) < STALEST_BEHIND_BACKLOG_MILLIS;
     }
 
     /**
@@ -52,7 +54,9 @@ final class Holding {
         return switch (blur) {
             case NONE -> true;
             case SLIGHT -> hasWaited(now);
-            case WIDE -> hasWaited(now) && now.since(staleSince) >= STALEST_MILLIS;
+            case WIDE ->
+                hasWaited(now)
+                        && now.since(staleSince) >= (behindBacklog ? STALEST_BEHIND_BACKLOG_MILLIS : STALEST_MILLIS);
         };
     }
 }

@@ -18,8 +18,17 @@ final class HoldingTest {
 
     @Test
     void aWideAnswerIsHeldWhileTheOneBeforeItIsFreshEnough() {
-        assertThat(5_000 + millisHeld(Blur.WIDE, 5_000)).isBetween(12_000L, 13_000L);
-        assertThat(millisHeld(Blur.WIDE, 12_000)).isLessThanOrEqualTo(1_000);
+        assertThat(5_000 + millisHeld(Blur.WIDE, 5_000)).isEqualTo(13_500);
+        assertThat(millisHeld(Blur.WIDE, 13_000)).isLessThanOrEqualTo(1_000);
+    }
+
+    @Test
+    void behindABacklogItIsShownASecondSooner() {
+        Holding holding = holding(Blur.WIDE, 5_000);
+        holding.onEvaluated(Blur.WIDE, true, true, new Now(EVALUATED_AT, 0));
+
+        assertThat(holding.isOver(new Now(EVALUATED_AT + 7_400, 0))).isFalse();
+        assertThat(holding.isOver(new Now(EVALUATED_AT + 7_500, 0))).isTrue();
     }
 
     @Test
