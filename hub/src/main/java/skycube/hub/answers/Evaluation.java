@@ -38,6 +38,8 @@ import skycube.wire.Sieve;
  * {@link #conclude} works on that copy in the background, and {@link #asks} says what is still needed.
  */
 final class Evaluation {
+    private static final int PROMISED_ROWS = 100;
+
     /** A rough measure of work that reads no clock. */
     private static final long CELLS_PER_MILLISECOND = 20_000;
 
@@ -198,6 +200,15 @@ final class Evaluation {
         return !plan.listsAll()
                 && focus.blur() == Focus.Blur.WIDE
                 && focus.candidates().length <= focus.watch().length
+                && roll.unreachable.isEmpty();
+    }
+
+    /** Whether it is a short ranking that a group under the sites' caps could be in, and all sites can lower them. */
+    boolean mayLackRows(Conclusion conclusion) {
+        return plan.limit().orElse(Integer.MAX_VALUE) <= PROMISED_ROWS
+                && evidence.groups().unseen() instanceof Groups.Bounds unseen
+                && !conclusion.result.excludes(unseen)
+                && !pressed
                 && roll.unreachable.isEmpty();
     }
 

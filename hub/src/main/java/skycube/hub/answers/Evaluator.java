@@ -41,6 +41,7 @@ final class Evaluator {
     private static final int OLD_AT_ONCE = 256;
     private static final long CHEAP_MILLIS = 3;
     private static final long NEW_CHAIN_MILLIS = 10_000;
+    private static final long YOUNG_MILLIS = 12_000;
 
     private record Concluded(Evaluation evaluation, Evaluation.Conclusion conclusion) {}
 
@@ -237,9 +238,19 @@ final class Evaluator {
         if (hasBacklog(question)) {
             return lacksNames && question.isRunningOut(now) ? Haste.MAKE_WAY : Haste.NONE;
         }
+        if (isOwedUse(question, now) && one.evaluation.mayLackRows(one.conclusion)) {
+            return Haste.LOWER_CAPS;
+        }
         return (lacksNames || question.haste() == Haste.SEND_AHEAD) && areLeadersChanging(question, now)
                 ? Haste.SEND_AHEAD
                 : Haste.NONE;
+    }
+
+    /** Whether its window is open, and an answer made now may still be on show when the promise of use begins. */
+    private boolean isOwedUse(Question question, Now now) {
+        return question.window().contains(now.wall())
+                && now.wall() - question.window().start() >= YOUNG_MILLIS
+                && !ledger.full().contains(question.board());
     }
 
     private static void steer(SiteLine line, List<Advice> advice, Now now) {
@@ -255,7 +266,9 @@ final class Evaluator {
         Evaluation.Conclusion conclusion = advice.on.conclusion;
         Question question = evaluation.question();
         question.want(advice.asks, advice.haste, now);
-        Blur blur = conclusion.focus().blur();
+        Blur blur = advice.haste == Haste.LOWER_CAPS
+                ? Blur.WIDE
+                : conclusion.focus().blur();
         if (blur == Blur.NONE
                 && question.wasExact()
                 && evaluation.isPressed()

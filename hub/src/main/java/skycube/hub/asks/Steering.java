@@ -19,13 +19,15 @@ import skycube.wire.Sieve;
 
 /** Turns one plan's focus in an open window into what it wishes of each site's coming reports. */
 public final class Steering {
-    /** What the sites can do so that a wide ranking is narrow before it must be shown. */
+    /** What the sites can do so that a ranking is of use before it must be shown. */
     public enum Haste {
         NONE,
         /** Their replies are queued behind other things. */
         MAKE_WAY,
         /** They may not all have a leader at once to reply, so they withhold too little for a reply to be needed. */
-        SEND_AHEAD
+        SEND_AHEAD,
+        /** Their sieves are too coarse for this window, so that it may lack groups that none of them has named. */
+        LOWER_CAPS
     }
 
     /**
@@ -63,12 +65,14 @@ public final class Steering {
         Map<String, List<Name>> inexact = inexactOf(evidence, focus);
         for (List<Witness> panel : evidence.panels()) {
             List<Sieve> sieves = sievesFor(plan, panel, result, focus);
-            List<Sieve> ahead = focus
-                    .limit()
-                    .filter(_ -> haste == Haste.SEND_AHEAD)
-                    .map(limit -> shareOf(plan, panel, limit.measure(), limit.narrow()))
-                    .stream()
-                    .toList();
+            List<Sieve> ahead = switch (haste) {
+                case NONE, MAKE_WAY -> List.of();
+                case SEND_AHEAD ->
+                    focus.limit().stream()
+                            .map(limit -> shareOf(plan, panel, limit.measure(), limit.narrow()))
+                            .toList();
+                case LOWER_CAPS -> sieves.isEmpty() ? List.of(Sieve.OPEN) : sieves;
+            };
             long records =
                     panel.stream().mapToLong(witness -> totalOf(witness, 0)).sum();
             var watch = new Watch(names.getOrDefault(panel.getFirst().site(), List.of()));

@@ -14,6 +14,7 @@ import skycube.cube.Schema;
 import skycube.lab.sim.judge.History;
 import skycube.lab.sim.judge.Hit;
 import skycube.lab.sim.judge.Promise;
+import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
@@ -27,6 +28,7 @@ final class Producer {
     private static final long BATCH_MILLIS = 500;
 
     private final Timeline timeline;
+    private final Seams seams;
     private final SplittableRandom random;
     private final Load load;
     private final History history;
@@ -44,10 +46,9 @@ final class Producer {
         this.load = load;
         this.history = new History(site);
         this.place = site.layout().place();
-        if (!world.seams().isIdle(place.site())) {
-            // The site has no seal, and so takes no records, before its first election.
-            timeline.after(1_000 + random.nextInt(500), () -> timeline.every(BATCH_MILLIS, this::produce));
-        }
+        this.seams = world.seams();
+        // The site has no seal, and so takes no records, before its first election.
+        timeline.after(1_000 + random.nextInt(500), () -> timeline.every(BATCH_MILLIS, this::produce));
     }
 
     History history() {
@@ -59,6 +60,9 @@ final class Producer {
     }
 
     private void produce() {
+        if (seams.isIdle(place.site(), timeline.now())) {
+            return;
+        }
         var hits = new ArrayList<Hit>();
         LongSupplier time = () -> timeline.now() - random.nextLong(BATCH_MILLIS);
         IntStream.range(0, count(load.recordsPerSecond()))

@@ -40,6 +40,11 @@ public record StandingQuery(
                 question, windowMillis, slideMillis, refreshMillis, true, putAt, since, deleteAt, streamed);
     }
 
+    public StandingQuery refreshedEvery(int seconds) {
+        return new StandingQuery(
+                question, windowMillis, slideMillis, seconds * 1_000L, bounded, putAt, since, deleteAt, streamed);
+    }
+
     Hub.Request request(String name) {
         return new Hub.Request(
                 name, question.sql(), windowMillis, slideMillis, refreshMillis, bounded, since, "simulator");

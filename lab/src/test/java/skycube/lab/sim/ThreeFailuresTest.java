@@ -2,7 +2,9 @@ package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.Fault.Kind.CUT_WAY_BACK;
 import static skycube.lab.sim.Fault.Kind.FLOOD;
+import static skycube.lab.sim.Fault.Kind.KILL_FOLLOWER;
 import static skycube.lab.sim.Fault.Kind.KILL_LEADER;
 import static skycube.lab.sim.Fault.Kind.OUTAGE;
 import static skycube.lab.sim.Fault.Kind.SQUEEZE;
@@ -13,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.judge.Question;
@@ -130,12 +134,43 @@ class ThreeFailuresTest {
                 .toList());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {70, 71, 72, 77, 78, 79})
+    @Execution(CONCURRENT)
+    void ordersThatWereLostOnTheWayFromOneHubDoNotLeaveARankingWide(int second) {
+        var top = StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
+        var run = Recording.of(Scenario.calm(BUSY, top.refreshedEvery(7))
+                .with(KILL_LEADER, 1, second, 5, 0)
+                .with(CUT_WAY_BACK, 2, second + 2, 12, 0)
+                .with(KILL_LEADER, 0, second + 3, 8, 0));
+
+        assertNarrow(
+                run.live("q0", 75, 120).stream().map(Recording.Seen::answer).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {77_000, 77_500, 78_000, 78_250, 78_500, 78_750})
+    @Execution(CONCURRENT)
+    void aRankingLacksNoRowsWhenItsTrafficBeginsLateInAWindow(int beginMillis) {
+        var top = StandingQuery.of(Question.by("domain", Value.HITS).first(100, Question.Order.DESC), 60);
+        var seams = new Seams() {
+            @Override
+            public boolean isIdle(String site, long time) {
+                return Timeline.EPOCH + 58_000 <= time && time < Timeline.EPOCH + beginMillis;
+            }
+        };
+        // The fault only makes the run last that long.
+        var run = Recording.of(Scenario.calm(BUSY, top).with(KILL_FOLLOWER, 0, 100, 2, 0), seams);
+
+        assertThat(run.live("q0", 79, 85)).anyMatch(seen -> seen.answer().rows().count() >= 100);
+    }
+
     @Test
     @Execution(CONCURRENT)
     void aSiteWithoutTrafficDoesNotMakeAWideRankingSeemOverdue() {
         var seams = new Seams() {
             @Override
-            public boolean isIdle(String site) {
+            public boolean isIdle(String site, long time) {
                 return site.equals("s2");
             }
         };

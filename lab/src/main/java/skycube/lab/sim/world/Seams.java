@@ -29,8 +29,8 @@ public interface Seams extends Network.Tap {
         return command;
     }
 
-    /** Whether that site gets no records at all. */
-    default boolean isIdle(String site) {
+    /** Whether that site gets no records at that wall time. */
+    default boolean isIdle(String site, long time) {
         return false;
     }
 
