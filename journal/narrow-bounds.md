@@ -148,9 +148,45 @@ Our first three simulator tests passed without the fix, since the idle site went
 site's leader killed, and another site's 16 or 17 s later, 24 runs of 24 broke the promise before, and none after. The random scenarios have no idle
 site, which is why they never found it.
 
+## Orders that went down a cut way
+
+`dominoes` 17 and 19 then had wide rows again, each time with one site's way to its hub cut while the other two lost their leaders.
+Our simulator runs had only killed leaders. So we gave each of three sites one fault, 0.2 to 4 s after the last: a leader killed or
+paused, or the way home cut, under a refresh of 5, 7 or 10 s. About one such run in nine broke the promise.
+
+We took it for bad luck with the clock, and turned the obvious knobs first. That they did so little made us read a trace. The hub's
+orders had been lost in the cut. The site moved to the other hub within 4 s, but a hub learns that it leads only from a frame, and the
+site had none to send until its next refresh. **For up to 7 s everybody was there, and nobody asked.**
+
+| | runs of 300 that broke it | kB a site, whole run |
+| --- | ---: | ---: |
+| before | 36 | 16.1 |
+| hold for 14 s | 32 | 16.2 |
+| send ahead after any one change of leader or way | 26 | 22.0 |
+| give a way up after 2.5 s of silence, not 4 | 24 | 16.3 |
+| refresh at least every 5 s | 11 | 17.8 |
+| a site that loses a hub refreshes at once | 11 | 16.9 |
+| **it sends an empty frame, and a hub that begins to lead evaluates** | 7 | 16.9 |
+| that, and evaluate a held answer every second | 7 | 16.9 |
+
+A run ends at its first breach, so the bytes of the upper rows are a little too low. Only now did a longer hold pay. Of 600 other runs 60 broke the
+promise before, 18 with the empty frame, 3 with a hold of **13.5 s**, and 2 with 14 s. We kept the slack, and behind a backlog the
+hold stays 12.5 s. On 600 more, which had no part in the choice, 7 broke it: none of them with the default refresh.
+`ThreeFailuresTest.ordersThatWereLost...` is six such runs.
+
+## Rows that were not there
+
+The check's `lulls` silences all sites and wakes them 20 s into a window. Its top lists were narrow, and lacked up to 28 of the true 100.
+The sites still had the sieves of a full window, and a hub does not replace those on the word of a few records. `unlisted` said that rows
+might be missing, but `Holding` looked only at the rows that it had. Every window begins so, which is why the promise starts at 15 s. A query
+with a narrow `WHERE` can begin so at any time.
+
+From 12 s into a window, a top list of up to 100 that an unnamed group could enter now counts as wide, and its own sieves go out at once. In the
+simulator 5 of 120 late starts broke the promise before, and none after. The calm trials above give the same bytes and freshness with all three changes.
+
 ## What is left
 
-Freshness wins when the two promises collide. If a site cannot answer before a batch has gone uncovered for 12.5 s, the
+Freshness wins when the two promises collide. If a site cannot answer before a batch has gone uncovered for 13.5 s (12.5 behind a backlog), the
 wide answer is shown. That can happen when a site is out of reach, and in the seconds after a full link drops tenfold.
 It also happens where the hundredth row is no larger than a few of a flood's requests, so that thousands of its groups are
 candidates: in the simulator, with names of 400 random bytes on squeezed links and a hub's restart, in six runs of nine
