@@ -181,8 +181,11 @@ The sites still had the sieves of a full window, and a hub does not replace thos
 might be missing, but `Holding` looked only at the rows that it had. Every window begins so, which is why the promise starts at 15 s. A query
 with a narrow `WHERE` can begin so at any time.
 
-From 12 s into a window, a top list of up to 100 that an unnamed group could enter now counts as wide, and its own sieves go out at once. In the
+From 7 s into a window, a top list of up to 100 that an unnamed group could enter now counts as wide, and its own sieves go out at once. In the
 simulator 5 of 120 late starts broke the promise before, and none after. The calm trials above give the same bytes and freshness with all three changes.
+
+We first began at 12 s, thinking of the refresh at 14.85 s. `lulls` 21 showed why not: a ranking by `max`, made at 10.8 s under steady traffic, lacked
+three rows and was still on show at 15 s.
 
 ## What is left
 

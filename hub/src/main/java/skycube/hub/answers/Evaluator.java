@@ -41,7 +41,8 @@ final class Evaluator {
     private static final int OLD_AT_ONCE = 256;
     private static final long CHEAP_MILLIS = 3;
     private static final long NEW_CHAIN_MILLIS = 10_000;
-    private static final long YOUNG_MILLIS = 12_000;
+    /** The promise of use begins 15 s into a window, and refreshes are up to 7.5 s apart. */
+    private static final long YOUNG_MILLIS = 7_000;
 
     private record Concluded(Evaluation evaluation, Evaluation.Conclusion conclusion) {}
 
