@@ -136,6 +136,9 @@ def judge_usefulness(query, answer, truth, check):
         absent = sum(row is None for row, _ in pairs)
         wide = [row for row, true in pairs if row and width(row, rank) > 0.02 * true[rank]]
         check("useful-top", absent <= 1 and not wide, lambda: f"{absent} absent, {len(wide)} wide: {wide[:1]}")
+        if others := query.values.keys() - {rank}:
+            wide = [row for row, true in pairs if row and any(width(row, name) > 0.02 * true[name] for name in others)]
+            check("useful-top-others", not wide, lambda: f"{len(wide)} wide in {sorted(others)}: {wide[0]}")
     if query.lists_every_group and "n" in query.values:
         poor = [(row, true) for row, true in paired(truth.heavy)
                 if not row or width(row, "n") > 0.02 * true["n"] or "errors" in row and width(row, "errors") > 0.01]

@@ -93,3 +93,17 @@ QUERIES = {
     "difference": Query(("domain",), {"gap": "count(*) FILTER (WHERE status = 200) - 3 * count(*) FILTER "
                                              "(WHERE status > 400)"}, order=("gap DESC",), limit=6, window=15),
 }
+
+# Apart from QUERIES, from which seeds draw.
+TOP_HUNDREDS = {
+    "by-count": Query(("path",), COUNT | BYTES, order=("n DESC",), limit=100, window=50, slide=25, refresh=2),
+    "by-bytes": Query(("path",), BYTES, order=("b DESC",), limit=100, window=60, slide=20, live="bounded"),
+    "by-failures": Query(("domain",), {"failures": "count(*) FILTER (WHERE status >= 400)"}, order=("failures DESC",),
+                         limit=100, window=70, slide=35, refresh=10),
+    "by-largest": Query(("domain",), {"most": "max(bytes)"}, order=("most DESC",), limit=100, window=40),
+    "by-ratio": Query(("domain",), COUNT | ERRORS, having="n >= 30", order=("errors DESC",), limit=100, window=45),
+    "by-two-keys": Query(("domain", "status_class"), COUNT, order=("n DESC",), limit=100, window=55, refresh=7),
+    "by-region": Query(("region", "path"), COUNT, "status < 400", order=("n DESC",), limit=100, window=40, refresh=3),
+    "in-europe": Query(("domain",), BYTES, "region = 'europe'", order=("b DESC",), limit=100, window=65,
+                       sites=("ams", "lis")),
+}

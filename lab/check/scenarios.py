@@ -2,14 +2,16 @@
 
 from contextlib import ExitStack
 from dataclasses import replace
+from functools import partial
+from itertools import accumulate
 from time import sleep
 
 import probes
 from cluster import nodes_of
 from links import spawn
-from queries import QUERIES
-from record import HUBS, REGIONS, Subject, now
-from traffic import drifting, flat, flood, hostile, monolith, risers, seesaw, skewed, sprawl, terraces
+from queries import QUERIES, TOP_HUNDREDS
+from record import HOMES, HUBS, REGIONS, Subject, now
+from traffic import drifting, flat, flood, hostile, monolith, risers, rivals, seesaw, skewed, sprawl, terraces
 
 COSTLY = ("paths", "paths-bounded", "top-paths", "top-bytes", "domains", "domains-bounded", "percentiles",
           "site-percentile", "total", "places", "bottom", "busy", "largest")
@@ -562,6 +564,47 @@ def arrears(world):
     world.together(away, at_hubs)
 
 
+def dominoes(world):
+    """Five times, the sites fail within seconds of each other, under top 100s of eight kinds. Each has only one fault
+    at a time and the hubs have none, so every deadline and every width stays owed."""
+    shape = rivals(1.15)
+    world.begin(shape, [], rate=400, ahead=())
+    chance, faults = world.chance, world.faults
+    large, middling, small = chance.sample(sorted(REGIONS), 3)
+    world.produce(large, "large", shape, 1200)
+    for name, query in TOP_HUNDREDS.items():
+        world.register(name, query, chance.choice(HUBS), since=world.record.began)
+    world.register_over(40, 40, "domains-bounded", "percentiles")
+    sleep(35)
+
+    def leader(site, fault, **more):
+        return fault(world.cluster.ranked(site)[0], **more)
+
+    def topple(*troubles):
+        def strand(trouble, delay, seconds):
+            sleep(delay)
+            with trouble:
+                sleep(seconds)
+
+        delays = accumulate(chance.uniform(0.2, 4) for _ in troubles)
+        world.together(*(partial(strand, trouble, delay, chance.uniform(4, 12))
+                         for trouble, delay in zip(chance.sample(troubles, len(troubles)), delays)))
+        sleep(chance.uniform(5, 12))
+
+    topple(*(leader(site, faults.killed) for site in REGIONS))
+    with faults.squeezed(*REGIONS):
+        topple(*(leader(site, faults.paused) for site in REGIONS))
+        topple(faults.cut_way(large, HOMES[large]), leader(middling, faults.killed, disk=faults.wipe),
+               leader(small, faults.killed))
+    for producer in world.producers:
+        producer.is_running &= producer.site != small
+    topple(leader(large, faults.killed), leader(middling, faults.paused), leader(small, faults.killed))
+    world.produce(small, "awake", shape, 1200)
+    topple(leader(large, faults.paused), faults.cut_way(middling, HOMES[middling], ["down"]),
+           leader(small, faults.paused))
+    sleep(10)
+
+
 def outage(world):
     """A site is cut off for 30 minutes, loses nodes and disks meanwhile, and returns on a tenth of its link."""
     world.begin(skewed(1.0), [], rate=100)
@@ -582,6 +625,6 @@ def outage(world):
         sleep(45)
 
 
-USUAL = (arrears, handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm, partitions, flooded, years,
-         blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm)
+USUAL = (arrears, dominoes, handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm, partitions, flooded,
+         years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm)
 SCENARIOS = {each.__name__: each for each in (*USUAL, outage)}

@@ -61,6 +61,22 @@ def drifting(exponent):
     return shape
 
 
+def rivals(exponent):
+    """Below a skewed head, 120 keys vie for the last places of a top 100. Each has most of its records at one site,
+    and at another every 11 s. One path in ten is heavy, so that a ranking by bytes is not the one by count."""
+    head = ranked(1500, exponent)
+
+    def shape(chance, site, ts, serial):
+        if chance.random() < 0.2:
+            key = 60 + 3 * chance.randrange(40) + ("alo".index(site[0]) + ts // 11_000) % 3
+        else:
+            key = head(chance)
+        return named(key % 450, key)
+
+    shape.is_skewed = shape.has_heavy_paths = True
+    return shape
+
+
 def terraces(chance, site, ts, serial):
     """Seven steps of 1, 3, 9 ... keys that tie, so that every LIMIT cuts through a tie. The keys of every other step
     belong to one site, and those of the lower steps are replaced every 15 s."""
@@ -118,7 +134,10 @@ def record_of(shape, chance, site, ts, serial):
         measures = chance.choice((0, 1, 2 ** 40)), chance.choice((0, 1, 2 ** 40))
     else:
         measures = int(chance.lognormvariate(9, 1.5)), int(chance.lognormvariate(chance.choice((6, 6, 11)), 0.7))
-    return ts, *shape(chance, site, ts, serial), chance.choice(STATUSES), *measures
+    domain, path = shape(chance, site, ts, serial)
+    if getattr(shape, "has_heavy_paths", False) and path.endswith("7"):
+        measures = 300 * measures[0], measures[1]
+    return ts, domain, path, chance.choice(STATUSES), *measures
 
 
 def stray_time(chance, ts, may_be_ahead):

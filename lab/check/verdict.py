@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 import multiprocessing
 from collections import Counter, defaultdict
 
@@ -97,18 +98,22 @@ class Court:
         old_slices = [start for start in range(reading.start, reading.end, SLICE)
                       if reply.got - start > self.record.retention_millis]
         return not is_rolled_up and not is_held_by_fault and any(
-            self.needed_until.get((site, start), 0) < reply.got for site in sites for start in old_slices)
+            self.needed_until.get((site, start), 0) < reply.got for site in sites for start in old_slices
+            if reply.node not in HUBS or start < self.record.retired.get(site, math.inf))
 
     @functools.cached_property
     def needed_until(self):
-        """By site and slice, the last time that a hub was seen to wait for that site in a window over that slice."""
+        """By site and slice, the last time that a hub was seen to need that site for a window over that slice.
+        Until the window is final, it may ask a complete site for more, unless it has every group exactly."""
         until = {}
         for subject in self.record.subjects:
             for reading in subject.readings:
                 if reading.client.startswith("poll") and (reply := reading.pages[0]).status == 200:
-                    answer = reply.json
-                    complete = {site for site, entry in answer["sites"].items() if entry["complete"]}
-                    for place in itertools.product(self.record.sites_owing(subject.query, answer) - complete,
+                    answer, query = reply.json, subject.query
+                    is_plain = query.lists_every_group and not query.has_percentile
+                    has_all = answer["final"] or answer["exact"] and is_plain
+                    done = {site for site, entry in answer["sites"].items() if entry["complete"] and has_all}
+                    for place in itertools.product(self.record.sites_owing(query, answer) - done,
                                                    range(reading.start, reading.end, SLICE)):
                         until[place] = max(reply.sent, until.get(place, 0))
         return until
