@@ -605,6 +605,44 @@ def dominoes(world):
     sleep(10)
 
 
+def lulls(world):
+    """One site has no traffic, and later a lone batch every 17 s, while leaders and ways fail. Then all sites fall
+    silent, and wake at once. As in `dominoes`, every deadline and every width stays owed."""
+    shape = rivals(1.15)
+    world.begin(shape, [], rate=400, ahead=())
+    chance, faults = world.chance, world.faults
+    quiet, *busy = chance.sample(sorted(REGIONS), 3)
+
+    def silence(*sites):
+        for producer in world.producers:
+            producer.is_running &= producer.site not in sites
+
+    silence(quiet)
+    world.produce(busy[0], "large", shape, 1200)
+    for name, query in TOP_HUNDREDS.items():
+        world.register(name, query, chance.choice(HUBS), since=world.record.began)
+    world.register_over(20, 20, "domains", "percentiles", "places")
+    sleep(50)
+
+    # A new leader holds its seals, so nothing at all moves the quiet site's position when the others fail.
+    for first, second in (busy, busy[::-1], busy):
+        unseat(world, quiet, faults.killed, 3)
+        sleep(chance.uniform(7, 13))
+        unseat(world, first, faults.killed, 3)
+        unseat(world, second, faults.paused, chance.uniform(3, 8))
+        sleep(5)
+    world.produce(quiet, "seldom", shape, 6000, pause_millis=17_000)
+    with faults.cut_way(quiet, HOMES[quiet]):
+        sleep(20)
+    unseat(world, quiet, faults.paused, 18)
+    silence(*REGIONS)
+    with faults.cut_between_hubs():
+        sleep(25)
+    for site in REGIONS:
+        world.produce(site, "awake", shape, 800)
+    sleep(25)
+
+
 def outage(world):
     """A site is cut off for 30 minutes, loses nodes and disks meanwhile, and returns on a tenth of its link."""
     world.begin(skewed(1.0), [], rate=100)
@@ -625,6 +663,6 @@ def outage(world):
         sleep(45)
 
 
-USUAL = (arrears, dominoes, handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm, partitions, flooded,
-         years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm)
+USUAL = (arrears, lulls, dominoes, handover, browsers, marathon, homecoming, heirs, deluge, pileup, storm, partitions,
+         flooded, years, blackout, hubs, leaders, disks, amnesia, starved, newcomers, calm)
 SCENARIOS = {each.__name__: each for each in (*USUAL, outage)}
