@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `7496643`, tagged `baseline`, is the first on which the referee's `smoke`, `steady` and `operators --scale 0.1`
+Commit `7496643` is the first on which the referee's `smoke`, `steady` and `operators --scale 0.1`
 were run, and each ended with `violations 0`. It already withholds and asks, since the protocol was built whole; what it
 lacks is the learning codec (its frames are named rows under zstd) and all tuning. So it is a harder baseline than plain
 partials, which the referee puts at 8,537 kB for `steady`.
@@ -23,7 +23,7 @@ its CPU figure, and none of theirs.
 
 On an 8-core machine, which is too small for it, `steady` gave 3,660 kB and 8.11 CPU-s and made six windows final late.
 
-To time a checkout against it: `git worktree add ../baseline baseline`, then `bin/skycube bench --project ../baseline`
+To time a checkout against it: `git worktree add ../baseline 7496643`, then `bin/skycube bench --project ../baseline`
 and `bin/skycube bench` in turn. [docs/performance.md](../docs/performance.md) has the results.
 
 ## Timed alternately
@@ -64,7 +64,7 @@ And once more, after the work on [the hub's throughput](hub-throughput.md):
 | freshness p99, s | 5.4; 5.4; 5.4 | 5.5; 5.5; 5.6 |
 | receipts p99, ms | 179; 72; 104 | 108; 100; 98 |
 
-And at the end, after cursors had begun to go to disk:
+And after cursors had begun to go to disk:
 
 | | baseline | c6d74f3 |
 | --- | ---: | ---: |
@@ -72,6 +72,17 @@ And at the end, after cursors had begun to go to disk:
 | CPU-s per million records | 8.10; 6.67; 6.77 | 3.38; 3.41; 3.48 |
 | freshness p99, s | 5.5; 5.4; 5.4 | 5.5; 5.5; 5.5 |
 | receipts p99, ms | 184; 76; 75 | 98; 110; 99 |
+
+And at the end, cut to 120 s again, so that it compares with the first table and not with the last three:
+
+| | baseline | 6e9e617 |
+| --- | ---: | ---: |
+| kB per site-minute | 4,310; 3,591; 3,621 | 368; 369; 371 |
+| CPU-s per million records | 8.20; 8.82; 7.79 | **3.68; 4.25; 4.16** |
+| freshness p99, s | 5.5; 5.4; 5.4 | 5.5; 5.5; 5.6 |
+| receipts p99, ms | 248; 201; 94 | 104; 144; 111 |
+
+No run had a violation. All three are over the 3.5 CPU-seconds, which was set for a run twice as long, where compiling counts half as much.
 
 ## Every workload
 

@@ -194,6 +194,8 @@ wide answer is shown. That can happen when a site is out of reach, and in the se
 It also happens where the hundredth row is no larger than a few of a flood's requests, so that thousands of its groups are
 candidates: in the simulator, with names of 400 random bytes on squeezed links and a hub's restart, in six runs of nine
 before these changes. That was not measured again.
+The check of 6e9e617 passed, but in `flooded` a batch waited 14.9 s, and 13.7 s with the same seed again. In the second run exact answers, which are not held, were as
+stale, just after the link had its capacity back. We have not found the cause, nor ruled out the longer hold in the first.
 Making way does not help where the link is already full of something else. Of the two wide answers in the table's middle row, one came while a site
 still believed in ten times its link's rate, and was silent for 4 s. In the other the sites had sealed the window, and so got asks, which carry no mark.
 Listings do not ask for way. A restarted hub's first answers are often wide, since it has none before them.
