@@ -86,19 +86,24 @@ No run had a violation. All three are over the 3.5 CPU-seconds, which was set fo
 
 ## Every workload
 
-On c6d74f3, at full rate, once each, with no violation. `steady` is above. `capacity` and `sixty` had a machine of 32 cores to
-themselves, and the others 12 to 20 cores of it. CPU per record means little where a site takes few.
+On 6e9e617, at full rate, once each, with no violation. `steady`, `capacity` and `sixty` had a machine of 32 cores to themselves.
+`outage` had 12 cores of it and the others 16, beside other runs. CPU per record means little where a site takes few.
 
 | workload | seed | kB per site-minute | freshness p99, max, s | CPU | backfill, s |
 | --- | --- | ---: | ---: | ---: | ---: |
-| `smoke` | 2132573251 | 68 | 5.6, 6.0 | | |
-| `steady-bounded` | 1458650682 | **131: we aimed at 110** | 5.5, 6.3 | 3.1 | |
-| `operators` | 97989202 | 561 | 5.7, 7.3 | 4.7 | |
-| `capacity` | 656593154 | 531 | 5.3, 5.9 | 2.0 | |
-| `squeeze` | 920759464 | 565 | 5.9, 8.3 | 4.7 | 7 |
-| `flood` | 1459530904 | 3,024 | 8.2, 9.6 | 3.9 | 9 |
-| `starve` | 834548490 | 10,524 | 8.5, 11.7 | 6.8 | 40 |
-| `outage-short` | 1311921949 | 268 | 9.2, 12.3 | 2.9 | 4 |
-| `outage` | 890253344 | 332 | 5.5, 12.3 | 5.9 | 56 |
-| `crashes` | 1908123776 | 381 | 5.6, 8.9 | 12.2 | 5 |
-| `sixty` | 1946940564 | 52 | 5.5, 7.1 | | 6 |
+| `smoke` | 136411010 | 67 | 5.5, 5.9 | | |
+| `steady` | 1297690686 | 294 | 5.5, 6.1 | **3.7: we aimed at 3.5** | |
+| `steady-bounded` | 732272085 | **131: we aimed at 110** | 5.6, 6.4 | 3.8 | |
+| `operators` | 196138955 | 545 | 5.9, 8.4 | 5.7 | |
+| `capacity` | 1900358298 | 545 | 5.3, 5.9 | 2.2 | |
+| `squeeze` | 748704648 | 555 | 5.9, 8.4 | 5.2 | 7 |
+| `flood` | 568981075 | 2,983 | 8.2, 9.9 | 4.5 | 9 |
+| `starve` | 722850070 | 10,360 | 8.6, 12.2 | 7.6 | 54 |
+| `outage-short` | 1198290381 | 259 | 5.4, 6.0 | 3.4 | 4 |
+| `outage` | 397648652 | 343 | 5.6, 13.3 | 7.3 | 71 |
+| `crashes` | 618023268 | 390 | 6.5, 13.4 | 13.3 | 5 |
+| `sixty` | 289756024 | 53 | 5.8, 7.1 | | 7 |
+
+Against the same table for c6d74f3 (`git show a916592:journal/baseline.md`), bytes are within 4% everywhere, and CPU is 9 to 24% higher. That
+was another machine, and we did not time the two commits side by side. The worst freshness in `crashes`
+rose from 8.9 s and in `outage` from 12.3 s. Both now lie just under [the longest hold](narrow-bounds.md#orders-that-went-down-a-cut-way), which is probably the price of narrower bounds.
