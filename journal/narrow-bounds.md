@@ -183,6 +183,7 @@ with a narrow `WHERE` can begin so at any time.
 
 From 7 s into a window, a top list of up to 100 that an unnamed group could enter now counts as wide, and its own sieves go out at once. In the
 simulator 5 of 120 late starts broke the promise before, and none after. The calm trials above give the same bytes and freshness with all three changes.
+On real nodes, `bin/skycube bench --sites 1 --seconds 240 --seed 61 --queries 400` rose from 354 kB to 376 over all the changes since c6d74f3. We have not found out which of them did that.
 
 We first began at 12 s, thinking of the refresh at 14.85 s. `lulls` 21 showed why not: a ranking by `max`, made at 10.8 s under steady traffic, lacked
 three rows and was still on show at 15 s.
