@@ -12,20 +12,24 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.cube.Disk;
 
 /**
  * A node's folder, locked against a second process and labelled with its owner.
  *
- * <p>The file {@code identity} holds one line: {@code skycube 1 OWNER CRC32C}. A line that fails its checksum is
- * written anew, because a damaged disk must not need an operator; what lies beside it has checksums of its own.
+ * <p>The {@link OwnerLabel} is kept twice: as the content of the file {@code identity}, and as the name of an empty file.
+ * Either restores the other, because a damaged disk must not need an operator. If one folder is copied over another,
+ * both names remain, which reveals the mix.
  */
 public final class DataFolder implements AutoCloseable {
-    private static final Pattern LABEL = Pattern.compile("skycube 1 (.+) [0-9a-f]{8}\n");
+    private static final int VERSION = 2;
+    private static final String LABEL_FILE = "identity";
     private static final int MAX_LABEL_BYTES = 512;
     /** The garbage collector would close an unreachable channel, and its lock with it. */
     private static final Set<FileChannel> HELD = ConcurrentHashMap.newKeySet();
@@ -40,18 +44,34 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public static DataFolder lock(Path path, String owner) {
+        return lock(path, owner, "Give it a folder of its own");
+    }
+
+    /**
+     * @param advice what the operator should do if the folder is not this owner's
+     * @throws Failure if it is not; the folder is then unchanged
+     */
+    public static DataFolder lock(Path path, String owner, String advice) {
+        var label = new OwnerLabel(VERSION, owner);
         try {
             Path folder = Files.createDirectories(path.toAbsolutePath());
-            var data = new DataFolder(folder, FileChannel.open(folder.resolve("identity"), CREATE, READ, WRITE));
+            if (Files.notExists(folder.resolve(LABEL_FILE))) {
+                requireOwn(folder, Optional.empty(), label, advice);
+            }
+            var data = new DataFolder(folder, FileChannel.open(folder.resolve(LABEL_FILE), CREATE, READ, WRITE));
             try {
-                data.claim(owner);
+                data.claim(label, advice);
             } catch (Failure | IOException e) {
                 data.close();
                 throw e;
             }
             return data;
         } catch (IOException e) {
-            throw new Failure("cannot use the data folder " + path + ": " + e);
+            // A full disk is no mistake in the setup, so a supervisor should try again.
+            int exitCode = path.toFile().getTotalSpace() > 0 && path.toFile().getUsableSpace() == 0
+                    ? Failure.BROKEN
+                    : Failure.MISCONFIGURED;
+            throw new Failure(exitCode, "cannot use the data folder " + path + ": " + e);
         }
     }
 
@@ -65,21 +85,24 @@ public final class DataFolder implements AutoCloseable {
         file.close();
     }
 
-    private void claim(String owner) throws IOException {
+    private void claim(OwnerLabel label, String advice) throws IOException {
         if (!tryLock()) {
             throw new Failure("another process is using the data folder " + path + "; stop it first");
         }
         var bytes = ByteBuffer.allocate(MAX_LABEL_BYTES);
         file.read(bytes, 0);
-        Matcher found = LABEL.matcher(new String(bytes.array(), 0, bytes.position(), UTF_8));
-        if (!found.matches() || !found.group().equals(label(found.group(1)))) {
-            file.truncate(0).write(ByteBuffer.wrap(label(owner).getBytes(UTF_8)), 0);
-            file.force(true);
+        Optional<OwnerLabel> written = OwnerLabel.fromLine(new String(bytes.array(), 0, bytes.position(), UTF_8));
+        requireOwn(path, written, label, advice);
+        Path named = path.resolve(label.fileName());
+        if (written.isEmpty() || Files.notExists(named)) {
+            if (Files.notExists(named)) {
+                Files.createFile(named);
+            }
             Disk.sync(path);
             Disk.sync(Objects.requireNonNullElse(path.getParent(), path));
-        } else if (!found.group(1).equals(owner)) {
-            throw new Failure("%s belongs to %s, not to %s; give each node a folder of its own"
-                    .formatted(path, found.group(1), owner));
+            byte[] line = label.line().getBytes(UTF_8);
+            file.truncate(line.length).write(ByteBuffer.wrap(line), 0);
+            file.force(true);
         }
     }
 
@@ -91,8 +114,47 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    private static String label(String owner) {
-        byte[] bytes = owner.getBytes(UTF_8);
-        return "skycube 1 %s %08x\n".formatted(owner, Disk.checksum(bytes, 0, bytes.length));
+    private static void requireOwn(Path folder, Optional<OwnerLabel> written, OwnerLabel own, String advice)
+            throws IOException {
+        Set<OwnerLabel> found = Stream.concat(
+                        written.stream(),
+                        Disk.list(folder).stream()
+                                .flatMap(entry ->
+                                        OwnerLabel.fromFileName(entry.toFile().getName()).stream()))
+                .collect(Collectors.toSet());
+        if (found.isEmpty() ? holdsData(folder) : !found.equals(Set.of(own))) {
+            throw new Failure("%s %s. Nothing in it was changed. %s".formatted(folder, describe(found, own), advice));
+        }
+    }
+
+    private static String describe(Set<OwnerLabel> found, OwnerLabel own) {
+        if (found.isEmpty()) {
+            return "holds data, but no label that says whose it is";
+        }
+        for (OwnerLabel label : found) {
+            if (label.version() != VERSION) {
+                return "was written by %s version of Skycube, in format %d; this one reads only format %d"
+                        .formatted(label.version() < VERSION ? "an older" : "a newer", label.version(), VERSION);
+            }
+        }
+        var owners = new TreeSet<>(found.stream().map(OwnerLabel::owner).toList());
+        return owners.size() == 1
+                ? "belongs to %s, not to %s".formatted(owners.first(), own.owner())
+                : "mixes the folders of %s, as if one was copied over another".formatted(String.join(" and ", owners));
+    }
+
+    /** All data lies in subfolders. File systems keep {@code lost+found} and hidden folders of their own. */
+    private static boolean holdsData(Path folder) throws IOException {
+        for (Path entry : Disk.list(folder)) {
+            String name = entry.toFile().getName();
+            if (Files.isDirectory(entry) && !name.startsWith(".") && !name.equals("lost+found")) {
+                try (Stream<Path> files = Files.walk(entry.toRealPath())) {
+                    if (files.anyMatch(Files::isRegularFile)) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
     }
 }

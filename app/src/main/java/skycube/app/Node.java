@@ -10,6 +10,7 @@ import skycube.app.http.Routes;
 import skycube.app.link.LinkLoop;
 import skycube.app.link.TlsDialer;
 import skycube.app.security.Identity;
+import skycube.app.security.NodeCredentials;
 import skycube.app.security.Secrets;
 import skycube.app.security.Tls;
 import skycube.app.security.Tokens;
@@ -25,15 +26,24 @@ import skycube.wire.Connection;
 public record Node(
         Topology topology,
         Identity identity,
+        NodeCredentials credentials,
         DataFolder data,
         @Nullable String bindHost) {
+    private static final String FOLDER_ADVICE =
+            "Start this node on its own folder, or on an empty one: it then catches up"
+                    + " from the others. If the folder is right and the secrets are new, make them again in an empty secrets"
+                    + " folder with `skycube init --cluster ID`, giving the data folder's cluster";
+
+    /** The certificates are checked first, so that wrong ones never label an empty folder. */
     public static Node open(Topology topology, Identity.Role role, String name, Path data, @Nullable String bindHost) {
         var identity = Identity.allIn(topology).stream()
                 .filter(each -> each.role() == role && each.node().equals(name))
                 .findFirst()
                 .orElseThrow(
                         () -> new Failure("the topology has no %s node named \"%s\"".formatted(role.word(), name)));
-        return new Node(topology, identity, DataFolder.lock(data, identity.toString()), bindHost);
+        var credentials = new NodeCredentials(new Secrets(topology.secrets()), identity, topology.https());
+        var folder = DataFolder.lock(data, identity + " in cluster " + credentials.cluster(), FOLDER_ADVICE);
+        return new Node(topology, identity, credentials, folder, bindHost);
     }
 
     public String name() {
@@ -81,11 +91,11 @@ public record Node(
 
     /** Serves the routes on this node's HTTP port. */
     public HttpServer serve(Routes routes) {
-        var tls = topology.https() ? new Tls(secrets(), secrets().httpsCredential(name()), _ -> false).context() : null;
+        var tls = credentials.httpsTls().map(Tls::context).orElse(null);
         return new HttpServer(listenOn(topology.httpOf(name())), tls, new Tokens(secrets()), routes);
     }
 
     private Tls tls(Predicate<Identity> trusted) {
-        return new Tls(secrets(), secrets().credential(name()), trusted);
+        return credentials.mutualTls(trusted);
     }
 }

@@ -26,6 +26,8 @@ public final class NodeOptions {
     /** Locks the data folder, and from here on stops the process when any thread dies of an exception. */
     public Node open(Identity.Role role) {
         Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Halt.because(cause));
-        return Node.open(Topology.load(topology), role, node, data, bind);
+        Node opened = Node.open(Topology.load(topology), role, node, data, bind);
+        opened.credentials().watchForRenewals();
+        return opened;
     }
 }

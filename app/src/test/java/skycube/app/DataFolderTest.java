@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.cube.Disk;
 
 class DataFolderTest {
     @TempDir
@@ -26,6 +32,85 @@ class DataFolderTest {
         DataFolder.lock(folder, "hub east").close();
 
         assertThatThrownBy(() -> DataFolder.lock(folder, "hub west")).hasMessageContaining("belongs to hub east");
+    }
+
+    @Test
+    void aFolderThatAnotherWasCopiedOverIsRefusedToBothOwners(@TempDir Path other) throws IOException {
+        DataFolder.lock(folder, "hub east").close();
+        DataFolder.lock(other, "hub west").close();
+        for (Path file : Disk.list(other)) {
+            Files.copy(file, folder.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+        }
+
+        assertRefusedUnchanged("hub east", "mixes the folders of hub east and hub west");
+        assertRefusedUnchanged("hub west", "mixes the folders of hub east and hub west");
+    }
+
+    @Test
+    void eitherLabelAloneKeepsOthersOutAndRestoresTheOther() throws IOException {
+        DataFolder.lock(folder, "hub east").close();
+        List<Path> labels = Disk.list(folder);
+        addData("store");
+
+        assertThat(labels).hasSize(2);
+        for (Path label : labels) {
+            Files.delete(label);
+            assertRefusedUnchanged("hub west", "belongs to hub east");
+            DataFolder.lock(folder, "hub east").close();
+            assertThat(label).exists();
+        }
+    }
+
+    @Test
+    void dataWithoutALabelIsRefused() throws IOException {
+        addData("store");
+
+        assertRefusedUnchanged("hub east", "no label that says whose");
+    }
+
+    @Test
+    void whatAFileSystemOrACrashAtTheFirstStartLeavesCountsAsEmpty() throws IOException {
+        addData("lost+found");
+        addData(".snapshot");
+        Files.createDirectories(folder.resolve("log/segments"));
+        Files.writeString(folder.resolve("identity"), "skycube 2 hu");
+
+        DataFolder.lock(folder, "hub east").close();
+
+        assertRefusedUnchanged("hub west", "belongs to hub east");
+    }
+
+    @Test
+    void aFolderOfAnotherFormatIsRefused() throws IOException {
+        byte[] owner = "hub east".getBytes(StandardCharsets.UTF_8);
+        Files.writeString(
+                folder.resolve("identity"),
+                "skycube 1 hub east %08x\n".formatted(Disk.checksum(owner, 0, owner.length)));
+        assertRefusedUnchanged("hub east", "an older version of Skycube, in format 1");
+
+        Files.writeString(folder.resolve("identity"), new OwnerLabel(3, "hub east").line());
+        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format 3");
+    }
+
+    private void addData(String subfolder) throws IOException {
+        Files.writeString(Files.createDirectories(folder.resolve(subfolder)).resolve("file"), "data");
+    }
+
+    private void assertRefusedUnchanged(String owner, String message) throws IOException {
+        Map<Path, String> before = contents();
+        assertThatThrownBy(() -> DataFolder.lock(folder, owner))
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.exitCode()).isEqualTo(Failure.MISCONFIGURED))
+                .hasMessageContaining(message);
+        assertThat(contents()).isEqualTo(before);
+    }
+
+    private Map<Path, String> contents() throws IOException {
+        var contents = new TreeMap<Path, String>();
+        for (Path entry : Disk.list(folder)) {
+            contents.put(entry, Files.isDirectory(entry) ? "" : Files.readString(entry));
+        }
+        return contents;
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import skycube.app.security.Authority;
+import skycube.app.security.ClusterId;
 import skycube.app.security.Credential;
 import skycube.app.security.Identity;
 import skycube.app.security.Provisioning;
@@ -42,7 +43,7 @@ public record SmallCluster(Path folder, Topology topology) {
         }
         var topology =
                 Topology.load(Files.writeString(Files.createDirectories(folder).resolve("topology.yaml"), text));
-        Provisioning.fill(topology);
+        Provisioning.fill(topology, ClusterId.random());
         return new SmallCluster(folder, topology);
     }
 
@@ -52,6 +53,10 @@ public record SmallCluster(Path folder, Topology topology) {
 
     public Secrets secrets() {
         return new Secrets(topology.secrets());
+    }
+
+    public ClusterId id() {
+        return secrets().cluster().orElseThrow();
     }
 
     public Authority authority() {

@@ -2,11 +2,15 @@ package skycube.app.cli;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import skycube.app.Failure;
 import skycube.app.Subcommand;
+import skycube.app.security.ClusterId;
+import skycube.app.security.ClusterIdFile;
 import skycube.app.security.Provisioning;
+import skycube.app.security.Secrets;
 import skycube.app.topology.Topology;
 
 @Command(name = "init", description = "Fill the secrets folder with certificates and tokens. What is there is kept.")
@@ -25,16 +29,39 @@ public final class InitCommand implements Subcommand, Runnable {
             description = "How long new certificates last (default: ${DEFAULT-VALUE}).")
     private long days = Provisioning.DEFAULT_LIFE.toDays();
 
+    @Option(
+            names = "--cluster",
+            paramLabel = "ID",
+            description = "Make the secrets for the cluster with this id, so that its data folders stay its own.")
+    private @Nullable String cluster;
+
+    @Option(
+            names = "--new-cluster",
+            description = "Make the secrets for a new cluster, which refuses the data folders of the last.")
+    private boolean isNewCluster;
+
     @Override
     public void run() {
         if (days < 1) {
             throw new Failure("--days must be 1 or more");
         }
         var topology = Topology.load(file);
-        int written = Provisioning.fill(topology, Duration.ofDays(days), renew).size();
+        ClusterId id = clusterId(new ClusterIdFile(file, new Secrets(topology.secrets())));
+        int written =
+                Provisioning.fill(topology, id, Duration.ofDays(days), renew).size();
         System.out.println(
                 written == 0
-                        ? topology.secrets() + " is complete."
-                        : "Wrote " + written + " files to " + topology.secrets() + ".");
+                        ? topology.secrets() + " is complete, for cluster " + id + "."
+                        : "Wrote " + written + " files to " + topology.secrets() + ", for cluster " + id + ".");
+    }
+
+    private ClusterId clusterId(ClusterIdFile idFile) {
+        if (cluster == null) {
+            return isNewCluster ? idFile.choose(ClusterId.random()) : idFile.findOrCreate();
+        }
+        if (isNewCluster) {
+            throw new Failure("pass --cluster or --new-cluster, not both");
+        }
+        return idFile.choose(new ClusterId(cluster));
     }
 }

@@ -1,9 +1,7 @@
 package skycube.app.http;
 
-import skycube.app.Failure;
 import skycube.app.Main;
 import skycube.app.Node;
-import skycube.app.security.Credential;
 import skycube.app.security.Identity;
 
 /** The metrics that every node has. */
@@ -16,6 +14,8 @@ final class ProcessMetrics {
                 "skycube_node_info",
                 "This node's names and version.",
                 1,
+                "cluster_id",
+                node.credentials().cluster().text(),
                 "role",
                 identity.role().word(),
                 "member",
@@ -40,17 +40,7 @@ final class ProcessMetrics {
         metrics.gauge("skycube_disk_size_bytes", "The size of the data folder's disk.", disk.getTotalSpace());
         metrics.gauge(
                 "skycube_certificate_expiry_timestamp_seconds",
-                "When this node's certificate expires; 0 if its file cannot be read.",
-                expiryMillis(node) / 1e3);
-    }
-
-    private static long expiryMillis(Node node) {
-        try {
-            return Credential.readCertificate(node.secrets().credential(node.name()))
-                    .getNotAfter()
-                    .getTime();
-        } catch (Failure _) {
-            return 0;
-        }
+                "When the certificate that this node uses expires.",
+                node.credentials().expiry().getEpochSecond());
     }
 }

@@ -5,7 +5,6 @@ import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
@@ -30,9 +29,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster's certificate authority. All keys are P-256, and a node's certificate holds nothing but its name. */
+/** The cluster's certificate authority. All keys are P-256. A node's certificate holds only its name and cluster. */
 public record Authority(Credential credential) {
-    private static final X500Principal NAME = new X500Principal("CN=skycube");
     private static final Duration LIFE = Duration.ofDays(30 * 365);
     /** A new certificate is valid from this long ago, so that a node with a slow clock takes it. */
     private static final Duration BACKDATING = Duration.ofDays(2);
@@ -43,10 +41,10 @@ public record Authority(Credential credential) {
         void addTo(X509v3CertificateBuilder builder, PublicKey key) throws IOException, GeneralSecurityException;
     }
 
-    public static Authority create(Instant now) {
+    public static Authority create(ClusterId cluster, Instant now) {
         return new Authority(sign(
                 null,
-                NAME,
+                cluster.authorityName(),
                 now,
                 LIFE,
                 (builder, key) -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -58,7 +56,7 @@ public record Authority(Credential credential) {
     }
 
     public Credential issue(Identity identity, Instant now, Duration life) {
-        return sign(credential.key(), identity.subject(), now, life, (_, _) -> {});
+        return sign(credential, identity.subject(), now, life, (_, _) -> {});
     }
 
     /** For HTTPS alone: it names no {@link Identity}, so no link or log takes it. */
@@ -68,8 +66,8 @@ public record Authority(Credential credential) {
                         new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
                 .toArray(GeneralName[]::new));
         return sign(
-                credential.key(),
-                new X500Principal("CN=" + node + ",O=https"),
+                credential,
+                httpsSubject(node),
                 now,
                 life,
                 (builder, _) -> builder.addExtension(Extension.subjectAlternativeName, false, names)
@@ -83,23 +81,27 @@ public record Authority(Credential credential) {
                                                 credential.certificate().getPublicKey())));
     }
 
+    static X500Principal httpsSubject(String node) {
+        return new X500Principal("CN=" + node + ",O=https");
+    }
+
     /** @param signer null for a certificate that signs itself */
     private static Credential sign(
-            @Nullable PrivateKey signer, X500Principal subject, Instant now, Duration life, Extensions extensions) {
+            @Nullable Credential signer, X500Principal subject, Instant now, Duration life, Extensions extensions) {
         try {
             var generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             KeyPair pair = generator.generateKeyPair();
             var builder = new JcaX509v3CertificateBuilder(
-                    NAME,
+                    signer == null ? subject : signer.certificate().getSubjectX500Principal(),
                     new BigInteger(63, RANDOM).setBit(62),
                     Date.from(now.minus(BACKDATING)),
                     Date.from(now.plus(life)),
                     subject,
                     pair.getPublic());
             extensions.addTo(builder, pair.getPublic());
-            var signature =
-                    new JcaContentSignerBuilder("SHA256withECDSA").build(signer == null ? pair.getPrivate() : signer);
+            var signature = new JcaContentSignerBuilder("SHA256withECDSA")
+                    .build(signer == null ? pair.getPrivate() : signer.key());
             return new Credential(
                     pair.getPrivate(), new JcaX509CertificateConverter().getCertificate(builder.build(signature)));
         } catch (GeneralSecurityException | IOException | OperatorCreationException e) {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -17,20 +18,33 @@ import skycube.app.Failure;
 /** A private key and its certificate. They share one PEM file, so that a renewal replaces both or neither. */
 public record Credential(PrivateKey key, X509Certificate certificate) {
     public static Credential read(Path file) {
+        String pem = Secrets.read(file);
         try {
-            var key = new PKCS8EncodedKeySpec(section(Secrets.read(file), "PRIVATE KEY"));
-            return new Credential(KeyFactory.getInstance("EC").generatePrivate(key), readCertificate(file));
+            var key = new PKCS8EncodedKeySpec(section(pem, "PRIVATE KEY"));
+            return new Credential(KeyFactory.getInstance("EC").generatePrivate(key), certificateIn(pem));
         } catch (GeneralSecurityException e) {
-            throw new Failure(file + " holds no usable key: " + e.getMessage());
+            throw unusable(file, "key and certificate", e);
         }
     }
 
     public static X509Certificate readCertificate(Path file) {
         try {
-            var encoded = new ByteArrayInputStream(section(Secrets.read(file), "CERTIFICATE"));
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(encoded);
+            return certificateIn(Secrets.read(file));
         } catch (GeneralSecurityException e) {
-            throw new Failure(file + " holds no usable certificate: " + e.getMessage());
+            throw unusable(file, "certificate", e);
+        }
+    }
+
+    /** Whether the certificate is this key's. A file that was put together from two others may fail this. */
+    boolean isPair() {
+        try {
+            var signature = Signature.getInstance("SHA256withECDSA");
+            signature.initSign(key);
+            byte[] signed = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            return signature.verify(signed);
+        } catch (GeneralSecurityException _) {
+            return false;
         }
     }
 
@@ -50,6 +64,16 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
     @Override
     public String toString() {
         return certificate.getSubjectX500Principal().getName();
+    }
+
+    private static X509Certificate certificateIn(String pem) throws GeneralSecurityException {
+        var encoded = new ByteArrayInputStream(section(pem, "CERTIFICATE"));
+        return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(encoded);
+    }
+
+    private static Failure unusable(Path file, String what, GeneralSecurityException cause) {
+        return new Failure("%s holds no usable %s (%s); copy it again from where `skycube init` was run"
+                .formatted(file, what, cause.getMessage()));
     }
 
     private static String pem(String kind, byte[] bytes) {

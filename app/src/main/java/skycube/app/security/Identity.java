@@ -5,6 +5,7 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.security.auth.x500.X500Principal;
@@ -41,11 +42,21 @@ public record Identity(Role role, String member, String node) {
     }
 
     public static Identity of(X509Certificate certificate) throws CertificateException {
-        Matcher parts = SUBJECT.matcher(certificate.getSubjectX500Principal().getName());
-        if (!parts.matches()) {
-            throw new CertificateException("the certificate names no node");
-        }
-        return new Identity(Role.valueOf(parts.group(3).toUpperCase(Locale.ROOT)), parts.group(2), parts.group(1));
+        return parse(certificate.getSubjectX500Principal())
+                .orElseThrow(() -> new CertificateException("the certificate names no node"));
+    }
+
+    /** Puts any certificate's subject into words, for a message. */
+    static String describe(X500Principal subject) {
+        return parse(subject).map(Identity::toString).orElse(subject.getName());
+    }
+
+    private static Optional<Identity> parse(X500Principal subject) {
+        Matcher parts = SUBJECT.matcher(subject.getName());
+        return parts.matches()
+                ? Optional.of(new Identity(
+                        Role.valueOf(parts.group(3).toUpperCase(Locale.ROOT)), parts.group(2), parts.group(1)))
+                : Optional.empty();
     }
 
     public X500Principal subject() {

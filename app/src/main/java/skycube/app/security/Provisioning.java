@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import skycube.app.Failure;
 import skycube.app.topology.Topology;
 
 /** Fills a secrets folder with what a topology needs. */
@@ -26,14 +27,17 @@ public final class Provisioning {
     }
 
     /** Adds what is missing and keeps what is there. Returns the files written. */
-    public static List<Path> fill(Topology topology) {
-        return fill(topology, DEFAULT_LIFE, false);
+    public static List<Path> fill(Topology topology, ClusterId cluster) {
+        return fill(topology, cluster, DEFAULT_LIFE, false);
     }
 
-    /** @param renew whether to replace the nodes' certificates; the authority and the tokens stay */
-    public static List<Path> fill(Topology topology, Duration life, boolean renew) {
+    /**
+     * @param cluster for the authority, if one has to be made
+     * @param renew whether to replace the nodes' certificates; the authority and the tokens stay
+     */
+    public static List<Path> fill(Topology topology, ClusterId cluster, Duration life, boolean renew) {
         var provisioning = new Provisioning(topology, Instant.now());
-        provisioning.ensureAuthority();
+        provisioning.ensureAuthority(cluster);
         provisioning.write(provisioning.secrets.ingestToken(), false, () -> Tokens.generate() + "\n");
         provisioning.write(provisioning.secrets.operatorToken(), false, () -> Tokens.generate() + "\n");
         Identity.allIn(topology).forEach(identity -> provisioning.certify(identity, life, renew));
@@ -41,12 +45,12 @@ public final class Provisioning {
     }
 
     /** A certificate without its key is a node's copy of the folder, and a second authority would split the cluster. */
-    private void ensureAuthority() {
+    private void ensureAuthority(ClusterId cluster) {
         if (Files.notExists(secrets.authorityCertificate())) {
             write(
                     secrets.authorityKey(),
                     false,
-                    () -> Authority.create(now).credential().pem());
+                    () -> Authority.create(cluster, now).credential().pem());
             write(
                     secrets.authorityCertificate(),
                     false,
@@ -68,7 +72,14 @@ public final class Provisioning {
     }
 
     private Authority authority() {
-        return new Authority(Credential.read(secrets.authorityKey()));
+        Credential key = Credential.read(secrets.authorityKey());
+        Path certificate = secrets.authorityCertificate();
+        if (Files.exists(certificate)
+                && !Credential.readCertificate(certificate).equals(key.certificate())) {
+            throw new Failure("%s and %s are of two authorities; put back the one that the nodes use"
+                    .formatted(secrets.authorityKey(), certificate));
+        }
+        return new Authority(key);
     }
 
     private void write(Path file, boolean replace, Supplier<String> content) {

@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
@@ -13,19 +15,44 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.Failure;
 
-/** Shows the credential that a file holds at the time of each handshake, so that renewing it needs no restart. */
+/**
+ * Shows the credential that a file holds at the time of each handshake, so that renewing it needs no restart. A renewal
+ * that fails its check is reported and ignored.
+ */
 final class RenewingKeys extends X509ExtendedKeyManager {
     private static final Logger LOG = LoggerFactory.getLogger(RenewingKeys.class);
 
     private final Path file;
+    private final Consumer<X509Certificate> check;
     private Credential current;
     /** A handshake asks for the certificate and the key in separate calls, and a renewal may fall between them. */
     private Credential previous;
 
-    RenewingKeys(Path file) {
+    private String lastComplaint = "";
+
+    /** @param check throws a {@link Failure} for a certificate that must not be shown */
+    RenewingKeys(Path file, Consumer<X509Certificate> check) {
         this.file = file;
-        this.current = Credential.read(file);
+        this.check = check;
+        this.current = checked(Credential.read(file));
         this.previous = current;
+    }
+
+    /** Takes up the file's credential if it is new and sound, and returns the one in use. */
+    synchronized Credential refresh() {
+        try {
+            Credential read = Credential.read(file);
+            if (!read.certificate().equals(current.certificate())) {
+                takeUp(checked(read));
+            }
+            lastComplaint = "";
+        } catch (Failure e) {
+            if (!lastComplaint.equals(e.getMessage())) {
+                lastComplaint = String.valueOf(e.getMessage());
+                LOG.warn("Keeping the certificate that is in use: {}", lastComplaint);
+            }
+        }
+        return current;
     }
 
     @Override
@@ -68,24 +95,32 @@ final class RenewingKeys extends X509ExtendedKeyManager {
         return getClientAliases(keyType, issuers);
     }
 
-    private synchronized @Nullable String choose(String... keyTypes) {
-        if (Stream.of(keyTypes).noneMatch(type -> type.startsWith("EC"))) {
-            return null;
+    private @Nullable String choose(String... keyTypes) {
+        return Stream.of(keyTypes).anyMatch(type -> type.startsWith("EC")) ? alias(refresh()) : null;
+    }
+
+    private Credential checked(Credential credential) {
+        check.accept(credential.certificate());
+        if (!credential.isPair()) {
+            throw new Failure(file + " holds a key that is not its certificate's; copy the whole file again");
         }
-        try {
-            Credential read = Credential.read(file);
-            if (!read.certificate().equals(current.certificate())) {
-                LOG.info(
-                        "Took up the certificate in {}, valid until {}",
-                        file,
-                        read.certificate().getNotAfter().toInstant());
-                previous = current;
-                current = read;
-            }
-        } catch (Failure e) {
-            LOG.warn("Keeping the certificate that is in use: {}", e.getMessage());
+        return credential;
+    }
+
+    /** Only a renewal waits for its first day. At the start there is no other certificate, and the clock may be wrong. */
+    private void takeUp(Credential renewed) {
+        X509Certificate certificate = renewed.certificate();
+        Instant validFrom = certificate.getNotBefore().toInstant();
+        if (validFrom.isAfter(Instant.now())) {
+            throw new Failure(
+                    file + " is not valid until " + validFrom + "; check the clock where `init` ran, and here");
         }
-        return alias(current);
+        LOG.info(
+                "Took up the certificate in {}, valid until {}",
+                file,
+                certificate.getNotAfter().toInstant());
+        previous = current;
+        current = renewed;
     }
 
     private Credential named(String alias) {

@@ -9,6 +9,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+import java.util.stream.Stream;
 import skycube.app.Failure;
 
 /** The secrets folder. Whatever is written here is readable by its owner alone, and appears whole or not at all. */
@@ -43,6 +46,21 @@ public record Secrets(Path folder) {
     /** Holds a {@code NAME.token} for each named operator. */
     public Path operators() {
         return folder.resolve("operators");
+    }
+
+    /** The cluster that this folder's authority belongs to. The result is empty if it has no authority yet. */
+    public Optional<ClusterId> cluster() {
+        return Stream.of(authorityCertificate(), authorityKey())
+                .filter(Files::exists)
+                .findFirst()
+                .map(file -> clusterOf(Credential.readCertificate(file), file));
+    }
+
+    static ClusterId clusterOf(X509Certificate authority, Path file) {
+        return ClusterId.of(authority)
+                .orElseThrow(
+                        () -> new Failure(file + " names no cluster, so an older version or another program made it;"
+                                + " run `skycube init` into an empty secrets folder"));
     }
 
     public static String read(Path file) {

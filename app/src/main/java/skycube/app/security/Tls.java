@@ -19,9 +19,10 @@ public record Tls(X509ExtendedKeyManager keys, X509ExtendedTrustManager trust) {
         System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
     }
 
+    /** Shows whatever certificate the file holds, to find out what a peer refuses. Nodes use {@link NodeCredentials}. */
     public Tls(Secrets secrets, Path credential, Predicate<Identity> trusted) {
         this(
-                new RenewingKeys(credential),
+                new RenewingKeys(credential, _ -> {}),
                 new TrustByName(Credential.readCertificate(secrets.authorityCertificate()), trusted));
     }
 

@@ -14,10 +14,12 @@ import javax.net.ssl.X509TrustManager;
 
 /** Trusts a certificate that the cluster's authority signed, that is in date, and that names an expected node. */
 final class TrustByName extends X509ExtendedTrustManager {
+    private final X509Certificate authority;
     private final X509TrustManager signedAndInDate;
     private final Predicate<Identity> expected;
 
     TrustByName(X509Certificate authority, Predicate<Identity> expected) {
+        this.authority = authority;
         this.expected = expected;
         this.signedAndInDate = anchoredAt(authority);
     }
@@ -37,12 +39,14 @@ final class TrustByName extends X509ExtendedTrustManager {
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+        checkCluster(chain[0]);
         signedAndInDate.checkClientTrusted(chain, authType);
         checkName(chain[0]);
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+        checkCluster(chain[0]);
         signedAndInDate.checkServerTrusted(chain, authType);
         checkName(chain[0]);
     }
@@ -75,6 +79,15 @@ final class TrustByName extends X509ExtendedTrustManager {
     @Override
     public X509Certificate[] getAcceptedIssuers() {
         return new X509Certificate[0];
+    }
+
+    /** The signature would fail too, but would not tell the operator why. */
+    private void checkCluster(X509Certificate certificate) throws CertificateException {
+        if (!ClusterId.of(certificate).equals(ClusterId.of(authority))) {
+            throw new CertificateException(
+                    "the peer's certificate is of %s, but this is %s; check the topology's addresses"
+                            .formatted(ClusterId.describe(certificate), ClusterId.describe(authority)));
+        }
     }
 
     private void checkName(X509Certificate certificate) throws CertificateException {

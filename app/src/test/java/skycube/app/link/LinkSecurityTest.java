@@ -77,7 +77,7 @@ class LinkSecurityTest {
 
     @Test
     void aCertificateFromAnotherAuthorityIsRefused() {
-        assertRefused(showing(Authority.create(Instant.now()).issue(FRA_1, Instant.now(), A_DAY))
+        assertRefused(showing(Authority.create(cluster.id(), Instant.now()).issue(FRA_1, Instant.now(), A_DAY))
                 .context());
     }
 
@@ -128,7 +128,7 @@ class LinkSecurityTest {
         var misled =
                 new Topology(real.secrets(), false, real.schema(), real.retention(), List.of(westAtEast), real.sites());
 
-        try (var site = new Peer(new Node(misled, node.identity(), node.data(), null))) {
+        try (var site = new Peer(new Node(misled, node.identity(), node.credentials(), node.data(), null))) {
             Connection dialed = site.dial("west", new byte[1]);
 
             assertThat(site.heard.take()).isEqualTo(new Peer.Heard(dialed, null));
@@ -143,7 +143,7 @@ class LinkSecurityTest {
                 .getSession()
                 .getPeerCertificates()[0];
 
-        Provisioning.fill(cluster.topology(), A_DAY, true);
+        Provisioning.fill(cluster.topology(), cluster.id(), A_DAY, true);
 
         var after = Handshake.perform(client.context(), connect(), true)
                 .getSession()

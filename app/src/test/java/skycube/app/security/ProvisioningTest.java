@@ -39,12 +39,12 @@ class ProvisioningTest {
         Path lost = cluster.secrets().credential("gru-2");
         Files.delete(lost);
 
-        assertThat(Provisioning.fill(cluster.topology())).containsExactly(lost);
+        assertThat(Provisioning.fill(cluster.topology(), cluster.id())).containsExactly(lost);
     }
 
     @Test
     void renewalKeepsTheAuthorityAndTheTokens() {
-        assertThat(Provisioning.fill(cluster.topology(), Duration.ofDays(1), true))
+        assertThat(Provisioning.fill(cluster.topology(), cluster.id(), Duration.ofDays(1), true))
                 .hasSize(16)
                 .allMatch(file -> !file.getParent().equals(cluster.secrets().folder()));
     }
@@ -52,17 +52,17 @@ class ProvisioningTest {
     @Test
     void aFolderWithoutTheAuthoritysKeyGetsNoSecondAuthority() throws IOException {
         Files.delete(cluster.secrets().authorityKey());
-        assertThat(Provisioning.fill(cluster.topology())).isEmpty();
+        assertThat(Provisioning.fill(cluster.topology(), cluster.id())).isEmpty();
 
         Files.delete(cluster.secrets().credential("east"));
 
-        assertThatThrownBy(() -> Provisioning.fill(cluster.topology()))
+        assertThatThrownBy(() -> Provisioning.fill(cluster.topology(), cluster.id()))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining("ca.key is missing");
     }
 
     @Test
     void aCredentialNeverPrintsItsKey() {
-        assertThat(cluster.authority()).hasToString("Authority[credential=CN=skycube]");
+        assertThat(cluster.authority()).hasToString("Authority[credential=CN=skycube,OU=" + cluster.id() + "]");
     }
 }

@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import skycube.app.security.ClusterIdFile;
 import skycube.app.security.Provisioning;
+import skycube.app.security.Secrets;
 import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
 import skycube.cube.Place;
@@ -68,7 +70,7 @@ public final class Blueprint {
         Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
         new YAMLMapper().writeValue(file.toFile(), root);
         Topology topology = Topology.load(file);
-        Provisioning.fill(topology);
+        Provisioning.fill(topology, new ClusterIdFile(file, new Secrets(topology.secrets())).findOrCreate());
         return topology;
     }
 

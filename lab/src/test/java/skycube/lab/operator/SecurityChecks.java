@@ -36,7 +36,8 @@ abstract class SecurityChecks {
         assertThat(logPortTakes(Tls.forClients(secrets.authorityCertificate())))
                 .as("none")
                 .isFalse();
-        assertThat(logPortTakes(showing(Authority.create(now).issue(PEER, now, A_DAY))))
+        assertThat(logPortTakes(showing(
+                        Authority.create(secrets.cluster().orElseThrow(), now).issue(PEER, now, A_DAY))))
                 .as("foreign")
                 .isFalse();
         assertThat(logPortTakes(showing(authority.issue(PEER, now.minus(A_DAY.multipliedBy(2)), A_DAY))))

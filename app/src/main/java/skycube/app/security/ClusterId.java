@@ -1,0 +1,51 @@
+package skycube.app.security;
+
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.security.auth.x500.X500Principal;
+import skycube.app.Failure;
+
+/**
+ * The id of a cluster: 16 hexadecimal digits, which are no secret. It is part of the authority's name, {@code
+ * CN=skycube,OU=ID}, so every certificate shows it as its issuer. A new authority of the same cluster has the same name.
+ */
+public record ClusterId(String text) {
+    private static final String DIGITS = "[0-9a-f]{16}";
+    private static final String NAME_PREFIX = "CN=skycube,OU=";
+    private static final Pattern AUTHORITY_NAME = Pattern.compile(NAME_PREFIX + "(" + DIGITS + ")");
+
+    public ClusterId {
+        if (!text.matches(DIGITS)) {
+            throw new Failure("a cluster id is 16 hexadecimal digits, found \"" + text + "\"");
+        }
+    }
+
+    public static ClusterId random() {
+        return new ClusterId(HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
+    }
+
+    /** The result is empty if the certificate was not made by this version of {@code init}. */
+    static Optional<ClusterId> of(X509Certificate certificate) {
+        Matcher name =
+                AUTHORITY_NAME.matcher(certificate.getIssuerX500Principal().getName());
+        return name.matches() ? Optional.of(new ClusterId(name.group(1))) : Optional.empty();
+    }
+
+    /** Names the certificate's cluster, for a message. */
+    static String describe(X509Certificate certificate) {
+        return of(certificate).map(id -> "cluster " + id).orElse("no known cluster");
+    }
+
+    X500Principal authorityName() {
+        return new X500Principal(NAME_PREFIX + text);
+    }
+
+    @Override
+    public String toString() {
+        return text;
+    }
+}

@@ -1,0 +1,85 @@
+package skycube.app.security;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.app.Failure;
+
+/**
+ * The file {@code TOPOLOGY.cluster-id}, in which {@code init} keeps the cluster's id so that it outlives the secrets.
+ * Nodes do not read it.
+ *
+ * <p>Its three lines are {@code skycube cluster-id 1}, the id, and the path of the topology for which it was written.
+ * The path reveals a copy of the whole folder, which may be meant for another cluster.
+ */
+public final class ClusterIdFile {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterIdFile.class);
+    private static final String HEADER = "skycube cluster-id 1";
+    private static final String CHOICES =
+            "pass `--cluster ID` to keep a cluster and its data folders, or `--new-cluster` to start another";
+
+    private record Content(ClusterId id, String topology) {}
+
+    private final Path topology;
+    private final Path file;
+    private final Secrets secrets;
+
+    public ClusterIdFile(Path topology, Secrets secrets) {
+        this.topology = inRealFolder(topology.toAbsolutePath());
+        this.file = this.topology.resolveSibling(topology.getFileName() + ".cluster-id");
+        this.secrets = secrets;
+    }
+
+    /** Returns the id in the secrets, or else the one in this file, or else a new one. */
+    public ClusterId findOrCreate() {
+        Optional<ClusterId> inSecrets = secrets.cluster();
+        if (Files.notExists(file)) {
+            return choose(inSecrets.orElseGet(ClusterId::random));
+        }
+        Content kept = read();
+        if (inSecrets.isPresent() && !inSecrets.get().equals(kept.id())) {
+            throw new Failure(
+                    "%s holds secrets of cluster %s, but %s says %s; if the secrets are right, pass `--cluster %s`"
+                            .formatted(secrets.folder(), inSecrets.get(), file, kept.id(), inSecrets.get()));
+        }
+        if (inSecrets.isEmpty() && !kept.topology().equals(topology.toString())) {
+            throw new Failure("%s names cluster %s, but was written for %s, so it may be a copy; %s"
+                    .formatted(file, kept.id(), kept.topology(), CHOICES));
+        }
+        return kept.id();
+    }
+
+    /** Records the id, unless the secrets belong to another cluster. */
+    public ClusterId choose(ClusterId id) {
+        secrets.cluster().filter(found -> !found.equals(id)).ifPresent(found -> {
+            throw new Failure("%s holds secrets of cluster %s, whose id cannot change; use an empty secrets folder"
+                    .formatted(secrets.folder(), found));
+        });
+        try {
+            Secrets.write(file, HEADER + "\n" + id + "\n" + topology + "\n");
+        } catch (Failure e) {
+            LOG.warn("{}. To replace the secrets later, you will need `--cluster {}`", e.getMessage(), id);
+        }
+        return id;
+    }
+
+    private Content read() {
+        List<String> lines = Secrets.read(file).lines().toList();
+        if (lines.size() != 3 || !lines.getFirst().equals(HEADER)) {
+            throw new Failure(file + " is damaged or of another version; " + CHOICES);
+        }
+        return new Content(new ClusterId(lines.get(1)), lines.get(2));
+    }
+
+    private static Path inRealFolder(Path file) {
+        try {
+            return file.resolveSibling("").toRealPath().resolve(file.getFileName());
+        } catch (IOException e) {
+            throw new Failure("cannot find the folder of " + file + ": " + e);
+        }
+    }
+}
