@@ -47,8 +47,7 @@ final class AnswerHandlers {
         pages.reply(
                 call,
                 name,
-                () -> desk.hub()
-                        .peek(name, start)
+                () -> desk.peek(name, start)
                         .filter(_ -> after == null)
                         .orElseGet(() -> found(
                                 desk.await((hub, now) -> checking(after, () -> hub.answer(name, start, after, now))))));

@@ -1,5 +1,6 @@
 package skycube.app.hub;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -7,11 +8,12 @@ import java.util.concurrent.TimeoutException;
 import skycube.app.http.Problem;
 import skycube.app.link.LinkLoop;
 import skycube.cube.Now;
+import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.sql.SqlException;
 
 /** Where requests put questions to the hub. A question runs on the loop's thread, while the request's own waits. */
-record Desk(LinkLoop loop, Hub hub) {
+record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
     private static final long PATIENCE_MILLIS = 20_000;
 
     interface Question<T> {
@@ -30,13 +32,28 @@ record Desk(LinkLoop loop, Hub hub) {
 
     /** @param expectedMillis how long the hub may take by design */
     <T> T await(long expectedMillis, Question<CompletableFuture<T>> question) {
+        requireRoom();
         return join(
                 loop.submit(now -> put(question, now)).thenCompose(reply -> reply), expectedMillis + PATIENCE_MILLIS);
     }
 
+    /** The answer, if it is at hand. This does not wait for the loop. */
+    Optional<Answer> peek(String name, long start) {
+        requireRoom();
+        return hub.peek(name, start);
+    }
+
     /** The one question that a hub answers while it is catching up. */
     Hub.Status status() {
+        requireRoom();
         return join(loop.submit(hub::status), PATIENCE_MILLIS);
+    }
+
+    /** A hub that is paused for a full disk is 503 at once, so that its clients turn to the other. */
+    private void requireRoom() {
+        reserve.shortage().ifPresent(why -> {
+            throw new Problem(503, why);
+        });
     }
 
     private <T> CompletableFuture<T> put(Question<CompletableFuture<T>> question, Now now) {

@@ -8,14 +8,19 @@ import skycube.hub.Hub;
 
 /** The hub's view of the cluster, for Prometheus. It needs no token, so it holds nothing from any record. */
 final class HubMetrics {
+    private static final String SERVING = "Whether the hub has caught up and answers.";
+
     private HubMetrics() {}
 
     static void report(Desk desk, Node node, Metrics metrics) {
+        boolean isPaused = desk.reserve().shortage().isPresent();
+        metrics.flag("skycube_hub_disk_full", "Whether the hub is paused until its disk has room.", isPaused);
+        if (isPaused) {
+            metrics.flag("skycube_hub_serving", SERVING, false);
+            return;
+        }
         Hub.Status status = desk.status();
-        metrics.flag(
-                "skycube_hub_serving",
-                "Whether the hub has caught up and answers.",
-                status.waitingFor().isEmpty());
+        metrics.flag("skycube_hub_serving", SERVING, status.waitingFor().isEmpty());
         if (node.topology().hubs().size() > 1) {
             metrics.flag("skycube_hub_peer_reachable", "Whether the other hub is in reach.", status.peerReachable());
         }

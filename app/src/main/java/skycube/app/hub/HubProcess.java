@@ -25,7 +25,8 @@ record HubProcess(HttpServer http) {
     static HubProcess start(Node node) throws IOException {
         var loop = new LinkLoop();
         var rehearsal = CompletableFuture.runAsync(() -> FrameRehearsal.run(FrameCodec.STANDARD));
-        Hub hub = recover(node, loop);
+        var reserve = DiskReserve.of(node.data().path());
+        Hub hub = recover(node, loop, reserve);
         rehearsal.join();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls());
@@ -34,7 +35,7 @@ record HubProcess(HttpServer http) {
                 node.topology().schema(),
                 Runtime.getRuntime().maxMemory() / 4,
                 node.data().path().resolve("cursors"));
-        var http = node.serve(HubRoutes.of(node, new Desk(loop, hub), pages));
+        var http = node.serve(HubRoutes.of(node, new Desk(loop, hub, reserve), pages));
         LOG.info(
                 "Hub {} takes links on {} and serves {}",
                 node.name(),
@@ -44,19 +45,18 @@ record HubProcess(HttpServer http) {
     }
 
     /** All that a hub stores is also at the other hub or the sites, so a damaged store costs only time. */
-    private static Hub recover(Node node, LinkLoop loop) throws IOException {
+    private static Hub recover(Node node, LinkLoop loop, DiskReserve reserve) throws IOException {
         var folder = new StoreFolder(node.data().path());
         try {
-            return open(node, loop, folder);
+            return open(node, loop, RocksStore.open(folder, reserve));
         } catch (CorruptException damage) {
             LOG.error(
                     "The store is damaged. Moving it to {} and catching up from the others", folder.setAside(), damage);
-            return open(node, loop, folder);
+            return open(node, loop, RocksStore.open(folder, reserve));
         }
     }
 
-    private static Hub open(Node node, LinkLoop loop, StoreFolder folder) throws IOException {
-        var store = RocksStore.open(folder);
+    private static Hub open(Node node, LinkLoop loop, RocksStore store) {
         try {
             return new Hub(parts(node, loop, store), Clock.now());
         } catch (CorruptException e) {

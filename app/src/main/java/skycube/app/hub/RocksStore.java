@@ -2,6 +2,7 @@ package skycube.app.hub;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
@@ -28,8 +29,12 @@ import org.rocksdb.WriteOptions;
 import skycube.cube.CorruptException;
 import skycube.hub.Store;
 
-/** A hub's store on RocksDB, in about 100 MB of memory. Damage shows as a {@link CorruptException}. */
+/**
+ * A hub's store on RocksDB, in about 100 MB of memory. Damage shows as a {@link CorruptException}, and so does a gap,
+ * which the {@link WriteChain} reveals. The hub's keys are stored behind the byte 1, to keep them apart from the chain's.
+ */
 final class RocksStore implements Store, AutoCloseable {
+    private static final byte HUB_TABLE = 1;
     private static final long WRITE_BUFFER_BYTES = 16 << 20;
     private static final long CACHE_BYTES = 32 << 20;
     /** Up to this size all checksums are read at the start, which takes seconds. Beyond it, as each block is used. */
@@ -40,18 +45,26 @@ final class RocksStore implements Store, AutoCloseable {
     }
 
     private final StoreFolder folder;
+    private final DiskReserve reserve;
     private final Options options;
     private final RocksDB database;
+    private final WriteChain chain;
     private final WriteOptions unsynced = new WriteOptions();
 
-    private RocksStore(StoreFolder folder, Options options, RocksDB database) {
+    private RocksStore(StoreFolder folder, DiskReserve reserve, Options options, RocksDB database) {
         this.folder = folder;
+        this.reserve = reserve;
         this.options = options;
         this.database = database;
+        var markers = new ArrayList<byte[]>();
+        iterate(new byte[] {WriteChain.TABLE}, entry -> markers.add(entry.key()));
+        this.chain = new WriteChain(markers);
     }
 
-    static RocksStore open(StoreFolder folder) throws IOException {
-        folder.requireNoDamageNoted();
+    /** Like each write, this waits while the disk is full. */
+    static RocksStore open(StoreFolder folder, DiskReserve reserve) throws IOException {
+        reserve.awaitRoom();
+        folder.prepare();
         NativeLibraryLoader.getInstance().loadLibrary(folder.nativeLibrary().toString());
         RocksDB.loadLibrary();
         Options options = options();
@@ -61,20 +74,20 @@ final class RocksStore implements Store, AutoCloseable {
             if (database.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_BYTES) {
                 database.verifyChecksum();
             }
-            return new RocksStore(folder, options, database);
-        } catch (RocksDBException e) {
+            return new RocksStore(folder, reserve, options, database);
+        } catch (RocksDBException | CorruptException e) {
             if (database != null) {
                 database.close();
             }
             options.close();
-            throw failure(folder, e);
+            throw e instanceof RocksDBException rocks ? failure(folder, rocks) : damage(folder, e);
         }
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
         try {
-            return database.get(key);
+            return database.get(stored(key));
         } catch (RocksDBException e) {
             throw failure(folder, e);
         }
@@ -82,25 +95,33 @@ final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
-        iterate(prefix, entry -> visitor.accept(entry.key(), entry.value()));
+        iterate(stored(prefix), entry -> {
+            byte[] key = entry.key();
+            visitor.accept(Arrays.copyOfRange(key, 1, key.length), entry.value());
+        });
     }
 
     @Override
     public synchronized void write(List<Change> changes) {
+        if (changes.isEmpty()) {
+            return;
+        }
+        reserve.awaitRoom();
         var written = new TreeSet<byte[]>(Arrays::compareUnsigned);
         boolean deletes = changes.stream().anyMatch(Delete.class::isInstance);
         try (var batch = new WriteBatch()) {
             for (Change change : changes) {
                 switch (change) {
                     case Put(byte[] key, byte[] value) -> {
-                        batch.put(key, value);
+                        batch.put(stored(key), value);
                         if (deletes) {
-                            written.add(key);
+                            written.add(stored(key));
                         }
                     }
-                    case Delete(byte[] prefix) -> delete(prefix, written, batch);
+                    case Delete(byte[] prefix) -> delete(stored(prefix), written, batch);
                 }
             }
+            chain.extend(batch);
             database.write(unsynced, batch);
         } catch (RocksDBException e) {
             throw failure(folder, e);
@@ -129,12 +150,12 @@ final class RocksStore implements Store, AutoCloseable {
      */
     private void delete(byte[] prefix, TreeSet<byte[]> writtenInBatch, WriteBatch batch) throws RocksDBException {
         byte[] end = successor(prefix);
-        if (end != null && bytesOnDisk(prefix, end) > WRITE_BUFFER_BYTES) {
+        if (bytesOnDisk(prefix, end) > WRITE_BUFFER_BYTES) {
             batch.deleteRange(prefix, end);
             return;
         }
         iterate(prefix, entry -> batch.delete(entry.key()));
-        for (byte[] key : end == null ? writtenInBatch.tailSet(prefix) : writtenInBatch.subSet(prefix, end)) {
+        for (byte[] key : writtenInBatch.subSet(prefix, end)) {
             batch.delete(key);
         }
     }
@@ -147,9 +168,8 @@ final class RocksStore implements Store, AutoCloseable {
     }
 
     private void iterate(byte[] prefix, Visitor visitor) {
-        byte[] end = successor(prefix);
-        try (var bound = end == null ? null : new Slice(end);
-                var reading = bound == null ? new ReadOptions() : new ReadOptions().setIterateUpperBound(bound);
+        try (var bound = new Slice(successor(prefix));
+                var reading = new ReadOptions().setIterateUpperBound(bound);
                 var entry = database.newIterator(reading)) {
             for (entry.seek(prefix); entry.isValid(); entry.next()) {
                 visitor.visit(entry);
@@ -160,16 +180,22 @@ final class RocksStore implements Store, AutoCloseable {
         }
     }
 
-    /** The first key beyond all that begin so, or null if there is none. */
-    private static byte @Nullable [] successor(byte[] prefix) {
-        for (int length = prefix.length; length > 0; length--) {
-            if (prefix[length - 1] != (byte) 0xff) {
-                byte[] end = Arrays.copyOf(prefix, length);
-                end[length - 1]++;
-                return end;
-            }
+    private static byte[] stored(byte[] key) {
+        byte[] stored = new byte[1 + key.length];
+        stored[0] = HUB_TABLE;
+        System.arraycopy(key, 0, stored, 1, key.length);
+        return stored;
+    }
+
+    /** The first key beyond all that begin so. There is one, because no stored key begins with 0xff. */
+    private static byte[] successor(byte[] prefix) {
+        int length = prefix.length;
+        while (prefix[length - 1] == (byte) 0xff) {
+            length--;
         }
-        return null;
+        byte[] end = Arrays.copyOf(prefix, length);
+        end[length - 1]++;
+        return end;
     }
 
     private static Options options() {
@@ -199,8 +225,14 @@ final class RocksStore implements Store, AutoCloseable {
                 : cause.getStatus().getCode();
         String what = folder.store() + ": " + cause.getMessage();
         if (code == Status.Code.IOError && !what.contains("No such file")) {
-            return new UncheckedIOException(what, new IOException(cause));
+            return new UncheckedIOException(
+                    what + "; make room on the disk or mend it, and start the hub again", new IOException(cause));
         }
+        return damage(folder, cause);
+    }
+
+    private static CorruptException damage(StoreFolder folder, Exception cause) {
+        String what = folder.store() + ": " + cause.getMessage();
         folder.noteDamage(what);
         return new CorruptException(what, cause);
     }

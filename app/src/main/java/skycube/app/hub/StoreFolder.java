@@ -5,12 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
+import java.util.List;
+import skycube.app.Failure;
 import skycube.cube.CorruptException;
+import skycube.cube.Disk;
 
-/** Where a hub's store lies within its data folder, and what becomes of one that is damaged. */
+/**
+ * Where a hub's store lies within its data folder, and what is known about it before it is opened.
+ *
+ * <p>The store's version is the name of an empty file in it, {@code format-N}, so that no flipped bit can change it.
+ */
 record StoreFolder(Path data) {
+    private static final String FORMAT_PREFIX = "format-";
+    /** Raise the number whenever the meaning of any stored key or value changes. */
+    private static final String FORMAT = FORMAT_PREFIX + 1;
+
     Path store() {
         return data.resolve("store");
     }
@@ -31,23 +40,37 @@ record StoreFolder(Path data) {
         }
     }
 
-    void requireNoDamageNoted() throws IOException {
-        if (Files.exists(damageNote())) {
+    /**
+     * Gives a new store its version, and checks that of an existing one.
+     *
+     * @throws Failure if the store has another version; it is then unchanged
+     * @throws CorruptException if it has none, or damage was noted
+     */
+    void prepare() throws IOException {
+        Disk.makeFolder(store());
+        List<String> names =
+                Disk.list(store()).stream().map(file -> file.toFile().getName()).toList();
+        for (String name : names) {
+            if (name.startsWith(FORMAT_PREFIX) && !name.equals(FORMAT)) {
+                throw new Failure(
+                        ("%s has %s, but this version of Skycube reads only %s. Nothing in it was changed. Run the"
+                                        + " version that wrote it, or start this hub on an empty folder while the other hub is well")
+                                .formatted(store(), name, FORMAT));
+            }
+        }
+        if (names.isEmpty()) {
+            Files.createFile(store().resolve(FORMAT));
+            Disk.sync(store());
+        } else if (!names.contains(FORMAT)) {
+            throw new CorruptException(store() + " has lost its file " + FORMAT);
+        } else if (Files.exists(damageNote())) {
             throw new CorruptException(new String(Files.readAllBytes(damageNote()), UTF_8).strip());
         }
     }
 
-    /** Keeps only the latest damaged store, and returns where. */
+    /** Moves the store out of the way, and returns where. */
     Path setAside() throws IOException {
-        Path aside = data.resolve("store.damaged");
-        if (Files.exists(aside)) {
-            try (Stream<Path> files = Files.walk(aside)) {
-                for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(file);
-                }
-            }
-        }
-        return Files.move(store(), aside);
+        return new DamagedStores(data).add(store(), data.toFile().getUsableSpace());
     }
 
     private Path damageNote() {

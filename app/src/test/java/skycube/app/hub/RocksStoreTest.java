@@ -6,18 +6,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.app.Failure;
 import skycube.cube.CorruptException;
+import skycube.cube.Disk;
 import skycube.hub.Store;
 
 class RocksStoreTest {
@@ -33,7 +41,7 @@ class RocksStoreTest {
         var random = new SplittableRandom(7);
         var model = new TreeMap<String, String>();
         for (int life = 0; life < 5; life++) {
-            try (var store = RocksStore.open(folder)) {
+            try (var store = open(folder)) {
                 for (int round = 0; round < 300; round++) {
                     store.write(Stream.generate(() -> change(random, model))
                             .limit(random.nextInt(8))
@@ -58,7 +66,7 @@ class RocksStoreTest {
     @Test
     void deletingMoreThanIsWorthReadingLeavesTheNeighboursAndLaterWrites() throws IOException {
         var random = new SplittableRandom(7);
-        try (var store = RocksStore.open(folder)) {
+        try (var store = open(folder)) {
             for (int key = 0; key < 120; key++) {
                 byte[] value = new byte[1 << 20];
                 random.nextBytes(value);
@@ -105,10 +113,151 @@ class RocksStoreTest {
         assertBeginsAgain();
     }
 
+    @Test
+    void aBackupThatWasCopiedOverALaterStateIsFound(@TempDir Path backup) throws IOException {
+        try (var store = open(folder)) {
+            put(store, 1);
+            copy(folder.store(), backup);
+            put(store, 2);
+        }
+        try (var store = open(folder)) { // This turns the first log into a table, which the backup does not know.
+            put(store, 3);
+        }
+        copy(backup, folder.store());
+
+        assertThatThrownBy(() -> open(folder)).hasMessageContaining("a gap");
+        assertBeginsAgain();
+    }
+
+    /** Each snapshot is taken at a random point, of one store that is sometimes put back to an earlier snapshot. */
+    @Test
+    void anySnapshotCopiedOverAnyOtherIsFoundOutOrIsAStateThatTheStoreOnceHad(@TempDir Path shelf) throws IOException {
+        var random = new SplittableRandom(25);
+        var states = new HashSet<List<String>>(List.of(List.of()));
+        var snapshots = new ArrayList<Path>();
+        int written = 0;
+        for (int life = 0; life < 8; life++) {
+            if (life % 3 == 2) {
+                folder.setAside();
+                copy(snapshots.get(random.nextInt(snapshots.size())), folder.store());
+            }
+            try (var store = open(folder)) {
+                for (int round = 0; round < 4; round++) {
+                    if (random.nextInt(3) == 0) {
+                        snapshots.add(copy(folder.store(), shelf.resolve(life + "-" + round)));
+                    }
+                    put(store, ++written);
+                    states.add(keys(store));
+                }
+            }
+        }
+
+        int foundOut = 0;
+        for (Path under : snapshots) {
+            for (Path over : snapshots) {
+                var mixed = new StoreFolder(Files.createTempDirectory(shelf, "mixed"));
+                copy(over, copy(under, mixed.store()));
+                try (var store = open(mixed)) {
+                    assertThat(states).as("%s over %s", over, under).contains(keys(store));
+                } catch (CorruptException _) {
+                    assertThat(over).isNotEqualTo(under);
+                    foundOut++;
+                }
+            }
+        }
+        assertThat(foundOut).isPositive();
+    }
+
+    @Test
+    void aStoreOfAnotherVersionIsRefusedAndLeftAsItIs() throws IOException {
+        Files.move(fillAndFind("format-1"), folder.store().resolve("format-99"));
+        folder.noteDamage("a note that only that version can judge");
+        List<Path> before = Disk.list(folder.store());
+
+        assertThatThrownBy(() -> open(folder))
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.exitCode()).isEqualTo(Failure.MISCONFIGURED))
+                .hasMessageContaining("has format-99");
+        assertThat(Disk.list(folder.store())).isEqualTo(before);
+    }
+
+    @Test
+    void aStoreThatHasLostItsVersionIsDamaged() throws IOException {
+        Files.delete(fillAndFind("format-1"));
+
+        assertBeginsAgain();
+    }
+
+    @Test
+    void theNewestDamagedStoresAreKeptAsFarAsThereIsRoom() throws IOException {
+        for (int count = 0; count < 11; count++) {
+            setAside(1_000);
+        }
+        assertThat(folder.data().toFile().list())
+                .containsExactlyInAnyOrder("store.damaged.9", "store.damaged.10", "store.damaged.11");
+
+        setAside(0);
+        assertThat(folder.data().toFile().list()).containsExactlyInAnyOrder("store.damaged.11", "store.damaged.12");
+    }
+
+    @Test
+    @Timeout(30)
+    void aWriteWaitsWhileTheDiskIsFullAndThenGoesOn() throws Exception {
+        var free = new AtomicLong(1_000);
+        var checksWhileFull = new Semaphore(0);
+        var reserve = new DiskReserve(folder.data(), 100, () -> {
+            long bytes = free.get();
+            checksWhileFull.release(bytes < 1_000 ? 1 : 0);
+            return bytes;
+        });
+        try (var store = RocksStore.open(folder, reserve)) {
+            free.set(99);
+            var write = CompletableFuture.runAsync(() -> put(store, 1));
+            checksWhileFull.acquire();
+            free.set(149);
+            checksWhileFull.acquire(2);
+
+            assertThat(keys(store)).isEmpty();
+            assertThatThrownBy(new Desk(null, null, reserve)::status).hasMessageContaining("is full");
+
+            free.set(150);
+            write.join();
+            assertThat(keys(store)).containsExactly("01");
+        }
+    }
+
+    private void setAside(long freeBytes) throws IOException {
+        Files.write(Files.createDirectories(folder.store()).resolve("table"), new byte[100]);
+        new DamagedStores(folder.data()).add(folder.store(), freeBytes);
+    }
+
+    private static RocksStore open(StoreFolder folder) throws IOException {
+        return RocksStore.open(folder, new DiskReserve(folder.data(), 0, () -> 0));
+    }
+
+    private static void put(Store store, int key) {
+        store.write(List.of(new Store.Put(new byte[] {(byte) key}, new byte[1])));
+        store.sync();
+    }
+
+    private static List<String> keys(Store store) {
+        var keys = new ArrayList<String>();
+        store.scan(new byte[0], (key, _) -> keys.add(hex(key)));
+        return keys;
+    }
+
+    private static Path copy(Path from, Path to) throws IOException {
+        Files.createDirectories(to);
+        for (Path file : Disk.list(from)) {
+            Files.copy(file, to.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+        }
+        return to;
+    }
+
     private void assertBeginsAgain() throws IOException {
-        assertThatThrownBy(() -> RocksStore.open(folder)).isInstanceOf(CorruptException.class);
+        assertThatThrownBy(() -> open(folder)).isInstanceOf(CorruptException.class);
         assertThat(folder.setAside()).isNotEmptyDirectory();
-        try (var store = RocksStore.open(folder)) {
+        try (var store = open(folder)) {
             assertThat(store.get(new byte[] {1})).isNull();
         }
     }
@@ -116,11 +265,11 @@ class RocksStoreTest {
     private Path fillAndFind(String ending) throws IOException {
         var value = new byte[200_000];
         new SplittableRandom(1).nextBytes(value);
-        try (var store = RocksStore.open(folder)) {
+        try (var store = open(folder)) {
             store.write(List.of(new Store.Put(new byte[] {1}, value)));
             store.sync();
         }
-        RocksStore.open(folder).close(); // recovery turns the log into a table
+        open(folder).close(); // recovery turns the log into a table
         try (Stream<Path> files = Files.list(folder.store())) {
             return files.filter(file -> file.toString().endsWith(ending))
                     .findFirst()
