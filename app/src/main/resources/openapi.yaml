@@ -129,6 +129,11 @@ paths:
     delete:
       tags: [hub]
       summary: Delete a query, as its owner or with operator.token
+      parameters:
+        - name: id
+          in: query
+          description: Delete only the query with this id, so that a repeat at either hub touches no other.
+          schema: {type: string, pattern: "^[0-9a-f]{16}$"}
       responses:
         "204": {description: Two machines know that it is deleted.}
         default: {$ref: "#/components/responses/Problem"}

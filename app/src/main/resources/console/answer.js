@@ -116,7 +116,7 @@ byId('charted').onchange = draw;
 byId('newest').onclick = () => choose({pinned: undefined});
 byId('remove').onclick = () => {
   if (confirm(`Remove ${view.query.name} and all its answers, for everyone?`)) {
-    call('DELETE', queryPath(view.query.name)).catch(trouble => alert(trouble.message));
+    call('DELETE', `${queryPath(view.query.name)}?id=${view.query.id}`).catch(trouble => alert(trouble.message));
   }
 };
 addEventListener('resize', () => view && redraw());

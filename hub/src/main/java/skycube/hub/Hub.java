@@ -91,7 +91,9 @@ public final class Hub implements Endpoint {
     public enum Deletion {
         DELETED,
         UNKNOWN,
-        UNCONFIRMED
+        UNCONFIRMED,
+        /** It came without an id, and may repeat the deletion of another query of that name. Nothing was changed. */
+        AMBIGUOUS
     }
 
     /** @param sharedWith the queries that use that view already */
@@ -234,8 +236,9 @@ public final class Hub implements Endpoint {
         return registrar.register(request, now);
     }
 
-    public CompletableFuture<Deletion> delete(String name, Now now) {
-        return registrar.delete(name, now);
+    /** @param id if present, only the query with that id is deleted, even if the name now stands for another */
+    public CompletableFuture<Deletion> delete(String name, OptionalLong id, Now now) {
+        return registrar.delete(name, id, now);
     }
 
     public Optional<Standing> query(String name) {

@@ -1,11 +1,15 @@
 package skycube.hub;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
@@ -38,6 +42,8 @@ final class Registrar {
     private final Answers answers;
     private final Supplier<Now> polledAt;
     private final Waits waits = new Waits();
+    /** The ids of the tombstones whose last DELETE here was answered "unconfirmed", so that a repeat is to be expected. */
+    private final Set<Long> unconfirmedDeletions = new HashSet<>();
 
     /** @param polledAt the time of the hub's latest turn */
     Registrar(Parts parts, Registry registry, Links links, Answers answers, Supplier<Now> polledAt) {
@@ -71,24 +77,71 @@ final class Registrar {
                 request.refreshMillis(),
                 request.bounded(),
                 request.owner(),
-                time(),
+                registry.names().timeOfNextChange(request.name(), time()),
                 false);
         Definition holder = registry.byName().getOrDefault(request.name(), wanted);
         if (!isSame(holder, wanted, request.since().isPresent())) {
             return CompletableFuture.completedFuture(new NameTaken(standing(request.name(), holder)));
         }
+        // The second machine may know more than this hub did: that the holder is deleted, or that an older one has the
+        // name.
         return publish(holder, now)
-                .thenApply(stored -> stored
-                        ? new Registered(standing(request.name(), holder), holder == wanted)
-                        : new Unconfirmed());
+                .thenApply(stored -> registry.names()
+                        .nameOf(holder)
+                        .filter(_ -> stored)
+                        .<Registration>map(name -> new Registered(standing(name, holder), holder == wanted))
+                        .orElseGet(Unconfirmed::new));
     }
 
-    CompletableFuture<Deletion> delete(String name, Now now) {
-        Definition definition = registry.byName().get(name);
-        return definition == null
-                ? CompletableFuture.completedFuture(Deletion.UNKNOWN)
-                : publish(definition.tombstone(), now)
-                        .thenApply(stored -> stored ? Deletion.DELETED : Deletion.UNCONFIRMED);
+    CompletableFuture<Deletion> delete(String name, OptionalLong id, Now now) {
+        NameIndex names = registry.names();
+        Definition target =
+                id.isPresent() ? withId(name, id.getAsLong()) : names.live().get(name);
+        if (target == null) {
+            // An earlier try may have deleted it here alone, and "unknown" would then end the client's tries too soon.
+            return confirm(names.deletedAs(name), Deletion.UNKNOWN, now);
+        }
+        if (target.deleted()) {
+            return confirm(List.of(target), Deletion.DELETED, now);
+        }
+        if (id.isEmpty() && mayRepeatAnotherDeletion(name, target)) {
+            return CompletableFuture.completedFuture(Deletion.AMBIGUOUS);
+        }
+        Definition tombstone = target.tombstone(name, names.timeOfNextChange(target.name(), time()));
+        learn(List.of(tombstone));
+        return confirm(List.of(tombstone), Deletion.DELETED, now);
+    }
+
+    /** The definition with that id, live or deleted, if it is or was called so. */
+    private @Nullable Definition withId(String name, long id) {
+        return registry.catalog().all().stream()
+                .filter(known -> known.id() == id && givenName(known.name()).equals(givenName(name)))
+                .findAny()
+                .orElse(null);
+    }
+
+    private static String givenName(String name) {
+        return name.split("~", 2)[0];
+    }
+
+    /**
+     * Whether another query was deleted under that name while the holder existed, or with no client told that it was.
+     */
+    private boolean mayRepeatAnotherDeletion(String name, Definition holder) {
+        return registry.names().deletedAs(name).stream()
+                .anyMatch(other -> other.deletedAt() > holder.createdAt() || unconfirmedDeletions.contains(other.id()));
+    }
+
+    private CompletableFuture<Deletion> confirm(List<Definition> tombstones, Deletion outcome, Now now) {
+        return waits.await(() -> tombstones.stream().allMatch(links::isStoredElsewhere), CONFIRM_MILLIS, now)
+                .thenApply(stored -> {
+                    if (stored) {
+                        tombstones.forEach(tombstone -> unconfirmedDeletions.remove(tombstone.id()));
+                    } else {
+                        tombstones.forEach(tombstone -> unconfirmedDeletions.add(tombstone.id()));
+                    }
+                    return stored ? outcome : Deletion.UNCONFIRMED;
+                });
     }
 
     CompletableFuture<Lookup> lookBack(String sql, Span span, long timeoutMillis, Now now) {

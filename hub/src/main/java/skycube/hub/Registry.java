@@ -1,7 +1,6 @@
 package skycube.hub;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,14 +27,14 @@ final class Registry {
     private final Store store;
     private Catalog catalog;
     /** Replaced whole, so that any thread may read it. */
-    private volatile SortedMap<String, Definition> byName = new TreeMap<>();
+    private volatile NameIndex names;
 
     Registry(Store store) {
         this.store = store;
         var stored = new ArrayList<Definition>();
         store.scan(new byte[] {TABLE}, (_, value) -> stored.add(Definition.read(new ByteReader(value))));
         catalog = Catalog.EMPTY.with(stored);
-        name();
+        names = new NameIndex(catalog);
     }
 
     /** All of it is on disk. */
@@ -44,7 +43,11 @@ final class Registry {
     }
 
     SortedMap<String, Definition> byName() {
-        return byName;
+        return names.live();
+    }
+
+    NameIndex names() {
+        return names;
     }
 
     /** Those that have answers. */
@@ -86,18 +89,8 @@ final class Registry {
                 .<Store.Change>map(old -> new Store.Delete(key(old)))
                 .toList());
         store.sync();
-        name();
+        names = new NameIndex(catalog);
         return true;
-    }
-
-    private void name() {
-        var named = new TreeMap<String, Definition>();
-        catalog.live().stream()
-                .filter(definition -> !definition.name().startsWith("~"))
-                .sorted(Comparator.comparingLong(Definition::createdAt).thenComparingLong(Definition::id))
-                .forEach(one ->
-                        named.put(named.containsKey(one.name()) ? one.name() + "~" + one.idText() : one.name(), one));
-        byName = named;
     }
 
     private static Store.Put save(Definition definition) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +38,16 @@ public final class Catalog {
         lookBacks.stream().skip(LOOK_BACKS_KEPT).forEach(old -> byId.remove(old.id()));
         this.horizon = lookBacks.size() < LOOK_BACKS_KEPT ? null : lookBacks.get(LOOK_BACKS_KEPT - 1);
         this.byId = byId;
-        this.digest = byId.values().stream()
-                .mapToLong(definition -> definition.deleted() ? Long.rotateLeft(~definition.id(), 17) : definition.id())
-                .sum();
+        this.digest = byId.values().stream().mapToLong(Catalog::digestOf).sum();
+    }
+
+    private static long digestOf(Definition definition) {
+        return definition.deleted()
+                ? Long.rotateLeft(~definition.id(), 17)
+                        + (definition.id() | 1)
+                                * (31 * definition.deletedAt()
+                                        + definition.name().hashCode())
+                : definition.id();
     }
 
     /** Equal for equal catalogs, so that two nodes can tell in eight bytes that they agree. */
@@ -63,7 +71,7 @@ public final class Catalog {
         Definition known = byId.get(definition.id());
         return known == null
                 ? horizon != null && definition.isLookBack() && BY_AGE.compare(definition, horizon) < 0
-                : known.deleted() || !definition.deleted();
+                : Definition.PRECEDENCE.compare(known, definition) <= 0;
     }
 
     /** What that catalog lacks of this one. */
@@ -84,7 +92,7 @@ public final class Catalog {
             return this;
         }
         var merged = new TreeMap<>(byId);
-        definitions.forEach(news -> merged.merge(news.id(), news, (known, _) -> known.deleted() ? known : news));
+        definitions.forEach(news -> merged.merge(news.id(), news, BinaryOperator.minBy(Definition.PRECEDENCE)));
         return new Catalog(merged);
     }
 }

@@ -1,5 +1,6 @@
 package skycube.wire;
 
+import java.util.Comparator;
 import java.util.HexFormat;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -12,7 +13,9 @@ import skycube.cube.Series;
  * @param id random, chosen by the hub that took it
  * @param windows they start at its {@code from}
  * @param bounded whether small groups may wait for the window's end
- * @param createdAt of two live definitions with one name, the older keeps it
+ * @param name in a tombstone, the name under which it was deleted, which may be {@code NAME~ID}
+ * @param createdAt of two definitions that had one name at the same time, the older keeps it
+ * @param deletedAt {@link #NEVER} unless this is a tombstone
  */
 public record Definition(
         long id,
@@ -23,17 +26,46 @@ public record Definition(
         boolean bounded,
         String owner,
         long createdAt,
-        boolean deleted) {
+        long deletedAt) {
+
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** The versions of one definition. The first wins: any tombstone over the live one, and the earliest tombstone. */
+    static final Comparator<Definition> PRECEDENCE =
+            Comparator.comparingLong(Definition::deletedAt).thenComparing(Definition::name);
 
     /** The name of every look back: a query with one window, which lives only while someone waits for its answer. */
     public static final String LOOK_BACK = "~look-back";
+
+    /** A live definition, or the tombstone of one that was deleted as soon as it was made. */
+    public Definition(
+            long id,
+            String name,
+            String sql,
+            Series windows,
+            long refreshMillis,
+            boolean bounded,
+            String owner,
+            long createdAt,
+            boolean deleted) {
+        this(id, name, sql, windows, refreshMillis, bounded, owner, createdAt, deleted ? createdAt : NEVER);
+    }
+
+    public boolean deleted() {
+        return deletedAt != NEVER;
+    }
 
     public boolean isLookBack() {
         return name.equals(LOOK_BACK);
     }
 
+    /** For a definition that competes for no name, so that the time of its deletion does not matter. */
     public Definition tombstone() {
-        return new Definition(id, name, "", windows, refreshMillis, bounded, owner, createdAt, true);
+        return tombstone(name, createdAt);
+    }
+
+    public Definition tombstone(String deletedAs, long time) {
+        return new Definition(id, deletedAs, "", windows, refreshMillis, bounded, owner, createdAt, time);
     }
 
     public String idText() {
@@ -43,7 +75,10 @@ public record Definition(
     public void write(ByteWriter out) {
         out.fixed(id).text(name).text(sql);
         Plain.write(windows, out);
-        out.varint(refreshMillis).flag(bounded).text(owner).varint(createdAt).flag(deleted);
+        out.varint(refreshMillis).flag(bounded).text(owner).varint(createdAt).flag(deleted());
+        if (deleted()) {
+            out.varint(deletedAt);
+        }
     }
 
     public static Definition read(ByteReader in) {
@@ -56,6 +91,6 @@ public record Definition(
                 in.flag(),
                 in.text(),
                 in.varint(),
-                in.flag());
+                in.flag() ? in.varint() : NEVER);
     }
 }

@@ -79,6 +79,14 @@ final class Client {
         return send("GET", path, null).json();
     }
 
+    /** Deletes by id, because the request may be repeated at a hub where the name stands for another query. */
+    void deleteQuery(JsonNode query) {
+        send(
+                "DELETE",
+                queryPath(query.get("name").asText()) + "?id=" + query.get("id").asText(),
+                null);
+    }
+
     Reply send(String method, String path, @Nullable JsonNode body) {
         return send(method, path, body, PATIENCE_MILLIS);
     }

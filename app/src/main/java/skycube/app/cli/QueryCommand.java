@@ -76,7 +76,7 @@ public final class QueryCommand implements Subcommand {
                 reply.json(),
                 query -> "%s %s. Its first window begins at %s."
                         .formatted(
-                                name,
+                                query.get("name").asText(),
                                 reply.status() == 201 ? "is added" : "was there already",
                                 Terminal.time(query.get("from"))));
     }
@@ -129,7 +129,7 @@ public final class QueryCommand implements Subcommand {
     void rm(@Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
         Client hubs = cluster.hubs();
         for (String name : names) {
-            hubs.send("DELETE", Client.queryPath(name), null);
+            hubs.deleteQuery(hubs.get(Client.queryPath(name)));
             terminal.print(Json.object().put("removed", name), _ -> name + " is removed.");
         }
     }

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import skycube.app.Failure;
@@ -18,28 +20,38 @@ record QueryFolder(Client hubs, Terminal terminal) {
     /** Returns the exit code. Nothing is changed unless every file is a valid definition. */
     int apply(Path folder, boolean replace, boolean prune) {
         SortedMap<String, JsonNode> wanted = read(folder);
-        boolean allInLine = true;
-        for (var query : wanted.entrySet()) {
-            allInLine &= put(query.getKey(), query.getValue(), replace);
-        }
-        if (prune) {
-            String me = hubs.get("/v1/status").get("you").asText();
-            for (JsonNode query : hubs.get("/v1/queries").get("queries")) {
-                String name = query.get("name").asText();
-                if (query.get("owner").asText().equals(me) && !wanted.containsKey(name)) {
-                    hubs.send("DELETE", Client.queryPath(name), null);
-                    report(name, "removed");
-                }
+        var differing = new HashSet<String>();
+        wanted.forEach((name, definition) -> {
+            if (!put(name, definition, replace)) {
+                differing.add(name);
             }
+        });
+        if (prune) {
+            prune(wanted.keySet(), differing);
         }
-        if (!allInLine) {
+        if (!differing.isEmpty()) {
             terminal.remark(
                     "Some files differ from the queries of their names. --replace would replace those, and lose their answers.");
         }
-        return allInLine ? 0 : Failure.REFUSED;
+        return differing.isEmpty() ? 0 : Failure.REFUSED;
+    }
+
+    /** While NAME differs from its file, NAME~ID stays: it may be the query that the file describes. */
+    private void prune(Set<String> wanted, Set<String> differing) {
+        String me = hubs.get("/v1/status").get("you").asText();
+        for (JsonNode query : hubs.get("/v1/queries").get("queries")) {
+            String name = query.get("name").asText();
+            if (query.get("owner").asText().equals(me)
+                    && !wanted.contains(name)
+                    && !differing.contains(name.split("~", 2)[0])) {
+                hubs.deleteQuery(query);
+                report(name, "removed");
+            }
+        }
     }
 
     private boolean put(String name, JsonNode definition, boolean replace) {
+        JsonNode existing;
         try {
             report(name, hubs.send("PUT", Client.queryPath(name), definition).status() == 201 ? "added" : "unchanged");
             return true;
@@ -47,9 +59,10 @@ record QueryFolder(Client hubs, Terminal terminal) {
             if (refusal.status != 409) {
                 throw refusal;
             }
+            existing = refusal.problem.get("existing");
         }
         if (replace) {
-            hubs.send("DELETE", Client.queryPath(name), null);
+            hubs.deleteQuery(existing);
             hubs.send("PUT", Client.queryPath(name), definition);
         }
         report(name, replace ? "replaced" : "differs");
@@ -57,6 +70,10 @@ record QueryFolder(Client hubs, Terminal terminal) {
     }
 
     private SortedMap<String, JsonNode> read(Path folder) {
+        String[] misnamed = folder.toFile().list((_, file) -> file.matches("(?i).*\\.ya?ml") && !file.endsWith(SUFFIX));
+        if (misnamed != null && misnamed.length > 0) {
+            throw new Failure(misnamed[0] + " would be passed over, and its query pruned; end its name with " + SUFFIX);
+        }
         String[] files =
                 Objects.requireNonNullElse(folder.toFile().list((_, file) -> file.endsWith(SUFFIX)), new String[0]);
         if (files.length == 0) {

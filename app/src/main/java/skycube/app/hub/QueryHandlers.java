@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.HexFormat;
+import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
@@ -53,21 +55,40 @@ record QueryHandlers(Desk desk, Schema schema) {
     void delete(Call call) {
         String name = call.segment("name");
         String bearer = call.bearer();
+        OptionalLong id = id(call);
         Hub.Deletion deletion = desk.await((hub, now) -> {
-            String owner =
-                    hub.query(name).map(query -> query.definition().owner()).orElse(bearer);
+            Optional<Hub.Standing> target = id.isEmpty()
+                    ? hub.query(name)
+                    : hub.queries().stream()
+                            .filter(query -> query.definition().id() == id.getAsLong())
+                            .findAny();
+            String owner = target.map(query -> query.definition().owner()).orElse(bearer);
             if (!bearer.equals(owner) && !bearer.equals(Tokens.ADMINISTRATOR)) {
                 throw new Problem(
                         403,
                         "\"%s\" belongs to %s; only that token or operator.token may delete it".formatted(name, owner));
             }
-            return hub.delete(name, now);
+            return hub.delete(name, id, now);
         });
         switch (deletion) {
             case DELETED -> call.replyNoContent();
-            case UNKNOWN -> throw unknown(name);
+            case UNKNOWN -> throw unknown(id.isEmpty() ? name : name + "\" with the id \"" + call.parameter("id"));
             case UNCONFIRMED -> throw new Problem(503, UNCONFIRMED);
+            case AMBIGUOUS ->
+                throw new Problem(
+                        409,
+                        "a query named \"" + name
+                                + "\" has been deleted, and another has that name now. If this request"
+                                + " was a repeat, there is nothing left to do. To delete the other, GET it and add ?id=ITS_ID");
         }
+    }
+
+    private static OptionalLong id(Call call) {
+        String text = call.parameter("id");
+        if (text != null && !text.matches("[0-9a-f]{16}")) {
+            throw new Problem(400, "id: expected the 16 hexadecimal digits of a query's id, found \"" + text + "\"");
+        }
+        return text == null ? OptionalLong.empty() : OptionalLong.of(HexFormat.fromHexDigitsToLong(text));
     }
 
     void explain(Call call) throws IOException {

@@ -220,7 +220,7 @@ public final class Answers implements Links.Listener {
                                         ? new Hub.NotFound("that window has not begun")
                                         : new Hub.NotYet("that window has not begun here"));
                     }
-                    return query.topic().isGone(window)
+                    return query.topic().isGone(window) && !query.hasUnopened(window)
                             ? Optional.of(new Hub.Expired("the sites no longer keep that window's records"))
                             : Optional.empty();
                 });
@@ -247,12 +247,10 @@ public final class Answers implements Links.Listener {
         for (Topic topic : topics.all()) {
             for (Question question : List.copyOf(topic.questions().values())) {
                 question.poll(now);
-                if (topic.isGone(question.window())
-                        && (question.wasCopyTried() || parts.layout().hubs().size() == 1)
-                        && !copier.isCopying(question)) {
-                    topic.giveUp(question.window());
-                    question.close(new Hub.Expired("the sites no longer keep that window's records"));
-                } else if (question.isDue(now) && isNeeded(question, now)) {
+                if (topic.isGone(question.window())) {
+                    giveUpUnlessPeerHas(question);
+                }
+                if (question.isOpen() && question.isDue(now) && isNeeded(question, now) && !restsOnPeer(question)) {
                     due.add(question);
                 }
             }
@@ -262,6 +260,31 @@ public final class Answers implements Links.Listener {
             topics.all().forEach(topic -> chaser.chase(topic, time, now));
         }
         evaluator.evaluate(due, time, now);
+    }
+
+    /** The other hub may have an older final and lack this one, so it is asked for each. */
+    private void giveUpUnlessPeerHas(Question question) {
+        question.onExpiredAtSite();
+        if (isOnlyHub()) {
+            question.topic()
+                    .queries()
+                    .forEach(query -> query.skipThrough(question.window().start()));
+        }
+        if (isOnlyHub() || question.isLostAtPeer()) {
+            question.topic().questions().remove(question.window());
+            question.close(new Hub.Expired("the sites no longer keep that window's records"));
+        }
+    }
+
+    /** Nothing of that window is here or at the sites, so its readers wait for the copy or the denial. */
+    private boolean restsOnPeer(Question question) {
+        return question.topic().isGone(question.window())
+                && links.peer().isUp()
+                && ledger.board(question.board()) == null;
+    }
+
+    private boolean isOnlyHub() {
+        return parts.layout().hubs().size() == 1;
     }
 
     /** An open window that nobody reads is still evaluated if the sites withhold from it or could, to steer them. */

@@ -48,12 +48,11 @@ final class Copier {
     /** Returns false if it is busy, or there is no other hub to ask. */
     boolean begin(Question question, Now now) {
         var key = new Key(question.topic().plan().fingerprint(), question.window());
-        if (!peer.isUp() || copies.size() >= AT_ONCE) {
+        if (!peer.isUp() || copies.size() >= AT_ONCE || copies.containsKey(key)) {
             return false;
         }
-        if (copies.putIfAbsent(key, new Copy(question)) == null) {
-            ask(key, now);
-        }
+        copies.put(key, new Copy(question));
+        ask(key, now);
         return true;
     }
 

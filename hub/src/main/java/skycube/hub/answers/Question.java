@@ -72,6 +72,9 @@ final class Question {
     private int copies;
     private int denials;
     private boolean writtenOff;
+    private boolean expiredAtSite;
+    private boolean copyBeganAfterExpiry;
+    private boolean lostAtPeer;
     /** When it was last seen to lack only sites that were out of reach. Their backlog is under no limit of 15 s. */
     private long arrearsAt = Now.LONG_AGO;
 
@@ -260,20 +263,39 @@ final class Question {
     }
 
     void onCopyTried(Now now) {
+        copyBeganAfterExpiry = expiredAtSite;
         copyAt = now.elapsed() + (10_000L << Math.min(copies++, 5));
     }
 
     void onPeerLacksFinal() {
         stale |= ++denials == DENIALS;
+        lostAtPeer = copyBeganAfterExpiry;
+    }
+
+    /** Only the other hub can supply the final answer now, so it is asked again without a pause. */
+    void onExpiredAtSite() {
+        if (!expiredAtSite) {
+            expiredAtSite = true;
+            copies = 0;
+            copyAt = Now.LONG_AGO;
+        }
+    }
+
+    /**
+     * Whether the other hub has said that it lacks the final answer, when asked after a site let the window go. A copy
+     * that timed out says nothing, and an earlier denial may be out of date.
+     */
+    boolean isLostAtPeer() {
+        return lostAtPeer;
+    }
+
+    boolean awaitsPeer() {
+        return expiredAtSite || (writtenOff && !isOpenAtPeer());
     }
 
     /** Whether the other hub, knowing of the latest write-off, has surely not made this window final without it. */
     boolean isOpenAtPeer() {
         return denials >= DENIALS;
-    }
-
-    boolean awaitsPeer() {
-        return writtenOff && !isOpenAtPeer();
     }
 
     void onWriteOff() {

@@ -116,12 +116,6 @@ final class Topic {
         return window.start() <= goneUpTo;
     }
 
-    /** Neither the sites nor the other hub can supply that window, so older ones are not tried. */
-    void giveUp(Span window) {
-        questions.remove(window);
-        queries.forEach(query -> query.skipThrough(window.start()));
-    }
-
     void onChangeOf(String site) {
         if (siteNames.contains(site)) {
             questions.values().forEach(Question::touch);

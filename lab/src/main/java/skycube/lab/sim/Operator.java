@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -80,10 +81,11 @@ final class Operator {
         }
     }
 
+    /** A catalog that has any tombstone of a definition also has a later one. */
     private Definition lastChange() {
         return stage == Stage.STANDING
                 ? requireNonNull(definition)
-                : requireNonNull(definition).tombstone();
+                : requireNonNull(definition).tombstone(name, Definition.NEVER - 1);
     }
 
     private boolean isKnownAt(Hub hub) {
@@ -114,7 +116,7 @@ final class Operator {
         nextTryAt = world.timeline().now() + PATIENCE_MILLIS;
         CompletableFuture<?> reply = definition == null
                 ? hub.register(query.request(attempt == 1 ? name : name + "_" + attempt), now)
-                : hub.delete(definition.name(), now);
+                : hub.delete(definition.name(), OptionalLong.empty(), now);
         simulation.whenDone(reply, result -> {
             if (attempt == tries && stage != Stage.FORFEIT) {
                 onReply(result);

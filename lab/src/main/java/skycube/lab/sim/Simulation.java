@@ -57,6 +57,9 @@ public final class Simulation {
         if (!scenario.lookBacks().isEmpty()) {
             new Historian(this, scenario.lookBacks()).start();
         }
+        if (scenario.seed() % 5 == 3) {
+            new NameClash(world, scenario.seed()).start();
+        }
         var saboteur = new Saboteur(world, producers, () -> operators.forEach(Operator::onDiskLost));
         scenario.faults().forEach(saboteur::schedule);
     }

@@ -4,7 +4,7 @@ import skycube.cube.Span;
 
 /** A span was asked for whose records are gone, and which no pane can answer. */
 public final class ExpiredException extends RuntimeException {
-    ExpiredException(Span span, long keptFrom) {
+    public ExpiredException(Span span, long keptFrom) {
         super("the records of " + span.start() + " to " + span.end() + " have expired: this site keeps those from "
                 + keptFrom + " on");
     }

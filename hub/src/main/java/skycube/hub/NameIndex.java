@@ -1,0 +1,71 @@
+package skycube.hub;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
+
+/**
+ * Says which standing query has which name, from a catalog alone, so that hubs with equal catalogs agree.
+ *
+ * <p>A definition gets its name if nothing held that name when it was created. Otherwise it is {@code NAME~ID}, also
+ * after the holder is deleted: a DELETE that is repeated must not find another query under the name. Immutable.
+ */
+final class NameIndex {
+    private final SortedMap<String, Definition> live = new TreeMap<>();
+    /** Every definition that was given a name or deleted under it, oldest first. */
+    private final Map<String, List<Definition>> claims;
+
+    NameIndex(Catalog catalog) {
+        List<Definition> oldestFirst = catalog.all().stream()
+                .filter(definition -> !definition.name().startsWith("~"))
+                .sorted(Comparator.comparingLong(Definition::createdAt).thenComparingLong(Definition::id))
+                .toList();
+        claims = oldestFirst.stream().collect(Collectors.groupingBy(Definition::name));
+        var heldUntil = new HashMap<String, Long>();
+        for (Definition definition : oldestFirst) {
+            boolean isFree = heldUntil.getOrDefault(definition.name(), Long.MIN_VALUE) <= definition.createdAt();
+            if (isFree) {
+                heldUntil.put(definition.name(), definition.deletedAt());
+            }
+            if (!definition.deleted()) {
+                live.put(isFree ? definition.name() : displacedName(definition), definition);
+            }
+        }
+    }
+
+    SortedMap<String, Definition> live() {
+        return live;
+    }
+
+    /** Empty if the definition has been deleted. */
+    Optional<String> nameOf(Definition definition) {
+        return Optional.of(definition.name())
+                .filter(name -> definition.equals(live.get(name)))
+                .or(() -> Optional.of(displacedName(definition)).filter(live::containsKey));
+    }
+
+    /** The tombstones of the queries that were deleted under that name. */
+    List<Definition> deletedAs(String name) {
+        return claims.getOrDefault(name, List.of()).stream()
+                .filter(Definition::deleted)
+                .toList();
+    }
+
+    /** A time, that one if it will do, after every known creation and deletion under the name. Clocks can be wrong. */
+    long timeOfNextChange(String name, long time) {
+        return claims.getOrDefault(name, List.of()).stream()
+                .mapToLong(claim -> (claim.deleted() ? claim.deletedAt() : claim.createdAt()) + 1)
+                .reduce(time, Math::max);
+    }
+
+    private static String displacedName(Definition definition) {
+        return definition.name() + "~" + definition.idText();
+    }
+}

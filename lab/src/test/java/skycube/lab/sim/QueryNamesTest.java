@@ -1,0 +1,138 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.hub.Hub.Deletion.AMBIGUOUS;
+import static skycube.hub.Hub.Deletion.DELETED;
+import static skycube.hub.Hub.Deletion.UNCONFIRMED;
+import static skycube.hub.Hub.Deletion.UNKNOWN;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+
+/** A request that is repeated touches no query but the one that it was meant for. */
+class QueryNamesTest {
+    private static final String FIRST = "SELECT count(*) AS n FROM requests";
+    private static final String SECOND = "SELECT max(bytes) AS n FROM requests";
+
+    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+
+    @Test
+    void theYoungerQueryDoesNotInheritTheNameOfTheOlder() {
+        clash();
+        hubs.reconnect(EAST);
+        hubs.cutOff(EAST);
+
+        assertThat(delete(EAST, "q")).isEqualTo(UNCONFIRMED);
+        assertThat(delete(EAST, "q")).as("while no other machine has it").isEqualTo(UNCONFIRMED);
+        hubs.reconnect(EAST);
+
+        assertThat(delete(EAST, "q")).isEqualTo(UNKNOWN);
+        assertThat(delete(WEST, "q")).isEqualTo(UNKNOWN);
+        assertBothList("q~ " + SECOND);
+    }
+
+    @Test
+    void repeatingTheDeletionOfTheYoungerQuerySparesTheOlder() {
+        clash();
+        assertThat(delete(WEST, "q")).isEqualTo(DELETED);
+        hubs.reconnect(EAST);
+
+        assertThat(delete(WEST, "q")).isEqualTo(AMBIGUOUS);
+        assertBothList("q " + FIRST);
+        assertThat(delete(WEST, "q", idAt(WEST))).isEqualTo(DELETED);
+    }
+
+    @Test
+    void bothQueriesCanBeDeletedByTheNamesThatAreListed() {
+        clash();
+        hubs.reconnect(EAST);
+
+        assertThat(delete(WEST, hubs.hub(WEST).queries().getLast().name())).isEqualTo(DELETED);
+        assertThat(delete(WEST, "q")).isEqualTo(DELETED);
+        assertBothList();
+    }
+
+    @Test
+    void aDeletionByIdSparesTheOtherHubsQueryOfThatName() {
+        clash();
+        long id = idAt(EAST);
+
+        assertThat(delete(EAST, "q", id)).isEqualTo(UNCONFIRMED);
+        assertThat(delete(WEST, "q", id)).isEqualTo(UNKNOWN);
+        hubs.reconnect(EAST);
+
+        assertThat(delete(WEST, "q", id)).isEqualTo(DELETED);
+        assertBothList("q~ " + SECOND);
+    }
+
+    @Test
+    void aQueryThatWasAddedAgainAtTheOtherHubKeepsItsNameAndSurvivesTheRepeat() {
+        hubs.put(EAST, "q", FIRST);
+        hubs.run(5);
+        hubs.cutOff(EAST);
+        assertThat(delete(WEST, "q")).isEqualTo(DELETED);
+        hubs.put(WEST, "q", SECOND);
+        assertThat(delete(EAST, "q")).isEqualTo(UNCONFIRMED);
+        hubs.reconnect(EAST);
+
+        assertThat(delete(EAST, "q")).isEqualTo(AMBIGUOUS);
+        assertBothList("q " + SECOND);
+    }
+
+    @Test
+    void aHubOnAnOldDiskDoesNotAcknowledgeAQueryThatWasDeleted() {
+        hubs.put(EAST, "q", FIRST);
+        Disk old = hubs.machine(EAST).copyOfDisk();
+        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).replaceDisk(old);
+        hubs.cutOff(EAST);
+        hubs.machine(EAST).start();
+        hubs.run(10);
+
+        var request = new Hub.Request("q", FIRST, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
+        var reply =
+                hubs.hub(EAST).register(request, hubs.machine(EAST).machine().now());
+        hubs.reconnect(EAST);
+
+        assertThat(reply).isCompletedWithValue(new Hub.Unconfirmed());
+        assertThat(hubs.put(EAST, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+        assertBothList("q " + FIRST);
+    }
+
+    /** Leaves east cut off with the older query, and west with the younger. */
+    private void clash() {
+        hubs.cutOff(EAST);
+        hubs.put(EAST, "q", FIRST);
+        hubs.run(20);
+        assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(Hub.Registered.class);
+    }
+
+    private long idAt(int hub) {
+        return hubs.hub(hub).query("q").orElseThrow().definition().id();
+    }
+
+    private Hub.Deletion delete(int hub, String name) {
+        return hubs.call(hub, (it, now) -> it.delete(name, OptionalLong.empty(), now));
+    }
+
+    private Hub.Deletion delete(int hub, String name, long id) {
+        return hubs.call(hub, (it, now) -> it.delete(name, OptionalLong.of(id), now));
+    }
+
+    private void assertBothList(String... namesAndTexts) {
+        hubs.run(5);
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(hubs.hub(hub).queries())
+                    .map(query -> query.name().replace(query.definition().idText(), "") + " "
+                            + query.definition().sql())
+                    .containsExactly(namesAndTexts);
+        }
+    }
+}
