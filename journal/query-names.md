@@ -22,6 +22,10 @@ definition gets its name only if nothing held it when it was created (`NameIndex
 it knows under that name, so a wrong clock cannot reorder them. `DELETE ?id=` is safe anywhere, and the command line and the
 console use it. A DELETE by name is refused (409) if the catalog, or the hub's memory of a 503, suggests that it is a repeat.
 
+**A wrong guess.** I first took a DELETE for a possible repeat only if a deletion was dated after the holder's creation. The
+simulator's `NameClash` broke that within 200 seeds: a query can be deleted before its rival is made at a hub that knows of
+neither. A definition now counts the deletions that its hub knew of, and any further one makes a DELETE by name ambiguous.
+
 **What remains.** A DELETE by name cannot be told from a new one if it goes to a hub that has not heard of the first, or if
 the name was given again after a first try that got no reply.
 

@@ -78,7 +78,8 @@ final class Registrar {
                 request.bounded(),
                 request.owner(),
                 registry.names().timeOfNextChange(request.name(), time()),
-                false);
+                registry.names().deletedAs(request.name()).size(),
+                Definition.NEVER);
         Definition holder = registry.byName().getOrDefault(request.name(), wanted);
         if (!isSame(holder, wanted, request.since().isPresent())) {
             return CompletableFuture.completedFuture(new NameTaken(standing(request.name(), holder)));
@@ -124,12 +125,11 @@ final class Registrar {
         return name.split("~", 2)[0];
     }
 
-    /**
-     * Whether another query was deleted under that name while the holder existed, or with no client told that it was.
-     */
+    /** Whether a query was deleted under that name without the holder's hub knowing, or without a client being told. */
     private boolean mayRepeatAnotherDeletion(String name, Definition holder) {
-        return registry.names().deletedAs(name).stream()
-                .anyMatch(other -> other.deletedAt() > holder.createdAt() || unconfirmedDeletions.contains(other.id()));
+        List<Definition> deleted = registry.names().deletedAs(name);
+        return deleted.size() > holder.priorDeletions()
+                || deleted.stream().map(Definition::id).anyMatch(unconfirmedDeletions::contains);
     }
 
     private CompletableFuture<Deletion> confirm(List<Definition> tombstones, Deletion outcome, Now now) {

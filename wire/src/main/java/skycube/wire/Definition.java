@@ -15,6 +15,7 @@ import skycube.cube.Series;
  * @param bounded whether small groups may wait for the window's end
  * @param name in a tombstone, the name under which it was deleted, which may be {@code NAME~ID}
  * @param createdAt of two definitions that had one name at the same time, the older keeps it
+ * @param priorDeletions how many queries its hub knew to have been deleted under its name, when it was created
  * @param deletedAt {@link #NEVER} unless this is a tombstone
  */
 public record Definition(
@@ -26,6 +27,7 @@ public record Definition(
         boolean bounded,
         String owner,
         long createdAt,
+        long priorDeletions,
         long deletedAt) {
 
     public static final long NEVER = Long.MAX_VALUE;
@@ -48,7 +50,7 @@ public record Definition(
             String owner,
             long createdAt,
             boolean deleted) {
-        this(id, name, sql, windows, refreshMillis, bounded, owner, createdAt, deleted ? createdAt : NEVER);
+        this(id, name, sql, windows, refreshMillis, bounded, owner, createdAt, 0, deleted ? createdAt : NEVER);
     }
 
     public boolean deleted() {
@@ -65,7 +67,8 @@ public record Definition(
     }
 
     public Definition tombstone(String deletedAs, long time) {
-        return new Definition(id, deletedAs, "", windows, refreshMillis, bounded, owner, createdAt, time);
+        return new Definition(
+                id, deletedAs, "", windows, refreshMillis, bounded, owner, createdAt, priorDeletions, time);
     }
 
     public String idText() {
@@ -75,7 +78,12 @@ public record Definition(
     public void write(ByteWriter out) {
         out.fixed(id).text(name).text(sql);
         Plain.write(windows, out);
-        out.varint(refreshMillis).flag(bounded).text(owner).varint(createdAt).flag(deleted());
+        out.varint(refreshMillis)
+                .flag(bounded)
+                .text(owner)
+                .varint(createdAt)
+                .varint(priorDeletions)
+                .flag(deleted());
         if (deleted()) {
             out.varint(deletedAt);
         }
@@ -90,6 +98,7 @@ public record Definition(
                 in.varint(),
                 in.flag(),
                 in.text(),
+                in.varint(),
                 in.varint(),
                 in.flag() ? in.varint() : NEVER);
     }
