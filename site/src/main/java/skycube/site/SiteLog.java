@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.Booked;
+import skycube.wire.LogHistory;
 
 /**
  * One node's handle on the site's replicated log, which is the only truth. Each batch and each seal has a position of
@@ -74,8 +75,14 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
 
     Health health();
 
-    /** The term, while this node leads and its listener has heard all that earlier terms committed. Cheap. */
+    /**
+     * The term, while this node leads, has begun its epoch, and its listener has heard all that earlier terms committed.
+     * Cheap.
+     */
     OptionalLong leadingTerm();
+
+    /** It lists each epoch before the listener hears of a position in it. Cheap, and the same object until it changes. */
+    LogHistory history();
 
     /** The site's time: the median of its nodes' clocks, or of two the earlier. Cheap. */
     long clockMillis();

@@ -163,6 +163,7 @@ final class SiteNode {
                 catalog,
                 catalog::demandOf,
                 catalog::leadingTerm,
+                log::history,
                 node.dialer(loop),
                 FrameCodec.STANDARD,
                 new LinkBudget(),

@@ -40,6 +40,7 @@ import skycube.wire.Definition;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
+import skycube.wire.LogHistory;
 import skycube.wire.Report;
 
 /** The uplinks of some of a topology's sites, each on its own thread as in a real leader, with what they can share. */
@@ -84,6 +85,7 @@ public final class LightSites implements AutoCloseable {
         var cube = new LightCube(reel, place, "order " + loops.size() % ORDERS, loader, System::currentTimeMillis);
         var loop = new LinkLoop();
         loops.add(loop);
+        LogHistory history = LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false));
         loop.start(new Uplink(new Uplink.Parts(
                 topology.layout(),
                 site.layout(),
@@ -91,6 +93,7 @@ public final class LightSites implements AutoCloseable {
                 new Keeper(cube, place),
                 definition -> demand(definition, place),
                 () -> OptionalLong.of(1),
+                () -> history,
                 Node.open(topology, Identity.Role.SITE, name, data.resolve(name), null)
                         .dialer(loop),
                 FrameCodec.STANDARD,

@@ -76,6 +76,7 @@ final class Trial implements Seams {
                 new Keeper(parts.catalog(), cube, demandOf),
                 demandOf,
                 parts.leadingTerm(),
+                parts.history(),
                 parts.dialer(),
                 parts.codec(),
                 setup.design().control(timeline::now),

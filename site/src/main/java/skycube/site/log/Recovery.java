@@ -19,6 +19,7 @@ import skycube.site.log.raft.Gate;
 import skycube.site.log.raft.Mark;
 import skycube.site.log.raft.Raft;
 import skycube.site.log.state.MemoryRecords;
+import skycube.site.log.state.Terms;
 import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.SegmentFolder;
 
@@ -29,9 +30,6 @@ import skycube.site.log.store.SegmentFolder;
 final class Recovery {
     /** The operator makes a file of this name to let a node go on without what it waits for. */
     static final String OVERRIDE = "accept-data-loss";
-
-    /** Puts the nodes that go on beyond any term that the lost one can have reached unseen. */
-    private static final long OVERRIDE_TERMS = 1_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
@@ -173,7 +171,7 @@ final class Recovery {
                     .reduce(raft.mark(), Mark::max);
             LOG.warn("On the operator's word, going on from {}; whatever came after it is lost", best.last());
             engine.stop();
-            gate.setFloor(new Mark(best.term() + OVERRIDE_TERMS, best.last()));
+            gate.setFloor(new Mark(Terms.afterAcceptedLoss(best.term()), best.last()));
         }
     }
 

@@ -17,13 +17,24 @@ import skycube.site.log.state.Outcomes;
 import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.CheckpointFile;
 import skycube.wire.Catalog;
+import skycube.wire.LogHistory;
 
 /** This node's copy of the replicated state. Entries are applied under its lock; the getters need none. */
 final class Replica {
     /** What other threads may know without waiting for the listener. */
-    record Summary(EntryId applied, long position, long sealedBefore, Catalog catalog, long appliedBytes) {}
+    record Summary(
+            EntryId applied,
+            long position,
+            long sealedBefore,
+            Catalog catalog,
+            LogHistory history,
+            long epochTerm,
+            long appliedBytes) {}
 
     record Capture(EntryId entry, CheckpointFile.Draft draft) {}
+
+    private static final SiteLog.Refusal NO_EPOCH =
+            new SiteLog.Refusal(SiteLog.Trouble.UNAVAILABLE, "the leader has only just been elected");
 
     private final Schema schema;
     private final BiConsumer<String, Batch> onNamedBatch;
@@ -32,7 +43,7 @@ final class Replica {
     /** Null before the first checkpoint is loaded, and after a failure has left an entry half applied. */
     private @Nullable LogState state;
 
-    private volatile Summary summary = new Summary(EntryId.NONE, 0, 0, Catalog.EMPTY, 0);
+    private volatile Summary summary = new Summary(EntryId.NONE, 0, 0, Catalog.EMPTY, LogHistory.EMPTY, 0, 0);
 
     Replica(Schema schema, BiConsumer<String, Batch> onNamedBatch) {
         this.schema = schema;
@@ -62,7 +73,14 @@ final class Replica {
         var outcomes = new ArrayList<byte[]>();
         for (byte[] bytes : entries.add(entry)) {
             Command command = Commands.decode(schema, bytes);
-            var outcome = applying.apply(command);
+            // Only the leader that began an epoch may write in it, or two forks of the log could share the epoch.
+            long commandTerm = command instanceof Command.BeginEpoch epoch ? epoch.term() : applying.epochTerm();
+            Optional<SiteLog.Outcome> outcome =
+                    commandTerm == id.term() ? applying.apply(command) : Optional.of(NO_EPOCH);
+            if (command instanceof Command.BeginEpoch) {
+                // The epoch is known before the listener hears of any position in it.
+                publish(summary.applied(), applying, 0);
+            }
             outcomes.add(outcome.map(Outcomes::encode).orElse(new byte[0]));
             // A batch that is refused says nothing of how far its producer has got.
             if (outcome.filter(SiteLog.Receipt.class::isInstance).isPresent()
@@ -90,6 +108,12 @@ final class Replica {
 
     private void publish(EntryId applied, LogState from, int bytes) {
         summary = new Summary(
-                applied, from.position(), from.sealedBefore(), from.catalog(), summary.appliedBytes() + bytes);
+                applied,
+                from.position(),
+                from.sealedBefore(),
+                from.catalog(),
+                from.history(),
+                from.epochTerm(),
+                summary.appliedBytes() + bytes);
     }
 }

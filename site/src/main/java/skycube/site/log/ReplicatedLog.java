@@ -33,6 +33,7 @@ import skycube.site.log.store.SegmentFolder;
 import skycube.site.log.store.SegmentStore;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
+import skycube.wire.LogHistory;
 
 /** One node's part in its site's log, on Apache Ratis. {@code docs/site-log.md} tells how it works and fails. */
 public final class ReplicatedLog implements SiteLog {
@@ -66,6 +67,7 @@ public final class ReplicatedLog implements SiteLog {
     private final Hint hint;
     private final Admission admission;
     private final Proposer proposer = new Proposer(this::proposeEntry);
+    private final EpochStarter epochs = new EpochStarter(proposer);
     private final Sealer sealer;
     private final Replica replica;
     private final Engine engine;
@@ -179,7 +181,13 @@ public final class ReplicatedLog implements SiteLog {
 
     @Override
     public OptionalLong leadingTerm() {
-        return recovery.caughtUp().map(Raft::leadingTerm).orElse(OptionalLong.empty());
+        OptionalLong term = recovery.caughtUp().map(Raft::leadingTerm).orElse(OptionalLong.empty());
+        return term.equals(OptionalLong.of(replica.summary().epochTerm())) ? term : OptionalLong.empty();
+    }
+
+    @Override
+    public LogHistory history() {
+        return replica.summary().history();
     }
 
     @Override
@@ -225,7 +233,7 @@ public final class ReplicatedLog implements SiteLog {
     private void tick() {
         isDiskFull = surroundings.isDiskFull().getAsBoolean();
         Optional<Raft> raft = engine.raft();
-        OptionalLong term = raft.map(Raft::leadingTerm).orElse(OptionalLong.empty());
+        OptionalLong term = beginEpochIfLeading();
         Now now = siteNow();
         Attention attention = attention(term.isPresent(), now);
         long unsettledMillis = arrivals.unsettledMillis(now);
@@ -236,6 +244,15 @@ public final class ReplicatedLog implements SiteLog {
             unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
         }
         sealer.poll(term, replica.summary().sealedBefore(), reachablePeers().size(), unsettledMillis, now);
+    }
+
+    /** Returns the term, if this node leads. */
+    private OptionalLong beginEpochIfLeading() {
+        OptionalLong term = engine.raft().map(Raft::leadingTerm).orElse(OptionalLong.empty());
+        if (term.isPresent() && term.getAsLong() != replica.summary().epochTerm()) {
+            epochs.onLeading(term.getAsLong(), clockMillis());
+        }
+        return term;
     }
 
     private Attention attention(boolean leads, Now now) {
@@ -265,7 +282,12 @@ public final class ReplicatedLog implements SiteLog {
         return engine.raft()
                 .flatMap(recovery::leader)
                 .map(leader -> leader.forward(command))
-                .orElseGet(() -> proposer.propose(command));
+                .orElseGet(() -> propose(command));
+    }
+
+    private CompletableFuture<byte[]> propose(byte[] command) {
+        beginEpochIfLeading();
+        return proposer.propose(command);
     }
 
     private CompletableFuture<byte[]> proposeEntry(byte[] entry) {
@@ -278,7 +300,7 @@ public final class ReplicatedLog implements SiteLog {
         var in = new ByteReader(request);
         return switch (call) {
             case STATUS -> CompletableFuture.completedFuture(status().encode());
-            case FORWARD -> admit(request, proposer::propose);
+            case FORWARD -> admit(request, this::propose);
             case CHECKPOINT ->
                 CompletableFuture.completedFuture(Disk.read(checkpointFile(), in.varint(), Mender.CHUNK_BYTES));
             case SEGMENT ->

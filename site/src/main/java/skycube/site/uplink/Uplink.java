@@ -24,6 +24,7 @@ import skycube.wire.Endpoint;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkControl;
+import skycube.wire.LogHistory;
 import skycube.wire.Message;
 import skycube.wire.Message.Ack;
 import skycube.wire.Message.Lost;
@@ -50,6 +51,7 @@ public final class Uplink implements Endpoint {
     /**
      * @param demands what a definition asks of this site, if anything
      * @param leadingTerm see {@link SiteLog#leadingTerm}
+     * @param history see {@link SiteLog#history}
      * @param memoryBytes how much the uplink may hold for sealed windows that it could load again
      */
     public record Parts(
@@ -59,6 +61,7 @@ public final class Uplink implements Endpoint {
             CatalogKeeper catalog,
             Function<Definition, Optional<Demand>> demands,
             Supplier<OptionalLong> leadingTerm,
+            Supplier<LogHistory> history,
             Connection.Dialer dialer,
             FrameCodec codec,
             LinkControl budget,
@@ -75,6 +78,9 @@ public final class Uplink implements Endpoint {
     private final List<HubLine> lines;
     private final DemandBook demands;
     private OptionalLong term = OptionalLong.empty();
+    /** It ends with this node's own epoch while the node leads, and holds every position that is reported. */
+    private LogHistory history = LogHistory.EMPTY;
+
     private @Nullable Broadcast broadcast;
     private long catalogChangedAt;
     private long rememberedAt = Now.LONG_AGO;
@@ -120,9 +126,14 @@ public final class Uplink implements Endpoint {
 
     @Override
     public void poll(Now now) {
+        LogHistory written = parts.history().get();
         OptionalLong leading = parts.leadingTerm().get();
-        if (!leading.equals(term)) {
+        if (written != parts.history().get()) {
+            return; // An epoch began between the two readings, so the term may not be that history's.
+        }
+        if (!leading.equals(term) || written != history) {
             term = leading;
+            history = written;
             endChain();
             lines.forEach(line -> line.dialing().hangUp(now));
         }
@@ -258,6 +269,8 @@ public final class Uplink implements Endpoint {
         feed.heed(lines.stream().filter(HubLine::isUp).map(HubLine::outlook).toList(), now);
         if (delivery.hasRoom()) {
             feed.build(delivery.nextNumber(), delivery.bytesPerSecond(), budget.boldestBytes(), now)
+                    // A deposed leader's cube may have moved on into the next epoch. The next poll ends the chain.
+                    .filter(_ -> parts.history().get() == history)
                     .ifPresent(built -> {
                         delivery.add(built, now);
                         framesSent++;

@@ -16,17 +16,20 @@ import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.store.Checkpoint;
+import skycube.wire.LogHistory;
 
 class ReplicaTest {
     private static final long START = 1_800_000_000_000L;
 
     private final List<String> advanced = new ArrayList<>();
     private final Replica replica = new Replica(Schema.CDN, (producer, _) -> advanced.add(producer));
+    private long term = 1;
     private long index;
 
     @Test
     void aRefusedBatchIsNotItsProducersProgress() {
         replica.reset(Checkpoint.origin(new MemoryRecords()));
+        apply(new Command.BeginEpoch(term, 7, START));
         apply(new Command.Seal(START, 0));
 
         save(new Sender("p", 5, 99));
@@ -34,6 +37,27 @@ class ReplicaTest {
 
         save(new Sender("p", 4, 99));
         assertThat(advanced).as("after an older number").containsExactly("p");
+    }
+
+    @Test
+    void aLeaderWritesNothingBeforeItHasBegunItsOwnEpoch() {
+        replica.reset(Checkpoint.origin(new MemoryRecords()));
+        apply(new Command.BeginEpoch(term, 7, START));
+        apply(new Command.Seal(START, 0));
+
+        term = 3;
+        apply(new Command.BeginEpoch(2, 8, START));
+        save(new Sender("p", 5, 99));
+        assertThat(replica.summary().position()).isEqualTo(1);
+
+        apply(new Command.BeginEpoch(term, 9, START + 1));
+        apply(new Command.BeginEpoch(term, 10, START + 2));
+        save(new Sender("p", 5, 99));
+        assertThat(replica.summary().position()).isEqualTo(2);
+        assertThat(replica.summary().history().epochs())
+                .containsExactly(
+                        new LogHistory.Epoch(7, 0, 0, START, false),
+                        new LogHistory.Epoch(9, 1, START, START + 1, false));
     }
 
     private void save(Sender sender) {
@@ -46,6 +70,6 @@ class ReplicaTest {
     private void apply(Command command) {
         byte[] entry =
                 RaftEntries.pack(++index, List.of(Commands.encode(command))).getFirst();
-        replica.apply(new EntryId(1, index), entry);
+        replica.apply(new EntryId(term, index), entry);
     }
 }

@@ -28,6 +28,7 @@ import skycube.wire.Definition;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
+import skycube.wire.LogHistory;
 import skycube.wire.Message.Ask;
 import skycube.wire.Message.Orders;
 import skycube.wire.Message.Steer;
@@ -97,6 +98,7 @@ final class FeedTest {
                 new NoCatalog(),
                 _ -> Optional.empty(),
                 OptionalLong::empty,
+                () -> LogHistory.EMPTY,
                 _ -> {
                     throw new AssertionError("a feed does not dial");
                 },

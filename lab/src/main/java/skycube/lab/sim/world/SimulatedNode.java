@@ -72,6 +72,7 @@ public final class SimulatedNode implements CatalogKeeper {
                 this,
                 this::demandOf,
                 this::leadingTerm,
+                state::history,
                 world.network().dialer(machine),
                 FrameCodec.STANDARD,
                 new LinkBudget(),

@@ -17,6 +17,7 @@ import skycube.site.log.state.SealPolicy;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.Layout;
+import skycube.wire.LogHistory;
 
 /**
  * A site's three nodes, with Raft reduced to what it promises: one committed log, which only a leader in touch with
@@ -31,6 +32,9 @@ public final class SimulatedSite {
     private final World world;
     private final Layout.Site layout;
     private final SplittableRandom random;
+    /** These have a source of their own, so that drawing one moves no other event of a seed. */
+    private final SplittableRandom epochIds;
+
     private final List<Command> log = new ArrayList<>();
     /** The state after all of the log, whichever nodes have got that far. */
     private final LogState committed = new LogState(new MemoryRecords());
@@ -45,6 +49,8 @@ public final class SimulatedSite {
         this.world = world;
         this.layout = layout;
         this.random = world.random();
+        this.epochIds = new SplittableRandom(
+                31L * layout.name().hashCode() + world.timeline().now());
         this.nodes = Stream.generate(() -> new SimulatedNode(world, this, memoryBytes))
                 .limit(3)
                 .toList();
@@ -73,6 +79,10 @@ public final class SimulatedSite {
     /** The position of the first seal at or beyond that time, if there is one yet. */
     public Optional<Long> sealPosition(long millis) {
         return Optional.ofNullable(sealPositions.ceilingEntry(millis)).map(Map.Entry::getValue);
+    }
+
+    public LogHistory history() {
+        return committed.history();
     }
 
     public Catalog catalog() {
@@ -119,7 +129,11 @@ public final class SimulatedSite {
         }
         if (reign == null && inTouch.size() > 1 && world.timeline().now() >= electionAt) {
             SimulatedNode winner = inTouch.get(random.nextInt(inTouch.size()));
-            winner.lead(++term);
+            commit(new Command.BeginEpoch(
+                    ++term,
+                    epochIds.nextLong(1, Long.MAX_VALUE),
+                    winner.siteTime().wall()));
+            winner.lead(term);
             var policy = new SealPolicy(LATENESS_MILLIS, committed.sealedBefore() == 0, winner.siteTime());
             reign = new Reign(winner, world.seams().sealing(policy, winner.siteTime()));
         }

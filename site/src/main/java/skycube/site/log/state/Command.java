@@ -13,4 +13,7 @@ public sealed interface Command {
     record Seal(long before, long keepFrom) implements Command {}
 
     record Remember(List<Definition> definitions) implements Command {}
+
+    /** A leader's first command in its term. See {@link skycube.wire.LogHistory}. */
+    record BeginEpoch(long term, long id, long startMillis) implements Command {}
 }

@@ -17,6 +17,7 @@ import skycube.wire.Definition;
  * 0 named? [producer sequence bodyHash] rejections rejectedCount batch     see {@link Outcomes}, {@link BatchCodec}
  * 1 before keepFrom
  * 2 count definition*
+ * 3 term id:8 startMillis
  * </pre>
  */
 public final class Commands {
@@ -38,16 +39,19 @@ public final class Commands {
                 out.oneByte(1).varint(before).varint(keepFrom);
             case Command.Remember(List<Definition> definitions) ->
                 out.oneByte(2).list(definitions, definition -> definition.write(out));
+            case Command.BeginEpoch(long term, long id, long startMillis) ->
+                out.oneByte(3).varint(term).fixed(id).signed(startMillis);
         }
         return out.toArray();
     }
 
     public static Command decode(Schema schema, byte[] bytes) {
         var in = new ByteReader(bytes);
-        return switch (in.below(3)) {
+        return switch (in.below(4)) {
             case 0 -> readSave(schema, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
-            default -> new Command.Remember(in.list(() -> Definition.read(in)));
+            case 2 -> new Command.Remember(in.list(() -> Definition.read(in)));
+            default -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
         };
     }
 

@@ -16,6 +16,7 @@ import skycube.site.SiteLog.Submission;
 import skycube.site.SiteLog.Trouble;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
+import skycube.wire.LogHistory;
 
 /**
  * The replicated state: the same commands in the same order give the same positions, receipts and archive on every
@@ -26,6 +27,8 @@ public final class LogState {
     private final Producers producers = new Producers();
     private SiteLog.@Nullable Listener listener;
     private Catalog catalog = Catalog.EMPTY;
+    private LogHistory history = LogHistory.EMPTY;
+    private long epochTerm;
     private long position;
     private long sealedBefore;
 
@@ -47,6 +50,7 @@ public final class LogState {
             }
             case Command.Seal(long before, long keepFrom) -> seal(before, keepFrom);
             case Command.Remember(List<Definition> definitions) -> catalog = catalog.with(definitions);
+            case Command.BeginEpoch epoch -> begin(epoch);
         }
         return Optional.empty();
     }
@@ -64,20 +68,48 @@ public final class LogState {
         return catalog;
     }
 
+    /** The same object until an epoch begins. */
+    public LogHistory history() {
+        return history;
+    }
+
+    /** The Raft term in which the newest epoch began, or zero. */
+    public long epochTerm() {
+        return epochTerm;
+    }
+
     /** Writes all but the archive. */
     public void write(ByteWriter out) {
         out.varint(position).varint(sealedBefore);
         producers.write(out);
         out.list(catalog.all(), definition -> definition.write(out));
+        history.write(out.varint(epochTerm));
     }
 
     public static LogState read(ByteReader in, Archive archive) {
+        LogState state = readWithoutHistory(in, archive);
+        state.epochTerm = in.varint();
+        state.history = LogHistory.read(in);
+        return state;
+    }
+
+    /** Checkpoints of version 1 have no epochs. */
+    public static LogState readWithoutHistory(ByteReader in, Archive archive) {
         var state = new LogState(archive);
         state.position = in.varint();
         state.sealedBefore = in.varint();
         state.producers.read(in);
         state.catalog = Catalog.EMPTY.with(in.list(() -> Definition.read(in)));
         return state;
+    }
+
+    private void begin(Command.BeginEpoch epoch) {
+        if (epoch.term() > epochTerm) {
+            boolean lossAccepted = Terms.isLossAcceptedBetween(epochTerm, epoch.term());
+            history = history.with(
+                    new LogHistory.Epoch(epoch.id(), position, sealedBefore, epoch.startMillis(), lossAccepted));
+            epochTerm = epoch.term();
+        }
     }
 
     private Outcome save(Submission submission, byte[] encoded) {

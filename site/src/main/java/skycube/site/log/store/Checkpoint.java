@@ -14,11 +14,12 @@ import skycube.site.log.state.LogState;
  * segments, so it is small however large the cube is.
  *
  * <pre>
- * "SKYCHK" 0 1 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
+ * "SKYCHK" 0 2 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
  * </pre>
  */
 public record Checkpoint(long term, long index, Index records, LogState state) {
-    private static final byte[] HEAD = {'S', 'K', 'Y', 'C', 'H', 'K', 0, 1};
+    private static final byte[] HEAD = {'S', 'K', 'Y', 'C', 'H', 'K', 0};
+    private static final int VERSION = 2;
 
     /** The state before any entry. */
     public static Checkpoint origin(Archive archive) {
@@ -31,14 +32,23 @@ public record Checkpoint(long term, long index, Index records, LogState state) {
             throw new CorruptException("expected a checkpoint that fits its checksum, in " + bytes.length + " bytes");
         }
         var in = new ByteReader(bytes);
-        if (!Arrays.equals(in.raw(HEAD.length), HEAD)) {
-            throw new CorruptException("expected a checkpoint of version 1");
+        int version = Arrays.equals(in.raw(HEAD.length), HEAD) ? in.oneByte() : 0;
+        if (version < 1 || version > VERSION) {
+            throw new CorruptException("expected a checkpoint of version 1 to " + VERSION + ", found " + version);
         }
-        return new Checkpoint(in.varint(), in.varint(), Index.read(in), LogState.read(in, archive));
+        return new Checkpoint(
+                in.varint(),
+                in.varint(),
+                Index.read(in),
+                version == 1 ? LogState.readWithoutHistory(in, archive) : LogState.read(in, archive));
     }
 
     static ByteWriter begin(long term, long index) {
-        return new ByteWriter().raw(HEAD, 0, HEAD.length).varint(term).varint(index);
+        return new ByteWriter()
+                .raw(HEAD, 0, HEAD.length)
+                .oneByte(VERSION)
+                .varint(term)
+                .varint(index);
     }
 
     static byte[] finish(ByteWriter out) {

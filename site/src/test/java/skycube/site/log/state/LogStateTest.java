@@ -21,6 +21,7 @@ import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Rejection;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
+import skycube.wire.LogHistory;
 
 class LogStateTest {
     private static final long START = 1_800_000_000_000L;
@@ -96,6 +97,19 @@ class LogStateTest {
         assertThat(state.position()).isEqualTo(2);
         assertThat(records.sealPosition(START)).isEqualTo(1);
         assertThat(records.sealPosition(START + 10_000)).isEqualTo(2);
+    }
+
+    @Test
+    void onlyTheFirstEpochAfterAnAcceptedLossSaysSoEvenAcrossACheckpoint() {
+        apply(new Command.BeginEpoch(4, 7, START));
+        apply(new Command.BeginEpoch(Terms.afterAcceptedLoss(4) + 2, 8, START));
+        var out = new ByteWriter();
+        state.write(out);
+        state = LogState.read(new ByteReader(out.toArray()), records);
+        apply(new Command.BeginEpoch(Terms.afterAcceptedLoss(4) + 3, 9, START));
+
+        assertThat(state.history().logId()).isEqualTo(7);
+        assertThat(state.history().epochs()).map(LogHistory.Epoch::lossAccepted).containsExactly(false, true, false);
     }
 
     private Outcome save(Sender sender, long... times) {

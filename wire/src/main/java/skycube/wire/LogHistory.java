@@ -1,0 +1,74 @@
+package skycube.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+
+/**
+ * Which leaderships wrote a site's log, as in Kafka's leader epochs. Only one leader ever writes in an epoch, so an
+ * epoch's id and a position name one prefix of one log, even after positions were lost and given out again.
+ *
+ * <pre>
+ * logId:8 createdMillis count (id:8 afterPosition sealedBefore startMillis lossAccepted)*
+ * </pre>
+ *
+ * @param logId the id of the log's first epoch, or 0 before that
+ * @param epochs the newest {@link #MAX_EPOCHS}, the oldest first
+ */
+public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
+    public static final int MAX_EPOCHS = 1_000;
+    public static final LogHistory EMPTY = new LogHistory(0, 0, List.of());
+
+    /**
+     * @param id random, and never 0
+     * @param afterPosition the log's position just before the epoch
+     * @param sealedBefore the log's sealed time just before the epoch
+     * @param lossAccepted whether it is the first epoch after an operator accepted a loss of data
+     */
+    public record Epoch(long id, long afterPosition, long sealedBefore, long startMillis, boolean lossAccepted) {
+        public void write(ByteWriter out) {
+            out.fixed(id).varint(afterPosition).varint(sealedBefore);
+            out.signed(startMillis).flag(lossAccepted);
+        }
+
+        public static Epoch read(ByteReader in) {
+            return new Epoch(in.fixed(), in.varint(), in.varint(), in.signed(), in.flag());
+        }
+    }
+
+    public LogHistory {
+        epochs = List.copyOf(epochs);
+    }
+
+    /** The first epoch fixes the log's id. At the bound, the oldest epoch is dropped. */
+    public LogHistory with(Epoch epoch) {
+        if (epochs.isEmpty()) {
+            return new LogHistory(epoch.id(), epoch.startMillis(), List.of(epoch));
+        }
+        var newest = new ArrayList<>(epochs.subList(Math.max(0, epochs.size() + 1 - MAX_EPOCHS), epochs.size()));
+        newest.add(epoch);
+        return new LogHistory(logId, createdMillis, newest);
+    }
+
+    /**
+     * Whether the epoch is listed, and did not end before that position. The newest epoch has not ended, so it covers
+     * positions that the log has yet to reach.
+     */
+    public boolean covers(long epochId, long position) {
+        for (int i = epochs.size() - 1; i >= 0; i--) {
+            if (epochs.get(i).id() == epochId) {
+                return i == epochs.size() - 1 || position <= epochs.get(i + 1).afterPosition();
+            }
+        }
+        return false;
+    }
+
+    public void write(ByteWriter out) {
+        out.fixed(logId).signed(createdMillis).list(epochs, epoch -> epoch.write(out));
+    }
+
+    public static LogHistory read(ByteReader in) {
+        return new LogHistory(in.fixed(), in.signed(), in.list(() -> Epoch.read(in)));
+    }
+}
