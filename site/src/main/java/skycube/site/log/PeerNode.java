@@ -16,6 +16,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.site.PaneSource;
 import skycube.site.log.raft.NodeTls;
+import skycube.site.log.raft.RecipientCheck;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteClock;
 import skycube.site.log.store.Mender;
@@ -63,7 +64,7 @@ final class PeerNode implements Mender.Source, PaneSource {
     PeerNode(LogConfig.Member member, long fieldsDigest, NodeTls tls, SiteClock clock, Supplier<Now> time) {
         this.name = member.name();
         this.fieldsDigest = fieldsDigest;
-        this.channel = tls.channel(member.host(), member.port());
+        this.channel = tls.channel(member.host(), member.port(), RecipientCheck.addressTo(name));
         this.clock = clock;
         this.time = time;
         this.dialledAt = time.get().elapsed();
@@ -172,9 +173,16 @@ final class PeerNode implements Mender.Source, PaneSource {
             root = root.getCause();
         }
         trouble = root instanceof StatusRuntimeException refused
-                ? refused.getStatus().getCode().name()
+                ? describe(refused)
                 : Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
         return null;
+    }
+
+    private static String describe(StatusRuntimeException refused) {
+        var status = refused.getStatus();
+        return status.getCode() == RecipientCheck.WRONG_NODE
+                ? String.valueOf(status.getDescription())
+                : status.getCode().name();
     }
 
     private void onStatus(Status status, Now asked) {

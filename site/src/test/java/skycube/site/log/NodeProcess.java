@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -136,6 +137,17 @@ final class NodeProcess {
     void restoreBackup() throws IOException {
         wipe();
         copy(backup(), folder);
+    }
+
+    /** Puts the backup back without emptying the folder first. */
+    void copyBackupOver() throws IOException {
+        try (Stream<Path> all = Files.walk(backup())) {
+            for (Path file : all.filter(Files::isRegularFile).toList()) {
+                Path target = folder.resolve(backup().relativize(file));
+                Files.createDirectories(target.getParent());
+                Files.copy(file, target, StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
     }
 
     void wipe() throws IOException {

@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Proxy implements Closeable {
     private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
-    private final int targetPort;
+    private volatile int targetPort;
     private volatile boolean isCut;
 
     Proxy(int targetPort) throws IOException {
@@ -22,6 +22,11 @@ final class Proxy implements Closeable {
 
     int port() {
         return server.getLocalPort();
+    }
+
+    /** This holds for new connections. */
+    void redirect(int port) {
+        targetPort = port;
     }
 
     void setCut(boolean cut) {

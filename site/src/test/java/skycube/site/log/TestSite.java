@@ -85,6 +85,11 @@ final class TestSite implements AutoCloseable {
         }
     }
 
+    /** From now on, the address at which one node looks for another leads to the third argument. */
+    void redirect(NodeProcess from, NodeProcess to, NodeProcess reached) {
+        proxies[from.number][to.number].redirect(ports[reached.number]);
+    }
+
     void heal() {
         Arrays.stream(proxies).flatMap(Arrays::stream).forEach(proxy -> proxy.setCut(false));
     }

@@ -12,6 +12,7 @@ import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.thirdparty.io.grpc.ClientInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
@@ -42,7 +43,7 @@ public final class NodeTls {
     }
 
     /** It connects when it is first used. */
-    public ManagedChannel channel(String host, int port) {
+    public ManagedChannel channel(String host, int port, ClientInterceptor... interceptors) {
         try {
             var context = GrpcSslContexts.configure(SslContextBuilder.forClient(), PROVIDER)
                     .protocols(PROTOCOL)
@@ -52,6 +53,7 @@ public final class NodeTls {
                     .proxyDetector(_ -> null)
                     .sslContext(context.build())
                     .flowControlWindow(WINDOW_BYTES)
+                    .intercept(interceptors)
                     .disableRetry()
                     .directExecutor()
                     .build();

@@ -174,6 +174,7 @@ public final class Raft implements Closeable {
                 parameters,
                 (builder, _) -> builder.addService(parts.service())
                         .intercept(new Doorman(gate, this::recordMark))
+                        .intercept(new RecipientCheck(parts.self().name()))
                         .directExecutor()
                         .callExecutor(new Threads(parts.quickMethod())));
         return parameters;
