@@ -30,9 +30,9 @@ public record Node(
         DataFolder data,
         @Nullable String bindHost) {
     private static final String FOLDER_ADVICE =
-            "Start this node on its own folder, or on an empty one: it then catches up"
-                    + " from the others. If the folder is right and the secrets are new, make them again in an empty secrets"
-                    + " folder with `skycube init --cluster ID`, giving the data folder's cluster";
+            "If you have just replaced the secrets, keep the folder: make them again in"
+                    + " an empty secrets folder with `skycube init --cluster ID`, giving the cluster that the folder names."
+                    + " Otherwise start this node on its own folder or, while the other nodes are well, on an empty one";
 
     /** The certificates are checked first, so that wrong ones never label an empty folder. */
     public static Node open(Topology topology, Identity.Role role, String name, Path data, @Nullable String bindHost) {
