@@ -23,6 +23,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot reach the other hub", runbook: the-hubs-are-apart}
+      - alert: SkycubeTopologyDiffers
+        expr: skycube_topology_differs == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The cluster does not go by the topology file of {{ $labels.instance }}", runbook: the-topology-differs}
       - alert: SkycubeSiteDegraded
         expr: max by (site) (skycube_site_degraded{by="time"}) == 1
         for: 15m

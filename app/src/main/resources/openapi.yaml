@@ -238,6 +238,18 @@ paths:
             application/json:
               schema: {type: object, required: [site, from], properties: {site: {type: string}, from: {type: integer}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sites/{site}/accept-loss:
+    post:
+      tags: [hub]
+      summary: Let a site count again whose log was restored or begun anew, with operator.token
+      parameters: [{name: site, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The site's accepted losses. Nothing is added to them unless this hub refuses the site's log.
+          content:
+            application/json:
+              schema: {type: object, required: [site, data_losses], properties: {site: {type: string}, data_losses: {$ref: "#/components/schemas/DataLosses"}}}
+        default: {$ref: "#/components/responses/Problem"}
 
 components:
   securitySchemes:
@@ -352,6 +364,7 @@ components:
               through: {type: integer}
               complete: {type: boolean}
               late: {type: integer}
+              data_loss: {type: boolean, description: The site may have lost records of this window.}
               degraded_by: {$ref: "#/components/schemas/Degradations"}
         missing: {$ref: "#/components/schemas/Names"}
         written_off: {$ref: "#/components/schemas/Names"}
@@ -369,6 +382,8 @@ components:
         time: {type: integer}
         you: {type: string, description: The name of the token that asked.}
         waiting_for: {type: [string, "null"], description: Why the hub does not serve yet.}
+        fleet_version: {type: integer, description: 0 until the hub has heard of the fleet or founded it.}
+        warnings: {type: array, items: {type: string}}
         peer: {type: [string, "null"]}
         peer_reachable: {type: boolean}
         queries: {type: integer}
@@ -376,6 +391,7 @@ components:
         table: {type: string}
         columns: {$ref: "#/components/schemas/Names"}
         sites: {type: array, items: {$ref: "#/components/schemas/SiteStatus"}}
+    DataLosses: {type: array, items: {type: object, properties: {from: {type: integer}, to: {type: integer}}}}
     SiteStatus:
       type: object
       required: [site, region, route, reachable, retired, silent_ms, position, bytes_received, bytes_per_minute,
@@ -385,7 +401,12 @@ components:
         region: {type: string}
         route: {type: [string, "null"], description: The hub that its reports come through.}
         reachable: {type: boolean}
-        retired: {type: boolean, description: Outside its `since` and `until` and owing nothing.}
+        retired: {type: boolean, description: It has not begun or has left and owes nothing.}
+        refused: {type: [string, "null"], description: Why the hub takes none of its reports.}
+        since: {type: [integer, "null"]}
+        until: {type: [integer, "null"]}
+        written_off_from: {type: [integer, "null"]}
+        data_losses: {$ref: "#/components/schemas/DataLosses"}
         silent_ms: {type: [integer, "null"]}
         position: {type: integer}
         bytes_received: {type: integer}

@@ -35,6 +35,7 @@ function coverage(answer) {
     html('b', {title: day(start)}, `${clock(start)} to ${clock(end)}`),
     answer.final ? badge('final', 'final') : answer.exact ? badge('open', 'exact so far') : badge('degraded', 'within bounds'),
     answer.missing.length > 0 && badge('missing', `missing: ${answer.missing.join(', ')}`),
+    ...Object.keys(answer.sites).filter(site => answer.sites[site].data_loss).map(site => badge('missing', `lost data: ${site}`)),
     answer.written_off && badge('retired', `written off: ${answer.written_off.join(', ')}`),
     degraded.length > 0 && badge('degraded', `withholding: ${degraded.join(', ')}`),
     html('span', {class: 'quiet'}, `${counted(sites.length, 'site')} covered, ${sites.filter(([, site]) => site.complete).length} complete`,

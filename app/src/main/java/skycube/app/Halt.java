@@ -2,6 +2,7 @@ package skycube.app;
 
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.wire.TopologyRefusedException;
 
 /** Stops the node at once. Every node is built to be killed, so there is nothing to tidy up first. */
 public final class Halt {
@@ -10,6 +11,10 @@ public final class Halt {
     private Halt() {}
 
     public static void because(Throwable cause) {
+        if (cause instanceof TopologyRefusedException) {
+            LOG.error("Stopping, since {}", cause.getMessage());
+            Runtime.getRuntime().halt(Failure.MISCONFIGURED);
+        }
         try {
             LOG.error("Stopping, since going on could give wrong answers", cause);
         } finally {

@@ -2,8 +2,9 @@ package skycube.app;
 
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.HttpServer;
 import skycube.app.http.Routes;
@@ -17,6 +18,7 @@ import skycube.app.security.Tokens;
 import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
 import skycube.wire.Connection;
+import skycube.wire.Fleet;
 
 /**
  * What a site node and a hub both start from.
@@ -66,11 +68,23 @@ public record Node(
                 peer.role() == Identity.Role.SITE && peer.member().equals(site.name()) && site.hasNode(peer.node()));
     }
 
-    /** For a hub's link port: it trusts the topology's site nodes and the other hub. */
-    public Tls linkTls() {
-        var peers = new HashSet<>(Identity.allIn(topology));
-        peers.remove(identity);
-        return tls(peers::contains);
+    /**
+     * For a hub's link port: it trusts the topology's site nodes and the other hub. The topology may be outdated, so it
+     * also trusts the fleet's hubs, and those of the fleet's sites that have not left.
+     */
+    public Tls linkTls(Supplier<Fleet> fleet) {
+        var listed = Set.copyOf(Identity.allIn(topology));
+        return tls(peer -> !peer.equals(identity) && (listed.contains(peer) || isOnlyIn(fleet.get(), peer)));
+    }
+
+    private boolean isOnlyIn(Fleet fleet, Identity peer) {
+        return peer.role() == Identity.Role.HUB
+                ? fleet.hub(peer.member()).isPresent()
+                : topology.layout().site(peer.member()).isEmpty()
+                        && fleet.site(peer.member())
+                                .filter(site -> site.isInServiceAt(
+                                        Math.max(site.since(), Clock.now().wall())))
+                                .isPresent();
     }
 
     /** Dials hubs, by way of this node's {@code via} if it has one, and checks that the right hub answers. */

@@ -11,8 +11,12 @@ public final class Digest {
     private Digest() {}
 
     public static long of(String text) {
+        return of(text.getBytes(UTF_8));
+    }
+
+    public static long of(byte[] bytes) {
         try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)))
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes))
                     .getLong();
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every JDK has SHA-256", e);

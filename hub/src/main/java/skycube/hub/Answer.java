@@ -3,6 +3,7 @@ package skycube.hub;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.sql.Row;
@@ -35,5 +36,19 @@ public record Answer(
         SKETCH
     }
 
-    public record Coverage(String site, long through, boolean complete, long late, Set<Degradation> degradedBy) {}
+    /** @param dataLoss whether the site may have lost some of the window's records, after giving receipts for them */
+    public record Coverage(
+            String site, long through, boolean complete, long late, Set<Degradation> degradedBy, boolean dataLoss) {
+        public Coverage(String site, long through, boolean complete, long late, Set<Degradation> degradedBy) {
+            this(site, through, complete, late, degradedBy, false);
+        }
+    }
+
+    /** The sites whose part in earlier answers for the window no longer counts. */
+    public List<String> withdrawn() {
+        return Stream.concat(
+                        writtenOff.stream(),
+                        sites.stream().filter(Coverage::dataLoss).map(Coverage::site))
+                .toList();
+    }
 }

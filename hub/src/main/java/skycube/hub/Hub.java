@@ -12,14 +12,23 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.answers.Answers;
+import skycube.hub.fleet.ActiveFleet;
+import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.fleet.FleetKeeper;
 import skycube.hub.ledger.Ledger;
+import skycube.hub.links.ClusterTime;
 import skycube.hub.links.Links;
+import skycube.hub.links.SiteLine;
 import skycube.sql.Plan;
+import skycube.wire.Catalog;
 import skycube.wire.Connection;
 import skycube.wire.Definition;
 import skycube.wire.Endpoint;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
+import skycube.wire.TopologyRefusedException;
 
 /**
  * A hub's logic. The thread that drives it as an {@link Endpoint} makes every other call too, and is the one on which
@@ -27,9 +36,10 @@ import skycube.wire.Layout;
  */
 public final class Hub implements Endpoint {
     /**
+     * @param layout what the topology file says, which may not be what the cluster goes by
      * @param workers for evaluating answers; may run tasks in place
      * @param memoryBytes how much of the ledger stays in memory
-     * @param finalsMillis how long final answers are kept
+     * @param finalsMillis how long the file wants final answers kept
      */
     public record Parts(
             Layout layout,
@@ -41,7 +51,11 @@ public final class Hub implements Endpoint {
             RandomGenerator random,
             long memoryBytes,
             Capacity capacity,
-            long finalsMillis) {}
+            long finalsMillis) {
+        public Fleet draft() {
+            return Fleet.draft(layout, finalsMillis);
+        }
+    }
 
     /**
      * What a hub can take, whatever the links can carry.
@@ -124,16 +138,19 @@ public final class Hub implements Endpoint {
 
     /**
      * @param route the hub that the site's frames come through, or empty if none do
+     * @param isRetired whether its nodes need not run: it has yet to begin, or has left and no window needs it
+     * @param refusal why this hub takes none of its frames
      * @param silentMillis since it was last heard
      * @param linkRate the site's estimate, in bytes a second
-     * @param windowsOwed ended windows, counted once for each plan, that wait for this site
+     * @param windowsOwed windows, counted once for each plan, that wait for this site although they or its service have ended
      * @param millisToFinal expected; -1 while no frames come
      */
     public record SiteStatus(
-            String site,
-            String region,
+            FleetSite member,
             String route,
             boolean reachable,
+            boolean isRetired,
+            Optional<String> refusal,
             long silentMillis,
             long position,
             long bytesReceived,
@@ -142,11 +159,29 @@ public final class Hub implements Endpoint {
             Set<Answer.Degradation> degradedBy,
             long backlogBytes,
             int windowsOwed,
-            long millisToFinal) {}
+            long millisToFinal) {
+        public String site() {
+            return member.name();
+        }
 
-    /** @param waitingFor why the hub does not serve yet; empty if it does */
+        public String region() {
+            return member.place().region();
+        }
+    }
+
+    /**
+     * @param waitingFor why the hub does not serve yet; empty if it does
+     * @param warnings what keeps the topology file and the fleet apart
+     */
     public record Status(
-            Optional<String> waitingFor, boolean peerReachable, int queries, int views, List<SiteStatus> sites) {}
+            Optional<String> waitingFor,
+            long fleetVersion,
+            List<String> warnings,
+            Optional<String> peer,
+            boolean peerReachable,
+            int queries,
+            int views,
+            List<SiteStatus> sites) {}
 
     /**
      * How long a starting hub waits for the other hub and the sites, before it goes on with those that it has heard.
@@ -156,17 +191,27 @@ public final class Hub implements Endpoint {
     /** A longer gap between turns means that the hub did not run. */
     private static final long PAUSE_MILLIS = 5_000;
 
+    private static final String NO_MEMBER =
+            "a place in the fleet, which does not list this hub; if it is to serve, restart the fleet's hub with a topology that adds it";
+
     private final Parts parts;
     private final Crew crew;
     private final Registry registry;
     private final Links links;
     private final Answers answers;
     private final Registrar registrar;
+    private final ActiveFleet active;
+    private final FleetKeeper keeper;
     private final long startedAt;
     private Optional<String> waitingFor = Optional.of("starting");
+    private boolean hasServed;
     private Now now;
 
-    /** Recovers from the store. */
+    /**
+     * Recovers from the store.
+     *
+     * @throws TopologyRefusedException if the hub must not run with its topology. So may {@link #poll}.
+     */
     public Hub(Parts parts, Now start) {
         this.parts = parts;
         now = start;
@@ -174,10 +219,13 @@ public final class Hub implements Endpoint {
         crew = new Crew(parts.workers());
         registry = new Registry(parts.store());
         var ledger = new Ledger(parts.store(), crew, parts.capacity().boardKeys(), start);
-        links = new Links(parts, ledger, crew, start);
+        links = new Links(parts, ledger, crew);
         answers = new Answers(parts, ledger, links, crew);
         registrar = new Registrar(parts, registry, links, answers, () -> now);
-        answers.onCatalog(registry.queries(), registry.writeOffs());
+        active = new ActiveFleet(parts.name(), parts.draft(), parts.store(), ledger, links, answers, start);
+        keeper = new FleetKeeper(parts.name(), parts.draft(), parts.store(), active, links, answers);
+        answers.onCatalog(registry.catalog().live());
+        shareFleet();
     }
 
     @Override
@@ -200,11 +248,18 @@ public final class Hub implements Endpoint {
             // What a turn sends leaves when it ends, so any more work would make the waits that they report untrue.
             return;
         }
-        registrar.learn(links.arrivedDefinitions());
+        learn(links.arrivedEntries());
         links.receive(answers::takesTails, now).forEach(answers::onNews);
         links.reply(now);
-        waitingFor = waitingFor.flatMap(_ -> catchUp());
+        links.takeFleetMessages().forEach(keeper::onMessage);
+        keeper.poll(isPatient(), hasServed, now);
+        shareFleet();
+        waitingFor = !active.hasSelf() ? Optional.of(NO_MEMBER) : waitingFor.flatMap(_ -> catchUp());
         if (waitingFor.isEmpty()) {
+            if (!hasServed) {
+                hasServed = true;
+                keeper.logWarnings(now);
+            }
             crew.collect(now);
             answers.poll(ClusterTime.of(links.lines(), now), now);
             links.reply(now);
@@ -221,9 +276,35 @@ public final class Hub implements Endpoint {
     /** While {@code waitingFor} is present, no other question may be put. */
     public Status status(Now now) {
         List<SiteStatus> sites = links.lines().stream()
-                .map(line -> line.status(parts, answers.debtOf(line.site().name()), now))
+                .map(line -> statusOf(line, now))
+                .filter(site -> !site.isRetired()
+                        || site.member().since() > now.wall()
+                        || parts.layout().site(site.site()).isPresent())
                 .toList();
-        return new Status(waitingFor, links.peer().isUp(), registry.byName().size(), answers.views(), sites);
+        return new Status(
+                waitingFor,
+                active.get().version(),
+                keeper.warnings(now),
+                links.peer().name(),
+                links.peer().isUp(),
+                registry.byName().size(),
+                answers.views(),
+                sites);
+    }
+
+    private SiteStatus statusOf(SiteLine line, Now now) {
+        boolean isRetired = waitingFor.isEmpty() && answers.isRetired(line.site());
+        return line.status(
+                parts.name(),
+                links.peer().name().orElse(""),
+                answers.debtOf(line.site().name()),
+                isRetired,
+                now);
+    }
+
+    /** The version that this hub goes by. Any thread may ask. */
+    public Fleet fleet() {
+        return active.get();
     }
 
     /** The same as in {@link #status}, but cheap. */
@@ -256,9 +337,9 @@ public final class Hub implements Endpoint {
         Plan plan = Plan.compile(parts.layout().schema(), sql);
         return new Explanation(
                 plan.view().canonical(),
-                parts.layout().sites().stream()
-                        .filter(site -> plan.covers(site.place()))
-                        .map(Layout.Site::name)
+                active.get().sites().stream()
+                        .filter(site -> plan.covers(site.place()) && !answers.isRetired(site))
+                        .map(FleetSite::name)
                         .toList(),
                 answers.usersOf(plan.view().id()).stream()
                         .map(Definition::name)
@@ -266,7 +347,7 @@ public final class Hub implements Endpoint {
                         .toList());
     }
 
-    /** What {@link #answer} would give, if that is at hand. This is the one call that any thread may make. */
+    /** What {@link #answer} would give, if that is at hand. Any thread may ask. */
     public Optional<Answer> peek(String name, long start) {
         return Optional.ofNullable(registry.byName().get(name)).flatMap(definition -> answers.peek(definition, start));
     }
@@ -299,22 +380,50 @@ public final class Hub implements Endpoint {
         return registrar.lookBack(sql, span, timeoutMillis, now);
     }
 
-    /** Windows that end after that time no longer wait for the site. Completes with whether a second machine has it. */
-    public CompletableFuture<Boolean> writeOff(String site, long from, Now now) {
-        return registrar.writeOff(site, from, now);
+    /** Windows that end after that time no longer wait for the site. */
+    public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {
+        return keeper.writeOff(site, from, now);
+    }
+
+    /** The site counts again, with the log that it has now, although that lacks records which it once reported. */
+    public CompletableFuture<ChangeOutcome> acceptLoss(String site, Now now) {
+        return keeper.acceptLoss(site, now);
+    }
+
+    /** A fleet is in force and on disk before the catalog has it, since what the catalog has is confirmed to others. */
+    private void learn(List<Catalog.Entry> entries) {
+        for (Catalog.Entry entry : entries) {
+            if (entry instanceof Fleet fleet) {
+                active.adopt(fleet, now);
+            }
+        }
+        registrar.learn(entries);
+    }
+
+    private void shareFleet() {
+        if (!active.get().isDraft()) {
+            registrar.learn(List.of(active.get()));
+        }
+    }
+
+    private boolean isPatient() {
+        return now.since(startedAt) < CATCH_UP_MILLIS;
     }
 
     /**
      * A disk may be old without showing it, so every start waits for the others' catalogs and the sites' first frames.
      */
     private Optional<String> catchUp() {
-        boolean patient = now.since(startedAt) < CATCH_UP_MILLIS;
-        if (parts.layout().hubs().size() > 1
+        boolean patient = isPatient();
+        if (links.peer().name().isPresent()
                 && !links.hasPeersCatalog()
                 && (patient || links.peer().isUp())) {
             return Optional.of("the other hub's catalog");
         }
-        return links.lines().stream()
+        if (patient && !keeper.isRequestSettled()) {
+            return Optional.of("agreement on the edit of its topology");
+        }
+        return links.linesInService(now).stream()
                 .filter(line -> patient
                         && !(line.isSpeaking(now)
                                 && (links.hasPeersCatalog()

@@ -23,8 +23,10 @@ import skycube.hub.Hub.Request;
 import skycube.hub.Hub.Standing;
 import skycube.hub.Hub.Unconfirmed;
 import skycube.hub.answers.Answers;
+import skycube.hub.links.ClusterTime;
 import skycube.hub.links.Links;
 import skycube.sql.Plan;
+import skycube.wire.Catalog;
 import skycube.wire.Definition;
 
 /** Makes every change to the catalog, and waits until a second machine has it. {@link Hub} documents the calls. */
@@ -54,9 +56,9 @@ final class Registrar {
         this.polledAt = polledAt;
     }
 
-    void learn(List<Definition> definitions) {
-        if (registry.add(definitions)) {
-            answers.onCatalog(registry.queries(), registry.writeOffs());
+    void learn(List<? extends Catalog.Entry> entries) {
+        if (registry.add(entries)) {
+            answers.onCatalog(registry.catalog().live());
         }
     }
 
@@ -164,14 +166,6 @@ final class Registrar {
                 .thenCompose(_ -> answers.read(once, span.start(), null, polledAt.get()))
                 .whenComplete((_, _) ->
                         waits.await(() -> true, 0, polledAt.get()).thenRun(() -> learn(List.of(once.tombstone()))));
-    }
-
-    CompletableFuture<Boolean> writeOff(String site, long from, Now now) {
-        var windows = new Series(Span.SLICE_MILLIS, ONCE_MILLIS, Span.sliceOf(from));
-        return publish(
-                new Definition(
-                        parts.random().nextLong(), Registry.WRITE_OFF + site, "", windows, 0, false, "", time(), false),
-                now);
     }
 
     Standing standing(String name, Definition definition) {

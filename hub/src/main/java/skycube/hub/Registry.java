@@ -2,25 +2,20 @@ package skycube.hub;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.hub.answers.WriteOff;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
 
 /**
- * The hub's copy of the catalog. Besides standing queries it holds two kinds of definition under names that no operator
- * can give, because they too must reach everyone: a look back while it lasts, and the write-off of a site.
+ * The hub's copy of the catalog. Besides standing queries it holds each look back while it lasts, under a name that no
+ * operator can give. The fleet in it is stored by {@link skycube.hub.fleet.ActiveFleet}.
  */
 final class Registry {
-
-    static final String WRITE_OFF = "~write-off ";
 
     private static final char TABLE = 'q';
 
@@ -50,32 +45,14 @@ final class Registry {
         return names;
     }
 
-    /** Those that have answers. */
-    List<Definition> queries() {
-        return catalog.live().stream()
-                .filter(definition -> !definition.name().startsWith(WRITE_OFF))
-                .toList();
-    }
-
     Stream<Definition> lookBacksBefore(long millis) {
         return catalog.live().stream().filter(definition -> definition.isLookBack() && definition.createdAt() < millis);
     }
 
-    /** By site. */
-    Map<String, WriteOff> writeOffs() {
-        return catalog.live().stream()
-                .filter(definition -> definition.name().startsWith(WRITE_OFF))
-                .collect(Collectors.toMap(
-                        one -> one.name().substring(WRITE_OFF.length()),
-                        one -> new WriteOff(one.windows().first(), one.createdAt()),
-                        WriteOff::and,
-                        TreeMap::new));
-    }
-
     /** Returns whether any of them was news. */
-    boolean add(List<Definition> definitions) {
+    boolean add(List<? extends Catalog.Entry> entries) {
         Catalog before = catalog;
-        catalog = before.with(definitions);
+        catalog = before.with(entries);
         if (catalog == before) {
             return false;
         }

@@ -2,7 +2,6 @@ package skycube.site;
 
 import java.util.List;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
 
 /** A site's durable copy of the catalog, from which hubs that lost theirs recover it. */
 public interface CatalogKeeper {
@@ -12,5 +11,5 @@ public interface CatalogKeeper {
     /**
      * Tries to commit these, without blocking. Success shows in {@link #catalog}; the caller asks again if it does not.
      */
-    void remember(List<Definition> definitions);
+    void remember(List<Catalog.Entry> entries);
 }

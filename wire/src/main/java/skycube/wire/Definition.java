@@ -28,7 +28,8 @@ public record Definition(
         String owner,
         long createdAt,
         long priorDeletions,
-        long deletedAt) {
+        long deletedAt)
+        implements Catalog.Entry {
 
     public static final long NEVER = Long.MAX_VALUE;
 
@@ -75,6 +76,7 @@ public record Definition(
         return HexFormat.of().toHexDigits(id);
     }
 
+    @Override
     public void write(ByteWriter out) {
         out.fixed(id).text(name).text(sql);
         Plain.write(windows, out);

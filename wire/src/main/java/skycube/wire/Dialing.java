@@ -16,7 +16,7 @@ public final class Dialing {
     private final Connection.Dialer dialer;
     private final String hub;
     private @Nullable Session session;
-    private long closedAt = Now.LONG_AGO;
+    private long redialAt = Now.LONG_AGO;
 
     public Dialing(Connection.Dialer dialer, String hub) {
         this.dialer = dialer;
@@ -33,21 +33,25 @@ public final class Dialing {
         return session != null && session.connection() == connection ? session : null;
     }
 
-    public void poll(long term, Catalog catalog, Now now) {
+    public void poll(long term, Catalog catalog, boolean reachesOtherHub, Now now) {
         if (session != null
                 && session.silentMillis(now) > (session.isGreeted() ? HUB_SILENCE_MILLIS : HANDSHAKE_MILLIS)) {
             hangUp(now);
         }
-        if (session == null && now.since(closedAt) >= REDIAL_MILLIS) {
-            session = new Session(dialer.dial(hub), term, catalog, now);
+        if (session == null && now.elapsed() >= redialAt) {
+            session = new Session(dialer.dial(hub), term, catalog, reachesOtherHub, now);
         }
     }
 
     public void hangUp(Now now) {
+        hangUpFor(REDIAL_MILLIS, now);
+    }
+
+    public void hangUpFor(long millis, Now now) {
         if (session != null) {
             session.connection().close();
             session = null;
-            closedAt = now.elapsed();
+            redialAt = now.elapsed() + millis;
         }
     }
 }

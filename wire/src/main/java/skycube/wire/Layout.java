@@ -7,7 +7,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 
 /**
- * Who is in the cluster, without addresses.
+ * Who is in the cluster by one node's topology file, without addresses. What the cluster goes by is the {@link Fleet}.
  *
  * @param hubs one or two
  */

@@ -64,6 +64,15 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
         return false;
     }
 
+    public Epoch newest() {
+        return epochs.getLast();
+    }
+
+    /** The same log, with at most that many of its newest epochs. */
+    public LogHistory tail(int count) {
+        return new LogHistory(logId, createdMillis, epochs.subList(Math.max(0, epochs.size() - count), epochs.size()));
+    }
+
     public void write(ByteWriter out) {
         out.fixed(logId).signed(createdMillis).list(epochs, epoch -> epoch.write(out));
     }

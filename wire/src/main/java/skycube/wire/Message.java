@@ -1,6 +1,7 @@
 package skycube.wire;
 
 import java.util.List;
+import java.util.Optional;
 import skycube.cube.Name;
 import skycube.cube.Range;
 import skycube.cube.Span;
@@ -11,14 +12,15 @@ public sealed interface Message {
      * Opens a {@link Session}, in both directions.
      *
      * @param term a site leader's term; 0 from a hub
+     * @param reachesOtherHub whether a site is connected to the cluster's other hub, which shows that hub to be alive
      */
-    record Hello(long term, long catalogDigest) implements Message {}
+    record Hello(long term, long catalogDigest, boolean reachesOtherHub) implements Message {}
 
     /** Keeps a session alive, when there is nothing else to say. */
     record Pulse() implements Message {}
 
-    /** Definitions that the receiver may lack. */
-    record Definitions(List<Definition> definitions) implements Message {}
+    /** Entries of the catalog that the receiver may lack. */
+    record Definitions(List<Catalog.Entry> entries) implements Message {}
 
     /** How many {@link Definitions} messages of this session are wholly on the sender's disk. */
     record Stored(long messages) implements Message {}
@@ -40,8 +42,23 @@ public sealed interface Message {
      * A coded frame.
      *
      * @param frame empty in a probe, which only asks whether all frames before {@code number} have come
+     * @param origin present in a chain's first frame, and only there
      */
-    record Facts(Chain chain, long number, Role role, Progress progress, byte[] frame) implements FromSite {}
+    record Facts(Chain chain, long number, Role role, Progress progress, Optional<Origin> origin, byte[] frame)
+            implements FromSite {}
+
+    /**
+     * What a chain's facts are made from, so that a hub can refuse to merge them with facts of another kind.
+     *
+     * @param schemaDigest see {@link SchemaFormat#digest}
+     * @param log the newest {@link #EPOCHS} epochs of the site's log
+     */
+    record Origin(long schemaDigest, LogHistory log) {
+        public static final int EPOCHS = 32;
+    }
+
+    /** From a hub to a site: it takes none of the site's frames until an operator has done what the reason says. */
+    record Refused(String reason) implements Message {}
 
     /**
      * How a site was doing when it built a frame.
@@ -126,6 +143,15 @@ public sealed interface Message {
     record Outlook(boolean relays, long neededFrom, long pace, List<Full> full) implements Message {}
 
     record Full(long view, Span window) {}
+
+    /** Between hubs: a step in agreeing on the next version of the fleet. */
+    sealed interface AboutFleet extends Message {}
+
+    /** @param base the digest of the version that it is to follow */
+    record Proposal(long base, Fleet next) implements AboutFleet {}
+
+    /** @param proposed the digest of the version that will not be adopted */
+    record Rejection(long proposed, String reason) implements AboutFleet {}
 
     /** Between hubs: a message of a site, or one for it. */
     record Relayed(String site, Message message) implements Message {}

@@ -1,6 +1,7 @@
 package skycube.wire;
 
 import com.github.luben.zstd.Zstd;
+import java.util.Optional;
 import java.util.function.Consumer;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -16,9 +17,13 @@ import skycube.wire.Message.Gone;
 import skycube.wire.Message.Hello;
 import skycube.wire.Message.Lost;
 import skycube.wire.Message.Orders;
+import skycube.wire.Message.Origin;
 import skycube.wire.Message.Outlook;
 import skycube.wire.Message.Progress;
+import skycube.wire.Message.Proposal;
 import skycube.wire.Message.Pulse;
+import skycube.wire.Message.Refused;
+import skycube.wire.Message.Rejection;
 import skycube.wire.Message.Relayed;
 import skycube.wire.Message.Role;
 import skycube.wire.Message.SheetPart;
@@ -31,7 +36,7 @@ import skycube.wire.Message.Taken;
  * {@link Hello} carries the protocol's version. Lists of definitions and orders are compressed.
  */
 public final class Messages {
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
 
     private Messages() {}
 
@@ -48,10 +53,10 @@ public final class Messages {
 
     private static ByteWriter write(Message message, ByteWriter out) {
         return switch (message) {
-            case Hello(long term, long digest) ->
-                out.oneByte(0).varint(VERSION).varint(term).fixed(digest);
+            case Hello(long term, long digest, boolean reachesOtherHub) ->
+                out.oneByte(0).varint(VERSION).varint(term).fixed(digest).flag(reachesOtherHub);
             case Pulse() -> out.oneByte(1);
-            case Definitions(var all) -> pack(out.oneByte(2), body -> body.list(all, one -> one.write(body)));
+            case Definitions(var all) -> pack(out.oneByte(2), body -> Catalog.write(all, body));
             case Stored(long messages) -> out.oneByte(3).varint(messages);
             case Facts facts -> write(facts, begin(4, facts.chain(), out));
             case Gone(long view, Span window) -> write(view, window, out.oneByte(5));
@@ -75,6 +80,10 @@ public final class Messages {
             case SheetWanted sheet -> write(sheet, out.oneByte(14));
             case SheetPart(SheetWanted sheet, int part, boolean isLast, byte[] bytes) ->
                 write(sheet, out.oneByte(15)).varint(part).flag(isLast).bytes(bytes);
+            case Refused(String reason) -> out.oneByte(16).text(reason);
+            case Proposal(long base, Fleet next) -> pack(out.oneByte(17).fixed(base), next::write);
+            case Rejection(long proposed, String reason) ->
+                out.oneByte(18).fixed(proposed).text(reason);
         };
     }
 
@@ -82,7 +91,7 @@ public final class Messages {
         return switch (tag) {
             case 0 -> readHello(in);
             case 1 -> new Pulse();
-            case 2 -> readDefinitions(unpack(in));
+            case 2 -> new Definitions(Catalog.read(unpack(in)));
             case 3 -> new Stored(in.varint());
             case 4 -> readFacts(in);
             case 5 -> new Gone(in.fixed(), Plain.readSpan(in));
@@ -97,6 +106,9 @@ public final class Messages {
             case 13 -> new FinalPart(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE), in.bytes());
             case 14 -> readSheetWanted(in);
             case 15 -> new SheetPart(readSheetWanted(in), in.below(Integer.MAX_VALUE), in.flag(), in.bytes());
+            case 16 -> new Refused(in.text());
+            case 17 -> new Proposal(in.fixed(), Fleet.read(unpack(in)));
+            case 18 -> new Rejection(in.fixed(), in.text());
             default -> throw new CorruptException("no message has the tag " + tag + " here");
         };
     }
@@ -106,33 +118,45 @@ public final class Messages {
         if (version != VERSION) {
             throw new CorruptException("expected version " + VERSION + " of the link protocol, found " + version);
         }
-        return new Hello(in.varint(), in.fixed());
-    }
-
-    private static Definitions readDefinitions(ByteReader in) {
-        return new Definitions(in.list(() -> Definition.read(in)));
+        return new Hello(in.varint(), in.fixed(), in.flag());
     }
 
     private static ByteWriter write(Facts facts, ByteWriter out) {
         Progress progress = facts.progress();
-        return out.varint(facts.number())
+        out.varint(facts.number())
                 .varint(facts.role().ordinal())
                 .varint(progress.position())
                 .flag(progress.isJustCut())
                 .signed(progress.sealedBefore() / Span.SLICE_MILLIS)
                 .signed(Math.floorDiv(progress.clock() - progress.sealedBefore() + 500, 1_000))
                 .varint(progress.kilobytesPerSecond())
-                .varint(progress.backlogKilobytes())
-                .raw(facts.frame(), 0, facts.frame().length);
+                .varint(progress.backlogKilobytes());
+        if (facts.number() == 0) {
+            Origin origin = facts.origin().orElseThrow();
+            origin.log().write(out.fixed(origin.schemaDigest()));
+        }
+        return out.raw(facts.frame(), 0, facts.frame().length);
     }
 
     private static Facts readFacts(ByteReader in) {
+        Chain chain = Chain.read(in);
+        long number = in.varint();
         return new Facts(
-                Chain.read(in),
-                in.varint(),
+                chain,
+                number,
                 Role.values()[in.below(Role.values().length)],
                 readProgress(in),
+                number == 0 ? Optional.of(readOrigin(in)) : Optional.empty(),
                 in.raw(in.remaining()));
+    }
+
+    private static Origin readOrigin(ByteReader in) {
+        var origin = new Origin(in.fixed(), LogHistory.read(in));
+        if (origin.log().epochs().isEmpty() || origin.log().epochs().size() > Origin.EPOCHS) {
+            throw new CorruptException(
+                    "a chain's log has " + origin.log().epochs().size() + " epochs");
+        }
+        return origin;
     }
 
     private static Progress readProgress(ByteReader in) {

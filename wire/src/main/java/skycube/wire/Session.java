@@ -19,7 +19,7 @@ public final class Session {
     private final long openedAt;
     private final Catalog greetedWith;
     /** For each {@link Definitions} received and not yet confirmed, what it held. */
-    private final Deque<List<Definition>> unstored = new ArrayDeque<>();
+    private final Deque<List<Catalog.Entry>> unstored = new ArrayDeque<>();
     /** For each one sent and not yet confirmed, the catalog that it completed. */
     private final Deque<Catalog> unconfirmed = new ArrayDeque<>();
 
@@ -34,11 +34,12 @@ public final class Session {
     private long confirmedMessages;
     private long sentAt;
 
-    public Session(Connection connection, long term, Catalog catalog, Now now) {
+    /** The arguments after the first are those of the {@link Hello}. */
+    public Session(Connection connection, long term, Catalog catalog, boolean reachesOtherHub, Now now) {
         this.connection = connection;
         this.openedAt = now.elapsed();
         this.greetedWith = catalog;
-        send(new Hello(term, catalog.digest()), now);
+        send(new Hello(term, catalog.digest(), reachesOtherHub), now);
     }
 
     public Connection connection() {
@@ -53,6 +54,10 @@ public final class Session {
         return greeting == null ? 0 : greeting.term();
     }
 
+    public boolean peerReachesOtherHub() {
+        return greeting != null && greeting.reachesOtherHub();
+    }
+
     /** Whether all that the peer had at the start has arrived. */
     public boolean hasTheirCatalog() {
         return hasTheirCatalog;
@@ -62,12 +67,12 @@ public final class Session {
         return offered != null;
     }
 
-    public boolean peerHasStored(Definition definition) {
-        return confirmed.has(definition) || heard.has(definition);
+    public boolean peerHasStored(Catalog.Entry entry) {
+        return confirmed.has(entry) || heard.has(entry);
     }
 
     /** What has arrived and is not yet known to be on this end's disk. */
-    public List<Definition> unstored() {
+    public List<Catalog.Entry> unstored() {
         return unstored.stream().flatMap(List::stream).toList();
     }
 
@@ -86,9 +91,9 @@ public final class Session {
         switch (message) {
             case Hello hello -> onHello(hello);
             case Pulse() -> {}
-            case Definitions(var definitions) -> {
-                heard = heard.with(definitions);
-                unstored.add(definitions);
+            case Definitions(var entries) -> {
+                heard = heard.with(entries);
+                unstored.add(entries);
                 hasTheirCatalog = true;
             }
             case Stored(long messages) -> {
@@ -103,7 +108,7 @@ public final class Session {
         return true;
     }
 
-    /** Confirms what this catalog, which must be on disk, has of the peer's definitions. */
+    /** Confirms what this catalog, which must be on disk, has of the peer's entries. */
     public void confirm(Catalog durable, Now now) {
         long before = storedMessages;
         for (; !unstored.isEmpty() && unstored.element().stream().allMatch(durable::has); storedMessages++) {
@@ -119,7 +124,7 @@ public final class Session {
         if (greeting == null || durable == offered) {
             return;
         }
-        List<Definition> news = durable.beyond(offered == null ? Catalog.EMPTY : offered).stream()
+        List<Catalog.Entry> news = durable.beyond(offered == null ? Catalog.EMPTY : offered).stream()
                 .filter(one -> !heard.has(one))
                 .toList();
         // A peer whose catalog differed waits for one message, even an empty one, to know that it has ours.

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.CorruptException;
 import skycube.cube.Key;
 import skycube.cube.Name;
+import skycube.cube.Place;
 import skycube.cube.Range;
+import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.wire.Message.Ack;
@@ -19,11 +22,29 @@ import skycube.wire.Message.Steer;
 
 /** A plain build replays the seeds and past findings. {@code JAZZER_FUZZ=1} searches for new ones. */
 final class MessagesFuzzTest {
+    private static final LogHistory LOG = LogHistory.EMPTY.with(new LogHistory.Epoch(9, 0, 0, 1_000, true));
+    private static final Fleet FLEET = Fleet.draft(new Layout(Schema.CDN, List.of("east", "west"), List.of()), 1_000)
+            .founded(5)
+            .with(FleetSite.of(new Layout.Site(new Place("fra", "europe"), "east"))
+                    .with(new FleetSite.WriteOff(5_000, 9_000))
+                    .with(new FleetSite.DataLoss(0, 9_000, LOG)));
+
     private static final Chain CHAIN = new Chain(3, 1);
     private static final Span WINDOW = new Span(1_799_000_040_000L, 1_799_000_100_000L);
     private static final Name GROUP = new Name(new Key().text("img.example.com").toArray());
     private static final List<Message> MESSAGES = List.of(
-            new Message.Hello(3, -7),
+            new Message.Hello(3, -7, true),
+            new Message.Refused("no such site"),
+            new Message.Proposal(5, FLEET),
+            new Message.Rejection(5, "too late"),
+            new Message.Definitions(List.of(FLEET)),
+            new Message.Facts(
+                    new Chain(1, 0),
+                    0,
+                    Message.Role.LEAD,
+                    new Message.Progress(1, true, 5_000, 7_000, 9, 0),
+                    Optional.of(new Message.Origin(7, LOG)),
+                    new byte[] {1}),
             new Message.Pulse(),
             new Message.Definitions(List.of(new Definition(
                     -1,
@@ -41,6 +62,7 @@ final class MessagesFuzzTest {
                     12,
                     Message.Role.FOLLOW,
                     new Message.Progress(1042, true, WINDOW.end(), WINDOW.end() + 3_000, 250, 0),
+                    Optional.empty(),
                     new byte[] {1, 2}),
             new Message.Gone(5, WINDOW),
             new Message.Relayed("fra", new Ack(CHAIN, 13, true)),

@@ -84,6 +84,9 @@ record Heading(@Nullable String query, List<String> columns, String before, Stri
             if (site.late() > 0) {
                 json.writeNumberField("late", site.late());
             }
+            if (site.dataLoss()) {
+                json.writeBooleanField("data_loss", true);
+            }
             if (!site.degradedBy().isEmpty()) {
                 writeNames("degraded_by", AnswerPages.words(site.degradedBy()), json);
             }

@@ -66,7 +66,16 @@ final class AnswerText {
                                 sites.size(),
                                 complete)
                 + names("; MISSING: ", answer.path("missing"))
-                + names("; written off: ", answer.path("written_off"));
+                + names("; written off: ", answer.path("written_off"))
+                + dataLosses(sites);
+    }
+
+    private static String dataLosses(JsonNode sites) {
+        String names = sites.propertyStream()
+                .filter(site -> site.getValue().has("data_loss"))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.joining(", "));
+        return names.isEmpty() ? "" : "; LOST DATA: " + names;
     }
 
     private static String names(String label, JsonNode names) {

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import skycube.app.Failure;
@@ -45,22 +47,37 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
                                 status.get("peer_reachable").asBoolean() ? "in reach" : "OUT OF REACH");
         var rows = new ArrayList<>(List.of(List.of(
                 "site", "region", "state", "via", "heard", "link/s", "sent/min", "backlog", "owed", "final in")));
-        status.get("sites").forEach(site -> rows.add(row(site)));
-        return "Hub %s %s: %s queries on %s views.%s\n\n%s"
+        status.get("sites")
+                .forEach(site -> rows.add(row(site, status.get("time").asLong())));
+        return "Hub %s %s: %s queries on %s views, version %s of the fleet.%s\n\n%s%s"
                 .formatted(
                         status.get("hub").asText(),
                         state,
                         status.get("queries"),
                         status.get("views"),
+                        status.get("fleet_version"),
                         peer,
-                        Terminal.table(rows));
+                        Terminal.table(rows),
+                        notes(status));
     }
 
-    private static List<String> row(JsonNode site) {
+    private static String notes(JsonNode status) {
+        Stream<String> refusals = status.get("sites")
+                .valueStream()
+                .filter(site -> site.hasNonNull("refused"))
+                .map(site -> "the site %s is refused: %s"
+                        .formatted(
+                                site.get("site").asText(), site.get("refused").asText()));
+        return Stream.concat(status.get("warnings").valueStream().map(JsonNode::asText), refusals)
+                .map(note -> "\n\nNote that " + note + ".")
+                .collect(Collectors.joining());
+    }
+
+    private static List<String> row(JsonNode site, long now) {
         return List.of(
                 site.get("site").asText(),
                 site.get("region").asText(),
-                state(site),
+                state(site, now),
                 site.get("route").asText("-"),
                 seconds(site.get("silent_ms")),
                 Terminal.bytes(site.get("link_bytes_per_second").asLong()),
@@ -70,9 +87,14 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
                 site.get("windows_owed").asInt() == 0 ? "-" : seconds(site.get("ms_to_final")));
     }
 
-    private static String state(JsonNode site) {
+    private static String state(JsonNode site, long now) {
+        if (site.get("retired").asBoolean()) {
+            return site.get("since").asLong() > now
+                    ? "not begun"
+                    : site.hasNonNull("written_off_from") ? "written off" : "retired";
+        }
         if (!site.get("reachable").asBoolean()) {
-            return site.get("retired").asBoolean() ? "retired" : "MISSING";
+            return site.hasNonNull("refused") ? "REFUSED" : "MISSING";
         }
         return site.get("degraded_by").isEmpty() ? "ok" : "degraded: " + Terminal.joined(site.get("degraded_by"));
     }

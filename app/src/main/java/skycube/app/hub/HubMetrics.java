@@ -1,7 +1,6 @@
 package skycube.app.hub;
 
 import java.util.Locale;
-import skycube.app.Node;
 import skycube.app.http.Metrics;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
@@ -12,7 +11,7 @@ final class HubMetrics {
 
     private HubMetrics() {}
 
-    static void report(Desk desk, Node node, Metrics metrics) {
+    static void report(Desk desk, Metrics metrics) {
         boolean isPaused = desk.reserve().shortage().isPresent();
         metrics.flag("skycube_hub_disk_full", "Whether the hub is paused until its disk has room.", isPaused);
         if (isPaused) {
@@ -21,14 +20,17 @@ final class HubMetrics {
         }
         Hub.Status status = desk.status();
         metrics.flag("skycube_hub_serving", SERVING, status.waitingFor().isEmpty());
-        if (node.topology().hubs().size() > 1) {
+        if (status.peer().isPresent()) {
             metrics.flag("skycube_hub_peer_reachable", "Whether the other hub is in reach.", status.peerReachable());
         }
+        metrics.gauge("skycube_fleet_version", "The version of the fleet that the hub goes by.", status.fleetVersion());
+        metrics.flag(
+                "skycube_topology_differs",
+                "Whether the hub's topology file is not what the cluster goes by.",
+                !status.warnings().isEmpty());
         metrics.gauge("skycube_queries", "Standing queries.", status.queries());
         metrics.gauge("skycube_views", "Distinct views that the standing queries need.", status.views());
-        status.sites().stream()
-                .filter(site -> !SiteHandlers.isRetired(node, site))
-                .forEach(site -> report(site, metrics));
+        status.sites().stream().filter(site -> !site.isRetired()).forEach(site -> report(site, metrics));
         if (status.waitingFor().isEmpty()) {
             desk.ask((hub, _) -> hub.queries()).forEach(query -> report(query, metrics));
         }

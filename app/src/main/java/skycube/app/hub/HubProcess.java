@@ -8,6 +8,7 @@ import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.Clock;
+import skycube.app.Failure;
 import skycube.app.Node;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpServer;
@@ -17,6 +18,7 @@ import skycube.cube.CorruptException;
 import skycube.hub.Hub;
 import skycube.hub.Store;
 import skycube.wire.FrameCodec;
+import skycube.wire.TopologyRefusedException;
 
 /** The parts of a running hub. It ends only with its process: a hub may be killed at any moment. */
 record HubProcess(HttpServer http) {
@@ -29,7 +31,7 @@ record HubProcess(HttpServer http) {
         Hub hub = recover(node, loop, reserve);
         rehearsal.join();
         var addresses = node.topology().hub(node.name());
-        new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls());
+        new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));
         loop.start(hub);
         var pages = AnswerPages.start(
                 node.topology().schema(),
@@ -59,6 +61,8 @@ record HubProcess(HttpServer http) {
     private static Hub open(Node node, LinkLoop loop, RocksStore store) {
         try {
             return new Hub(parts(node, loop, store), Clock.now());
+        } catch (TopologyRefusedException e) {
+            throw new Failure(String.valueOf(e.getMessage()));
         } catch (CorruptException e) {
             store.close();
             throw e;

@@ -21,7 +21,7 @@ final class HubRoutes {
                 .metrics(node, metrics -> {
                     desk.loop().report(metrics);
                     answers.report(metrics);
-                    HubMetrics.report(desk, node, metrics);
+                    HubMetrics.report(desk, metrics);
                 })
                 .add("GET", "/v1/queries", OPERATOR, queries::list)
                 .add("PUT", "/v1/queries/{name}", OPERATOR, queries::put)
@@ -33,6 +33,7 @@ final class HubRoutes {
                 .add("GET", "/v1/queries/{name}/metrics", OPERATOR, answers::metrics)
                 .add("POST", "/v1/sql", OPERATOR, answers::lookBack)
                 .add("GET", "/v1/status", OPERATOR, sites::status)
-                .add("POST", "/v1/sites/{site}/write-off", OPERATOR, sites::writeOff);
+                .add("POST", "/v1/sites/{site}/write-off", OPERATOR, sites::writeOff)
+                .add("POST", "/v1/sites/{site}/accept-loss", OPERATOR, sites::acceptLoss);
     }
 }

@@ -2,6 +2,7 @@ package skycube.app.hub;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
 import skycube.app.Main;
@@ -17,9 +18,10 @@ import skycube.cube.Column;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.hub.Hub;
-import skycube.wire.Layout;
+import skycube.hub.fleet.ChangeOutcome;
+import skycube.wire.FleetSite;
 
-/** What the hub knows of the sites, and giving one up. */
+/** What the hub knows of the sites, and what an operator can do about a site that has lost data. */
 record SiteHandlers(Desk desk, Node node) {
     void status(Call call) throws IOException {
         Hub.Status status = desk.status();
@@ -30,7 +32,9 @@ record SiteHandlers(Desk desk, Node node) {
                 .put("time", Clock.now().wall())
                 .put("you", call.bearer())
                 .put("waiting_for", status.waitingFor().orElse(null))
-                .put("peer", node.topology().layout().otherHub(node.name()).orElse(null))
+                .put("fleet_version", status.fleetVersion())
+                .putPOJO("warnings", status.warnings())
+                .put("peer", status.peer().orElse(null))
                 .put("peer_reachable", status.peerReachable())
                 .put("queries", status.queries())
                 .put("views", status.views())
@@ -41,28 +45,43 @@ record SiteHandlers(Desk desk, Node node) {
     }
 
     void writeOff(Call call) throws IOException {
-        if (!call.bearer().equals(Tokens.ADMINISTRATOR)) {
-            throw new Problem(403, "writing a site off cannot be undone, and needs operator.token");
-        }
-        String site = call.segment("site");
-        if (node.topology().layout().site(site).isEmpty()) {
-            throw new Problem(404, "the topology has no site named \"" + site + "\"");
-        }
+        String site = siteToChange(call, "writing a site off");
         Setting body = call.json("from");
         long from = Problem.ifInvalid(() -> body.get("from").as(Times::instant));
-        if (!desk.<Boolean>await((hub, now) -> hub.writeOff(site, from, now))) {
-            throw new Problem(503, QueryHandlers.UNCONFIRMED);
-        }
+        requireMade(desk.await((hub, now) -> hub.writeOff(site, from, now)));
         call.reply(200, Json.object().put("site", site).put("from", from));
     }
 
-    /**
-     * Whether it is past its {@code until}, or before its {@code since}, and owes nothing: then silence is no trouble.
-     */
-    static boolean isRetired(Node node, Hub.SiteStatus status) {
-        Layout.Site site = node.topology().site(status.site()).layout();
-        long now = Clock.now().wall();
-        return (now < site.since() || now >= site.until()) && status.windowsOwed() == 0;
+    void acceptLoss(Call call) throws IOException {
+        String site = siteToChange(call, "accepting a loss of data");
+        requireMade(desk.await((hub, now) -> hub.acceptLoss(site, now)));
+        FleetSite member = desk.hub().fleet().site(site).orElseThrow();
+        call.reply(200, Json.object().put("site", site).putPOJO("data_losses", lossesOf(member)));
+    }
+
+    private String siteToChange(Call call, String action) {
+        if (!call.bearer().equals(Tokens.ADMINISTRATOR)) {
+            throw new Problem(403, action + " cannot be undone, and needs operator.token");
+        }
+        String site = call.segment("site");
+        if (desk.ask((hub, _) -> hub.fleet()).site(site).isEmpty()) {
+            throw new Problem(404, "the cluster has no site named \"" + site + "\"");
+        }
+        return site;
+    }
+
+    private static void requireMade(ChangeOutcome outcome) {
+        switch (outcome) {
+            case ChangeOutcome.Made() -> {}
+            case ChangeOutcome.Refused(String reason) -> throw new Problem(409, reason);
+            case ChangeOutcome.Unsettled(String reason) -> throw new Problem(503, reason);
+        }
+    }
+
+    private static List<ObjectNode> lossesOf(FleetSite site) {
+        return site.losses().stream()
+                .map(loss -> Json.object().put("from", loss.from()).put("to", loss.agreedBy()))
+                .toList();
     }
 
     /** The hub tells "never" and "unknown" by durations that no real one reaches. */
@@ -71,12 +90,20 @@ record SiteHandlers(Desk desk, Node node) {
     }
 
     private ObjectNode json(Hub.SiteStatus site) {
+        FleetSite member = site.member();
         return Json.object()
                 .put("site", site.site())
                 .put("region", site.region())
                 .put("route", site.route().isEmpty() ? null : site.route())
                 .put("reachable", site.reachable())
-                .put("retired", isRetired(node, site))
+                .put("retired", site.isRetired())
+                .put("refused", site.refusal().orElse(null))
+                .put("since", member.since() == Long.MIN_VALUE ? null : member.since())
+                .put("until", member.until() == Long.MAX_VALUE ? null : member.until())
+                .put(
+                        "written_off_from",
+                        member.writeOff().map(FleetSite.WriteOff::from).orElse(null))
+                .putPOJO("data_losses", lossesOf(member))
                 .put("silent_ms", known(site.silentMillis()))
                 .put("position", site.position())
                 .put("bytes_received", site.bytesReceived())

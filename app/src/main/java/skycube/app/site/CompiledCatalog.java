@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import skycube.app.Halt;
 import skycube.cube.Demand;
 import skycube.cube.Place;
 import skycube.cube.Schema;
@@ -15,6 +16,10 @@ import skycube.site.CatalogKeeper;
 import skycube.site.SiteLog;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
+import skycube.wire.FleetSite;
+import skycube.wire.Layout;
+import skycube.wire.SchemaFormat;
+import skycube.wire.TopologyRefusedException;
 
 /**
  * The log's catalog, shown only once its SQL is compiled and the cube keeps its views. That happens on a thread of its
@@ -43,8 +48,8 @@ final class CompiledCatalog implements CatalogKeeper {
     }
 
     @Override
-    public void remember(List<Definition> definitions) {
-        log.remember(definitions);
+    public void remember(List<Catalog.Entry> entries) {
+        log.remember(entries);
     }
 
     Optional<Demand> demandOf(Definition definition) {
@@ -57,10 +62,35 @@ final class CompiledCatalog implements CatalogKeeper {
         return term.equals(shownInTerm) ? term : OptionalLong.empty();
     }
 
+    /** The site as the fleet has it, or as the file has it until the fleet lists it. */
+    FleetSite site(Layout.Site inFile) {
+        Catalog committed = log.catalog();
+        requireAgreement(committed);
+        return committed.fleet().flatMap(fleet -> fleet.site(place.site())).orElseGet(() -> FleetSite.of(inFile));
+    }
+
+    /** Stops the node if its topology gives a column another meaning than the cluster does. */
+    private void requireAgreement(Catalog committed) {
+        committed.fleet().ifPresent(fleet -> {
+            Place expected = fleet.site(place.site()).map(FleetSite::place).orElse(place);
+            if (!fleet.schema().equals(schema) || !expected.equals(place)) {
+                Halt.because(new TopologyRefusedException(
+                        ("the topology puts this site in %s with the schema %s, but the cluster has it in %s with"
+                                        + " the schema %s. Neither can change, since stored totals and answers rest on them: put the topology right")
+                                .formatted(
+                                        place.region(),
+                                        SchemaFormat.describe(schema),
+                                        expected.region(),
+                                        SchemaFormat.describe(fleet.schema()))));
+            }
+        });
+    }
+
     void refresh() {
         OptionalLong term = log.leadingTerm();
         Catalog committed = log.catalog();
         if (committed != shown) {
+            requireAgreement(committed);
             List<Definition> live = committed.live();
             keepViews.accept(live.stream()
                     .flatMap(definition -> demandOf(definition).stream())

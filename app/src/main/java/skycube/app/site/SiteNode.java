@@ -83,7 +83,7 @@ final class SiteNode {
     Routes routes() {
         var records = new RecordsApi(intake, this::role, log::expect);
         var export = new ExportApi(schema, this::recordsIfServing, progress);
-        var sql = new SqlApi(schema, node.site().layout(), cube, this::role, pages);
+        var sql = new SqlApi(schema, () -> catalog.site(node.site().layout()), cube, this::role, pages);
         return new Routes()
                 .health(this::role)
                 .metrics(node, new SiteMetrics(log, cube, intake, loop, uplink)::report)

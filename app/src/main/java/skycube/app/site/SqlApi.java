@@ -9,6 +9,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
 import skycube.app.answers.AnswerPages;
@@ -25,7 +26,7 @@ import skycube.site.views.SiteCube;
 import skycube.site.views.TooCostlyException;
 import skycube.sql.Plan;
 import skycube.sql.Result;
-import skycube.wire.Layout;
+import skycube.wire.FleetSite;
 
 /** {@code POST /v1/sql}: a question about the past, answered exactly from this node's own cube, with no hub's help. */
 final class SqlApi {
@@ -33,15 +34,15 @@ final class SqlApi {
     private static final int MAX_QUESTIONS = 4;
 
     private final Schema schema;
-    private final Layout.Site site;
+    private final Supplier<FleetSite> member;
     private final SiteCube cube;
     private final Runnable requireServing;
     private final AnswerPages pages;
     private final Semaphore places = new Semaphore(MAX_QUESTIONS, true);
 
-    SqlApi(Schema schema, Layout.Site site, SiteCube cube, Runnable requireServing, AnswerPages pages) {
+    SqlApi(Schema schema, Supplier<FleetSite> member, SiteCube cube, Runnable requireServing, AnswerPages pages) {
         this.schema = schema;
-        this.site = site;
+        this.member = member;
         this.cube = cube;
         this.requireServing = requireServing;
         this.pages = pages;
@@ -71,6 +72,7 @@ final class SqlApi {
 
     private Answer compute(Plan plan, Span span, long deadline)
             throws InterruptedException, ExecutionException, TimeoutException {
+        FleetSite site = member.get();
         if (!plan.covers(site.place()) || !site.existsIn(span)) {
             var nothing =
                     new SiteGroups(plan, site.place(), Partial.empty(plan.view().shape()));

@@ -11,6 +11,7 @@ import skycube.app.security.Identity;
 import skycube.cube.Now;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
+import skycube.wire.Fleet;
 
 /** A link loop whose endpoint only notes what it is told. */
 final class Peer implements Endpoint, AutoCloseable {
@@ -27,7 +28,10 @@ final class Peer implements Endpoint, AutoCloseable {
     Peer(Node node) {
         this.node = node;
         if (node.identity().role() == Identity.Role.HUB) {
-            listener = new LinkListener(loop, node.topology().hub(node.name()).link(), node.linkTls());
+            listener = new LinkListener(
+                    loop,
+                    node.topology().hub(node.name()).link(),
+                    node.linkTls(() -> Fleet.draft(node.topology().layout(), 1)));
         }
         loop.start(this);
     }

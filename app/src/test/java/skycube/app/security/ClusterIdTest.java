@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,9 @@ import skycube.app.Main;
 import skycube.app.Node;
 import skycube.app.SmallCluster;
 import skycube.app.topology.Topology;
+import skycube.cube.Schema;
+import skycube.wire.Fleet;
+import skycube.wire.Layout;
 
 class ClusterIdTest {
     @TempDir
@@ -62,7 +66,10 @@ class ClusterIdTest {
         var staging = SmallCluster.in(folder.resolve("staging"), false);
         X509Certificate[] shown = {Credential.readCertificate(staging.secrets().credential("fra-1"))};
 
-        assertThatThrownBy(() -> cluster.open("east").linkTls().trust().checkClientTrusted(shown, "EC"))
+        assertThatThrownBy(() -> cluster.open("east")
+                        .linkTls(() -> Fleet.draft(new Layout(Schema.CDN, List.of(), List.of()), 1))
+                        .trust()
+                        .checkClientTrusted(shown, "EC"))
                 .hasMessageContaining("of cluster %s, but this is cluster %s", staging.id(), id);
     }
 

@@ -24,6 +24,8 @@ import skycube.hub.links.Links;
 import skycube.hub.links.SiteLine;
 import skycube.sql.Plan;
 import skycube.wire.Definition;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 import skycube.wire.Message;
 import skycube.wire.Message.FinalPart;
 import skycube.wire.Message.FinalWanted;
@@ -52,6 +54,7 @@ public final class Answers implements Links.Listener {
     private final Evaluator evaluator;
     private final Map<String, List<Object>> siteStates = new HashMap<>();
 
+    private Fleet fleet;
     private long time;
     private long sweptAt = Now.LONG_AGO;
     private long chasedAt = Now.LONG_AGO;
@@ -62,19 +65,45 @@ public final class Answers implements Links.Listener {
         this.parts = parts;
         this.ledger = ledger;
         this.links = links;
+        fleet = parts.draft();
         finals = new Finals(parts.store());
-        topics = new Topics(parts.layout(), parts.store(), finals);
+        topics = new Topics(fleet, parts.store(), finals);
         copier = new Copier(finals, links.peer());
         sheets = new SheetCopier(ledger, links.peer());
         chaser = new Chaser(links, ledger, copier, sheets);
-        evaluator = new Evaluator(parts.layout(), ledger, links, crew, finals);
+        evaluator = new Evaluator(fleet, ledger, links, crew, finals);
     }
 
-    public void onCatalog(List<Definition> queries, Map<String, WriteOff> lostSites) {
+    public void onCatalog(List<Definition> queries) {
         topics.update(queries);
-        if (evaluator.learn(lostSites)) {
-            topics.all().forEach(topic -> topic.questions().values().forEach(Question::onWriteOff));
+    }
+
+    public void onFleet(Fleet next) {
+        if (!next.hubs().equals(fleet.hubs())) {
+            topics.all().forEach(topic -> topic.questions().values().forEach(Question::onFleetChanged));
         }
+        fleet = next;
+        evaluator.onFleet(next);
+        copier.onFleet(next);
+        sheets.onFleetChanged();
+        topics.onFleet(next);
+    }
+
+    /** Returns whether no window that ends after that time can become final any more, until the next call. */
+    public boolean holdFinalsAfter(long millis) {
+        return evaluator.holdFinalsAfter(millis);
+    }
+
+    /** They are then copied from the other hub, or made again. */
+    public void discardFinals() {
+        topics.startOver();
+        finals.deleteAll();
+    }
+
+    /** Whether the site has yet to begin, or is out of service and needed by no window that is not final. */
+    public boolean isRetired(FleetSite site) {
+        return time < site.since()
+                || (!site.isInServiceAt(time) && topics.all().stream().noneMatch(topic -> topic.waitsFor(site)));
     }
 
     public void onNews(Ledger.News news) {
@@ -125,7 +154,7 @@ public final class Answers implements Links.Listener {
                     parts.memoryBytes(),
                     now);
             if (isTimeVouchedFor(now)) {
-                finals.expire(time - parts.finalsMillis());
+                finals.expire(time - fleet.finalsMillis());
             }
         }
     }
@@ -152,14 +181,18 @@ public final class Answers implements Links.Listener {
 
     public Backlog.Debt debtOf(String site) {
         int windows = 0;
+        FleetSite member = links.line(site).site();
         var unsent = new HashSet<BoardId>();
         for (Topic topic : topics.all()) {
             for (Question question : topic.questions().values()) {
-                if (question.window().end() <= time && question.wants().get(site) instanceof Question.Want want) {
+                Question.Want want =
+                        question.window().end() <= time ? question.wants().get(site) : null;
+                // A site past its `until` must still seal the windows that it is in, however late they end.
+                if (want != null || (time >= member.until() && topic.counts(member, question.window()))) {
                     windows++;
-                    if (want.ask.restart()) {
-                        unsent.add(question.board());
-                    }
+                }
+                if (want != null && want.ask.restart()) {
+                    unsent.add(question.board());
                 }
             }
         }
@@ -207,8 +240,8 @@ public final class Answers implements Links.Listener {
 
     /** For a window that is no question: empty if it should be one. */
     private Optional<Hub.Lookup> lookUp(Query query, Span window, @Nullable Revision after, long wall) {
-        if (window.end() <= time - parts.finalsMillis()) {
-            return Optional.of(new Hub.Expired("final answers are kept for " + parts.finalsMillis() + " ms"));
+        if (window.end() <= time - fleet.finalsMillis()) {
+            return Optional.of(new Hub.Expired("final answers are kept for " + fleet.finalsMillis() + " ms"));
         }
         return query.topic()
                 .finalAnswer(window, finals)
@@ -238,15 +271,17 @@ public final class Answers implements Links.Listener {
                 topics.all().forEach(topic -> topic.onChangeOf(line.site().name()));
             }
         }
-        long keptFrom = isTimeVouchedFor(now) ? time - parts.finalsMillis() : 0;
+        long keptFrom = isTimeVouchedFor(now) ? time - fleet.finalsMillis() : 0;
         for (Query query : topics.queries()) {
             query.openWindows(time, keptFrom);
             query.serveFollowers(now);
         }
         var due = new ArrayList<Question>();
+        long endedBy = evaluator.endedBy(now);
         for (Topic topic : topics.all()) {
             for (Question question : List.copyOf(topic.questions().values())) {
                 question.poll(now);
+                evaluator.resumeIfDeferred(question, endedBy);
                 if (topic.isGone(question.window())) {
                     giveUpUnlessPeerHas(question);
                 }
@@ -284,7 +319,7 @@ public final class Answers implements Links.Listener {
     }
 
     private boolean isOnlyHub() {
-        return parts.layout().hubs().size() == 1;
+        return fleet.hubs().size() == 1;
     }
 
     /** An open window that nobody reads is still evaluated if the sites withhold from it or could, to steer them. */

@@ -57,7 +57,9 @@ final class Assembler {
             return;
         }
         if (job == null) {
-            List<Coverage> sites = witnesses.stream().map(Assembler::coverageOf).toList();
+            List<Coverage> sites = witnesses.stream()
+                    .map(witness -> coverageOf(witness, question))
+                    .toList();
             job = new Job(question, roll, sites, ledger.sorted(board, witnesses));
             isAbandoned = false;
             goOn(job, 0);
@@ -66,9 +68,12 @@ final class Assembler {
         }
     }
 
-    /** For when the answer in hand may no longer be about the right sites. */
-    void abandon() {
-        isAbandoned = true;
+    /** Gives up the answer in hand if its window ends after that time, since it may no longer be about the right sites. */
+    void abandonAfter(long time) {
+        if (job != null && job.question.window().end() > time) {
+            isAbandoned = true;
+            waiting.add(job.question);
+        }
     }
 
     /** Only the hub's thread writes, so a job that was overtaken cannot spoil the answer that took its place. */
@@ -91,7 +96,10 @@ final class Assembler {
         if (lot.rows == ROWS_AT_ONCE) {
             goOn(job, done + ROWS_AT_ONCE);
         } else {
-            finals.putLastingHeading(plan, window, Finals.heading(done + lot.rows, job.sites, job.roll.writtenOff()));
+            finals.putLastingHeading(
+                    plan,
+                    window,
+                    Finals.heading(done + lot.rows, job.roll.fleetVersion(), job.sites, job.roll.writtenOff()));
             onFinal.accept(job.question);
             end();
         }
@@ -123,13 +131,14 @@ final class Assembler {
         return witness.isComplete() && (witness.caps() == null || witness.tail().isWhole());
     }
 
-    private static Coverage coverageOf(Witness witness) {
+    private static Coverage coverageOf(Witness witness, Question question) {
         return new Coverage(
                 witness.site(),
                 witness.through(),
                 true,
                 requireNonNull(witness.sheet()).late(),
-                Set.of());
+                Set.of(),
+                question.topic().hasLoss(witness.site(), question.window()));
     }
 
     private static Groups exactly(Cells cells) {

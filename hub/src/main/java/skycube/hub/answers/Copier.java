@@ -11,6 +11,7 @@ import java.util.Optional;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.links.Peer;
+import skycube.wire.Fleet;
 import skycube.wire.Message.FinalPart;
 import skycube.wire.Message.FinalWanted;
 
@@ -40,9 +41,17 @@ final class Copier {
     private final Map<Key, Copy> copies = new HashMap<>();
     private final Deque<FinalWanted> wanted = new ArrayDeque<>();
 
+    private long fleetVersion;
+
     Copier(Finals finals, Peer peer) {
         this.finals = finals;
         this.peer = peer;
+    }
+
+    /** What the other hub says of an earlier version is of no use, so copies under way begin again. */
+    void onFleet(Fleet fleet) {
+        fleetVersion = fleet.version();
+        copies.clear();
     }
 
     /** Returns false if it is busy, or there is no other hub to ask. */
@@ -77,6 +86,10 @@ final class Copier {
         if (part.bytes().length == 0) {
             copy.question.onPeerLacksFinal();
             copies.remove(key);
+            return Optional.empty();
+        }
+        if (copy.part == 0 && Finals.fleetVersionOf(part.bytes()) > fleetVersion) {
+            // The copy times out, and is tried again when this hub has that version too.
             return Optional.empty();
         }
         if (copy.part == 0) {

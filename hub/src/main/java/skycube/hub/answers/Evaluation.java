@@ -46,11 +46,13 @@ final class Evaluation {
     /**
      * The sites that the window is about.
      *
+     * @param fleetVersion the version of the fleet that says so
      * @param unheard those that have said nothing of it
      * @param unreachable those, heard or not, that are not complete and have fallen silent
      * @param returns when those that have been out of reach were heard again
      */
     record Roll(
+            long fleetVersion,
             List<Witness> witnesses,
             List<String> unheard,
             List<String> unreachable,
@@ -176,7 +178,7 @@ final class Evaluation {
                 rolledUp.outputs(),
                 rollupRows);
         if (isFinal) {
-            finals.put(plan, answer);
+            finals.put(plan, answer, roll.fleetVersion);
         }
         Focus focus = isFinal ? Focus.NONE : Focus.of(plan, evidence.groups(), result, records);
         return new Conclusion(
@@ -284,7 +286,8 @@ final class Evaluation {
                 witness.through(),
                 witness.isComplete(),
                 witness.sheet() == null ? 0 : witness.sheet().late(),
-                degradedBy);
+                degradedBy,
+                question.topic().hasLoss(witness.site(), question.window()));
     }
 
     /** What a site withheld from an exact answer made no difference to it. */
@@ -294,6 +297,7 @@ final class Evaluation {
                 site.through(),
                 site.complete(),
                 site.late(),
-                site.degradedBy().contains(Degradation.TIME) ? Set.of(Degradation.TIME) : Set.of());
+                site.degradedBy().contains(Degradation.TIME) ? Set.of(Degradation.TIME) : Set.of(),
+                site.dataLoss());
     }
 }

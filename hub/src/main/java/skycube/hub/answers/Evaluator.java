@@ -1,7 +1,5 @@
 package skycube.hub.answers;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,7 +22,8 @@ import skycube.hub.ledger.Ledger;
 import skycube.hub.ledger.Witness;
 import skycube.hub.links.Links;
 import skycube.hub.links.SiteLine;
-import skycube.wire.Layout;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 import skycube.wire.Message.Ask;
 
 /** Has the crew evaluate questions, and acts on each result: shows it, steers the sites by it, or makes it final. */
@@ -49,19 +48,23 @@ final class Evaluator {
     /** The maps are by site. */
     private record Advice(Concluded on, Haste haste, Map<String, Steering.Wish> wishes, Map<String, Ask> asks) {}
 
-    private final Layout layout;
     private final Ledger ledger;
     private final Links links;
     private final Crew crew;
     private final Finals finals;
     private final Assembler assembler;
     private final List<Concluded> concluded = new ArrayList<>();
-    private Map<String, WriteOff> writeOffs = Map.of();
+    private Fleet fleet;
+    /** Windows that end after this must stay open for now. */
+    private long heldAfter = Long.MAX_VALUE;
+    /** The evaluations in the background that may store a final answer. */
+    private final List<Evaluation> finishing = new ArrayList<>();
+
     private int inBackground;
     private long beganAt = Now.LONG_AGO;
 
-    Evaluator(Layout layout, Ledger ledger, Links links, Crew crew, Finals finals) {
-        this.layout = layout;
+    Evaluator(Fleet fleet, Ledger ledger, Links links, Crew crew, Finals finals) {
+        this.fleet = fleet;
         this.ledger = ledger;
         this.links = links;
         this.crew = crew;
@@ -69,14 +72,30 @@ final class Evaluator {
         assembler = new Assembler(ledger, crew, finals, this::finish);
     }
 
-    /** Takes the write-offs by site, and returns whether they have changed. */
-    boolean learn(Map<String, WriteOff> lostSites) {
-        boolean isNews = !lostSites.equals(writeOffs);
-        writeOffs = lostSites;
-        if (isNews) {
-            assembler.abandon();
+    void onFleet(Fleet next) {
+        assembler.abandonAfter(next.firstDifferenceFrom(fleet));
+        fleet = next;
+    }
+
+    /** Returns whether no window that ends after that time can become final any more, until the next call. */
+    boolean holdFinalsAfter(long time) {
+        heldAfter = time;
+        assembler.abandonAfter(time);
+        return finishing.stream()
+                .allMatch(evaluation -> evaluation.question().window().end() <= time);
+    }
+
+    /** Has the question evaluated again if it was only too early for its final answer. */
+    void resumeIfDeferred(Question question, long endedBy) {
+        if (question.isFinalDeferred() && !fleet.isDraft() && question.window().end() <= Math.min(heldAfter, endedBy)) {
+            question.setFinalDeferred(false);
+            question.touch();
         }
-        return isNews;
+    }
+
+    /** The windows that end by this time have surely ended. The hub's own clock decides only if it has no site to ask. */
+    long endedBy(Now now) {
+        return links.linesInService(now).isEmpty() ? links.latestTime(now) : links.sealedTime(now);
     }
 
     /** Begins on as many as there is time for. The rest stay due. */
@@ -97,7 +116,7 @@ final class Evaluator {
 
     /** Work on an answer grows with its sites, and so does the time that all their frames take. */
     private long yieldMillis() {
-        return Math.clamp(YIELD_MILLIS_PER_SITE * layout.sites().size(), 1_000, 2_500);
+        return Math.clamp(YIELD_MILLIS_PER_SITE * fleet.sites().size(), 1_000, 2_500);
     }
 
     /** Those that have waited longest, up to that much work. Cheap ones hardly count, so costly ones do not hold them up. */
@@ -117,13 +136,14 @@ final class Evaluator {
     }
 
     private void begin(List<Question> questions, Now now) {
+        long endedBy = endedBy(now);
         var gatherings = new ArrayList<Supplier<Evaluation>>();
         for (Question question : questions) {
             question.onEvaluating();
             gatherings.add(() -> {
                 Board board = boardOf(question);
                 Evaluation.Roll roll = callRoll(question, board, now);
-                return Evaluation.gather(question, layout.schema(), board, roll, mayBeFinal(question, roll));
+                return Evaluation.gather(question, fleet.schema(), board, roll, mayBeFinal(question, roll, endedBy));
             });
         }
         var cheap = new ArrayList<Evaluation>();
@@ -143,8 +163,12 @@ final class Evaluator {
 
     private void concludeLater(Evaluation evaluation) {
         inBackground++;
+        if (evaluation.mayBeFinal()) {
+            finishing.add(evaluation);
+        }
         crew.later(() -> conclude(evaluation), (one, _) -> {
             inBackground--;
+            finishing.remove(evaluation);
             concluded.add(one);
         });
     }
@@ -187,24 +211,27 @@ final class Evaluator {
         }
     }
 
-    /** A window that ended before a write-off may be final at the other hub already, with the site in it. */
-    private boolean mayBeFinal(Question question, Evaluation.Roll roll) {
-        return layout.hubs().size() == 1
-                || question.isOpenAtPeer()
-                || roll.writtenOff().stream()
-                        .allMatch(site -> question.window().end()
-                                > requireNonNull(writeOffs.get(site)).madeAt());
+    /** A site's seal shows that a window has ended. A window without sites has only the time to go by. */
+    private boolean mayBeFinal(Question question, Evaluation.Roll roll, long endedBy) {
+        long end = question.window().end();
+        question.setFinalDeferred(
+                end > heldAfter || fleet.isDraft() || (roll.witnesses().isEmpty() && end > endedBy));
+        return !question.isFinalDeferred() && (fleet.hubs().size() == 1 || !question.isUnsettledAtPeer());
     }
 
     private Evaluation.Roll callRoll(Question question, @Nullable Board board, Now now) {
         var roll = new Evaluation.Roll(
-                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new HashMap<>());
-        for (Layout.Site site : question.topic().sites()) {
+                fleet.version(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new HashMap<>());
+        for (FleetSite site : question.topic().sites()) {
             if (!site.existsIn(question.window())) {
                 continue;
             }
-            WriteOff writeOff = writeOffs.get(site.name());
-            if (writeOff != null && question.window().end() > writeOff.from()) {
+            if (site.isWrittenOffIn(question.window())) {
                 roll.writtenOff().add(site.name());
                 continue;
             }

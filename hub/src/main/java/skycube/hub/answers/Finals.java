@@ -29,7 +29,7 @@ import skycube.wire.Plain;
  *
  * <pre>
  * key     'f', the hour of the window's end, plan, start, end, part
- * part 0  the number of rows; the sites (name, through, late); the sites written off
+ * part 0  the number of rows; the fleet's version; the sites (name, through, late, data loss); the sites written off
  * part n  {@value #ROWS_IN_PART} rows, column after column, each value a tag and its bytes, under zstd
  * </pre>
  */
@@ -69,12 +69,23 @@ final class Finals {
         return Math.ceilDiv(new ByteReader(heading).below(Integer.MAX_VALUE), ROWS_IN_PART);
     }
 
-    void put(Plan plan, Answer answer) {
+    /** The version of the fleet that the answer with that heading was made under. */
+    static long fleetVersionOf(byte[] heading) {
+        var in = new ByteReader(heading);
+        in.varint();
+        return in.varint();
+    }
+
+    void deleteAll() {
+        store.write(List.of(new Store.Delete(new byte[] {TABLE})));
+    }
+
+    void put(Plan plan, Answer answer, long fleetVersion) {
         for (int first = 0; first < answer.rows().count(); first += ROWS_IN_PART) {
             putPart(plan.fingerprint(), answer.window(), 1 + first / ROWS_IN_PART, partFrom(answer.rows(), first));
         }
-        byte[] heading = heading(answer.rows().count(), answer.sites(), answer.writtenOff());
-        if (answer.writtenOff().isEmpty()) {
+        byte[] heading = heading(answer.rows().count(), fleetVersion, answer.sites(), answer.writtenOff());
+        if (answer.withdrawn().isEmpty()) {
             putPart(plan.fingerprint(), answer.window(), 0, heading);
         } else {
             // After a crash it would wait for the other hub.
@@ -82,9 +93,14 @@ final class Finals {
         }
     }
 
-    static byte[] heading(int rows, List<Coverage> sites, List<String> writtenOff) {
-        var out = new ByteWriter().varint(rows);
-        out.list(sites, site -> out.text(site.site()).varint(site.through()).varint(site.late()));
+    static byte[] heading(int rows, long fleetVersion, List<Coverage> sites, List<String> writtenOff) {
+        var out = new ByteWriter().varint(rows).varint(fleetVersion);
+        out.list(
+                sites,
+                site -> out.text(site.site())
+                        .varint(site.through())
+                        .varint(site.late())
+                        .flag(site.dataLoss()));
         return out.list(writtenOff, out::text).toArray();
     }
 
@@ -98,8 +114,9 @@ final class Finals {
                 .map(ByteReader::new)
                 .map(in -> {
                     var rows = new StoredRows(plan, window, in.below(Integer.MAX_VALUE));
+                    in.varint(); // the fleet's version
                     List<Coverage> sites =
-                            in.list(() -> new Coverage(in.text(), in.varint(), true, in.varint(), Set.of()));
+                            in.list(() -> new Coverage(in.text(), in.varint(), true, in.varint(), Set.of(), in.flag()));
                     return new Answer(
                             window,
                             Revision.ofFinal(window).text(),

@@ -30,7 +30,7 @@ final class Question {
     private static final int TRICKLE_FACTOR = 100;
     private static final long LONGEST_GAP_MILLIS = 2_500;
     private static final long SHARPEN_MILLIS = 20_000;
-    /** The first may have crossed the write-off on its way. */
+    /** The first may have crossed the new version of the fleet on its way. */
     private static final int DENIALS = 2;
 
     private static final long FORGET_MILLIS = 30_000;
@@ -71,7 +71,11 @@ final class Question {
     private long evaluatedAt = Now.LONG_AGO;
     private int copies;
     private int denials;
-    private boolean writtenOff;
+    /** Whether the other hub could have made it final under an earlier version of the fleet. */
+    private boolean needsPeersWord;
+    /** Whether its last evaluation came too early to be final. */
+    private boolean isFinalDeferred;
+
     private boolean expiredAtSite;
     private boolean copyBeganAfterExpiry;
     private boolean lostAtPeer;
@@ -81,6 +85,7 @@ final class Question {
     Question(Topic topic, Span window) {
         this.topic = topic;
         this.window = window;
+        needsPeersWord = topic.wasChangedAfter(window);
     }
 
     Topic topic() {
@@ -229,7 +234,7 @@ final class Question {
     /** A reader waits for an answer that follows that revision. Notes the frames that it needs, once it is covered. */
     void await(Revision after, Now now) {
         if (shown != null && !shown.follows(after)) {
-            Revision owed = after.without(shown.answer().writtenOff());
+            Revision owed = after.without(shown.answer().withdrawn());
             if (shown.revision().covers(owed)) {
                 shown.revision().lacking(owed).forEach(lacks::putIfAbsent);
                 awaitedAt = now.elapsed();
@@ -269,6 +274,7 @@ final class Question {
 
     void onPeerLacksFinal() {
         stale |= ++denials == DENIALS;
+        copyAt = isUnsettledAtPeer() ? Now.LONG_AGO : copyAt;
         lostAtPeer = copyBeganAfterExpiry;
     }
 
@@ -290,16 +296,25 @@ final class Question {
     }
 
     boolean awaitsPeer() {
-        return expiredAtSite || (writtenOff && !isOpenAtPeer());
+        return expiredAtSite || isUnsettledAtPeer();
     }
 
-    /** Whether the other hub, knowing of the latest write-off, has surely not made this window final without it. */
-    boolean isOpenAtPeer() {
-        return denials >= DENIALS;
+    /** Whether the other hub may still turn out to have a final answer from an earlier version of the fleet. */
+    boolean isUnsettledAtPeer() {
+        return needsPeersWord && denials < DENIALS;
     }
 
-    void onWriteOff() {
-        writtenOff = true;
+    boolean isFinalDeferred() {
+        return isFinalDeferred;
+    }
+
+    void setFinalDeferred(boolean isDeferred) {
+        isFinalDeferred = isDeferred;
+    }
+
+    void onFleetChanged() {
+        needsPeersWord = topic.wasChangedAfter(window);
+        wants = Map.of();
         denials = 0;
         copies = 0;
         copyAt = Now.LONG_AGO;

@@ -81,7 +81,7 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
     }
 
-    /** A site that was written off leaves the answers, and no hub will catch up with it. */
+    /** No hub will catch up with what a site had delivered before it was written off or lost data. */
     Revision without(List<String> lostSites) {
         var rest = new TreeMap<>(sites);
         lostSites.forEach(rest::remove);

@@ -78,6 +78,11 @@ final class SheetCopier {
                 && copies.values().stream().anyMatch(copy -> !copy.isOver && now.since(copy.heardAt) < HOPE_MILLIS);
     }
 
+    /** A sheet that is on its way may be of a log that no longer counts. */
+    void onFleetChanged() {
+        copies.clear();
+    }
+
     void onWanted(SheetWanted sheet) {
         if (wanted.size() < 4 * AT_ONCE) {
             wanted.add(sheet);

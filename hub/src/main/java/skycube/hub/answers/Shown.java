@@ -20,6 +20,6 @@ record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSinc
     }
 
     boolean follows(@Nullable Revision after) {
-        return after == null || revision.follows(after.without(answer.writtenOff()), answer.exact(), rowsExact);
+        return after == null || revision.follows(after.without(answer.withdrawn()), answer.exact(), rowsExact);
     }
 }

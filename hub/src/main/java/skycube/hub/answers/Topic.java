@@ -1,19 +1,21 @@
 package skycube.hub.answers;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.ledger.Ledger;
 import skycube.sql.Plan;
-import skycube.wire.Layout;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 
 /** One plan, and its windows that are not final. All queries with that plan share them. */
 final class Topic {
@@ -24,24 +26,32 @@ final class Topic {
     private final Plan rolledUp;
     private final long view;
     private final Shape shape;
-    private final List<Layout.Site> sites;
-    private final Set<String> siteNames;
+
     private final List<Query> queries = new ArrayList<>();
     private final NavigableMap<Span, Question> questions = new TreeMap<>();
     /** Readers come for the newest, and share the pages that were rendered from one object. */
     private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
 
+    private SortedMap<String, FleetSite> sites = new TreeMap<>();
     private long goneUpTo = Long.MIN_VALUE;
 
-    Topic(Plan plan, Layout layout) {
+    Topic(Plan plan, Fleet fleet) {
         this.plan = plan;
-        rolledUp = plan.rolledUp(layout.schema(), ROLLUP_ROWS);
+        rolledUp = plan.rolledUp(fleet.schema(), ROLLUP_ROWS);
         view = plan.view().id();
         shape = plan.view().shape();
-        sites = layout.sites().stream()
+        onFleet(fleet);
+    }
+
+    void onFleet(Fleet fleet) {
+        var covered = new TreeMap<String, FleetSite>();
+        fleet.sites().stream()
                 .filter(site -> plan.covers(site.place()))
-                .toList();
-        siteNames = sites.stream().map(Layout.Site::name).collect(Collectors.toSet());
+                .forEach(site -> covered.put(site.name(), site));
+        if (!covered.equals(sites)) {
+            sites = covered;
+            questions.values().forEach(Question::onFleetChanged);
+        }
     }
 
     Plan plan() {
@@ -68,8 +78,27 @@ final class Topic {
                 && plan.groupBy().equals(plan.view().keys());
     }
 
-    List<Layout.Site> sites() {
-        return sites;
+    Collection<FleetSite> sites() {
+        return sites.values();
+    }
+
+    boolean wasChangedAfter(Span window) {
+        return sites.values().stream().anyMatch(site -> site.wasChangedAfter(window));
+    }
+
+    boolean hasLoss(String site, Span window) {
+        return sites.get(site) instanceof FleetSite found && found.hasLossIn(window);
+    }
+
+    /** Whether some window that is not final has that site in it. */
+    boolean waitsFor(FleetSite site) {
+        Stream<Span> unopened = queries.stream().map(query -> query.windows().window(query.neededFrom()));
+        return Stream.concat(questions.keySet().stream(), unopened).anyMatch(window -> counts(site, window));
+    }
+
+    /** Whether that window, or a later one, has the site in it. */
+    boolean counts(FleetSite site, Span window) {
+        return sites.containsKey(site.name()) && window.start() < site.until() && !site.isWrittenOffIn(window);
     }
 
     List<Query> queries() {
@@ -90,7 +119,7 @@ final class Topic {
     }
 
     void onNews(Ledger.News news) {
-        if (!siteNames.contains(news.site())) {
+        if (!sites.containsKey(news.site())) {
             return;
         }
         news.named().stream()
@@ -107,7 +136,7 @@ final class Topic {
 
     /** Records expire oldest first, so the windows before that one have lost theirs too. */
     void onGone(String site, Span window) {
-        if (siteNames.contains(site) && questions.containsKey(window)) {
+        if (sites.containsKey(site) && questions.containsKey(window)) {
             goneUpTo = Math.max(goneUpTo, window.start());
         }
     }
@@ -117,7 +146,7 @@ final class Topic {
     }
 
     void onChangeOf(String site) {
-        if (siteNames.contains(site)) {
+        if (sites.containsKey(site)) {
             questions.values().forEach(Question::touch);
         }
     }

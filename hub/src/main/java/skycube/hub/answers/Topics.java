@@ -24,14 +24,13 @@ import skycube.hub.ledger.BoardId;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
 import skycube.wire.Definition;
-import skycube.wire.Layout;
+import skycube.wire.Fleet;
 
 /** The catalog's queries, compiled and sorted by plan and view. It notes on disk how far each has become final. */
 final class Topics {
     private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
     private static final char PROGRESS = 'p';
 
-    private final Layout layout;
     private final Store store;
     private final Finals finals;
     /** Read by other threads too, for the showcases. */
@@ -41,9 +40,10 @@ final class Topics {
     private final Map<Long, List<Topic>> byView = new HashMap<>();
     private final Map<Long, Long> savedProgress = new HashMap<>();
     private final Set<Long> unfit = new HashSet<>();
+    private Fleet fleet;
 
-    Topics(Layout layout, Store store, Finals finals) {
-        this.layout = layout;
+    Topics(Fleet fleet, Store store, Finals finals) {
+        this.fleet = fleet;
         this.store = store;
         this.finals = finals;
     }
@@ -66,6 +66,18 @@ final class Topics {
 
     Optional<Query> query(Definition definition) {
         return Optional.ofNullable(queries.get(definition.id()));
+    }
+
+    void onFleet(Fleet next) {
+        fleet = next;
+        all().forEach(topic -> topic.onFleet(next));
+    }
+
+    /** Forgets how far the queries have become final, so that all their windows are opened again. */
+    void startOver() {
+        List<Definition> live = queries.values().stream().map(Query::definition).toList();
+        update(List.of());
+        update(live);
     }
 
     void update(List<Definition> live) {
@@ -113,7 +125,7 @@ final class Topics {
     private void add(Definition definition) {
         Plan plan;
         try {
-            plan = Plan.compile(layout.schema(), definition.sql());
+            plan = Plan.compile(fleet.schema(), definition.sql());
         } catch (SqlException e) {
             LOG.warn(
                     "The query {} does not fit this hub's schema, and is not answered: {}",
@@ -122,7 +134,7 @@ final class Topics {
             unfit.add(definition.id());
             return;
         }
-        Topic topic = byPlan.computeIfAbsent(plan.fingerprint(), _ -> new Topic(plan, layout));
+        Topic topic = byPlan.computeIfAbsent(plan.fingerprint(), _ -> new Topic(plan, fleet));
         if (topic.queries().isEmpty()) {
             byView.computeIfAbsent(topic.view(), _ -> new ArrayList<>()).add(topic);
         }

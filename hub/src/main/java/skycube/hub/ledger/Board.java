@@ -164,6 +164,18 @@ public final class Board {
                 : Optional.empty();
     }
 
+    /** Drops the site's sheet, and returns what must be written for that to last. */
+    List<Store.Change> remove(String site) {
+        Sheet sheet = sheets.remove(site);
+        if (sheet == null) {
+            return List.of();
+        }
+        count(sheet, -1);
+        var changes = rewrite();
+        changes.add(new Store.Delete(id.key(Run.TABLE).text(site).toArray()));
+        return changes;
+    }
+
     /** Each site's first update, then each one's second, and so on. */
     private static List<List<Update>> inWaves(List<Update> updates) {
         var waves = new ArrayList<List<Update>>();

@@ -27,7 +27,9 @@ import skycube.cube.Span;
 import skycube.hub.Crew;
 import skycube.hub.Store;
 import skycube.wire.Chain;
+import skycube.wire.FleetSite;
 import skycube.wire.Frame;
+import skycube.wire.LogHistory;
 import skycube.wire.Message;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
@@ -36,12 +38,22 @@ import skycube.wire.Report.Status;
 /** Every site's facts. They take effect in memory and reach the disk in one step, {@link #commit}. */
 public final class Ledger {
     private static final char BOOKMARKS = 'm';
-    private static final char POSITIONS = 's';
+    private static final char KNOWN_LOGS = 's';
     /** The other hub may still be asking about a window that is final here. */
     public static final long LINGER_MILLIS = 20_000;
 
-    /** @param cutAt when the site was last seen at the frame's position, by this hub's elapsed time */
-    public record Arrival(String site, Chain chain, long number, Message.Progress progress, long cutAt, Frame frame) {}
+    /**
+     * @param log the history that the chain comes from, in its first frame
+     * @param cutAt when the site was last seen at the frame's position, by this hub's elapsed time
+     */
+    public record Arrival(
+            String site,
+            Chain chain,
+            long number,
+            Message.Progress progress,
+            Optional<LogHistory> log,
+            long cutAt,
+            Frame frame) {}
 
     /**
      * Which of a view's windows have changed for a site: those named, and all that start at {@code grownFrom} or later.
@@ -60,7 +72,7 @@ public final class Ledger {
     private final Shelf shelf;
     private final Set<BoardId> full = new TreeSet<>();
     private final SortedMap<Long, SortedMap<String, Bookmarks>> bookmarks = new TreeMap<>();
-    private final Map<String, Long> positions = new TreeMap<>();
+    private final Map<String, KnownLog> logs = new TreeMap<>();
     private final Map<String, Long> seals = new TreeMap<>();
 
     public Ledger(Store store, Crew crew, int boardKeys, Now now) {
@@ -72,15 +84,33 @@ public final class Ledger {
             var in = new ByteReader(Arrays.copyOfRange(key, 1, key.length));
             bookmarks.computeIfAbsent(in.fixed(), _ -> new TreeMap<>()).put(in.text(), Bookmarks.of(value));
         });
-        store.scan(new byte[] {POSITIONS}, (_, value) -> {
+        store.scan(new byte[] {KNOWN_LOGS}, (_, value) -> {
             var in = new ByteReader(value);
-            positions.put(in.text(), in.varint());
+            logs.put(in.text(), KnownLog.read(in));
         });
     }
 
-    /** The furthest that a site has reported. A chain that begins before this is a deposed leader's. */
-    public long position(String site) {
-        return positions.getOrDefault(site, 0L);
+    public KnownLog knownLog(String site) {
+        return logs.getOrDefault(site, KnownLog.NONE);
+    }
+
+    /** Forgets all facts of the site if it has lost data since they came. Returns whether it did. */
+    public boolean applyLosses(FleetSite site) {
+        String name = site.name();
+        if (site.losses().isEmpty()
+                || site.losses().getLast().epoch() == knownLog(name).lossEpoch()) {
+            return false;
+        }
+        // The bookmarks go first: with a bookmark, a window without a sheet would count as empty after a crash.
+        bookmarks.forEach((view, bySite) -> {
+            if (bySite.remove(name) != null) {
+                store.write(List.of(new Store.Delete(keyOf(view, name))));
+            }
+        });
+        shelf.forEach(board -> store.write(board.remove(name)));
+        store.write(List.of(know(name, KnownLog.after(site.losses().getLast()))));
+        store.sync();
+        return true;
     }
 
     public @Nullable Board board(BoardId id) {
@@ -160,10 +190,10 @@ public final class Ledger {
                 byView.computeIfAbsent(report.view(), _ -> new ArrayList<>()).add(new Filed(arrival, report));
             }
             seals.put(arrival.site(), arrival.progress().sealedBefore());
-            long position = positions.merge(arrival.site(), arrival.progress().position(), Math::max);
-            changes.add(new Store.Put(
-                    new ByteWriter().oneByte(POSITIONS).text(arrival.site()).toArray(),
-                    new ByteWriter().text(arrival.site()).varint(position).toArray()));
+            changes.add(know(
+                    arrival.site(),
+                    knownLog(arrival.site())
+                            .advancedTo(arrival.log(), arrival.progress().position())));
         }
         byView.keySet().forEach(view -> bookmarks.computeIfAbsent(view, _ -> new TreeMap<>()));
         var news = new ArrayList<News>();
@@ -295,6 +325,13 @@ public final class Ledger {
 
     private SortedMap<String, Bookmarks> marksOf(long view) {
         return bookmarks.getOrDefault(view, Collections.emptySortedMap());
+    }
+
+    private Store.Put know(String site, KnownLog log) {
+        logs.put(site, log);
+        var out = new ByteWriter().text(site);
+        log.write(out);
+        return new Store.Put(new ByteWriter().oneByte(KNOWN_LOGS).text(site).toArray(), out.toArray());
     }
 
     private static Store.Put save(long view, String site, Bookmarks marks) {

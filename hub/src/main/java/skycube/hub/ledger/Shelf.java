@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -76,6 +77,17 @@ final class Shelf {
             changes.add(index(id, slot));
         }
         return requireNonNull(find(id));
+    }
+
+    /** Changes every board in turn, and leaves in memory only those that were there. */
+    void forEach(Consumer<Board> change) {
+        for (BoardId id : slots.keySet().stream().sorted().toList()) {
+            boolean wasInMemory = isInMemory(id);
+            if (find(id) instanceof Board board) {
+                change.accept(board);
+                requireNonNull(slots.get(id)).board = wasInMemory ? board : null;
+            }
+        }
     }
 
     boolean isInMemory(BoardId id) {

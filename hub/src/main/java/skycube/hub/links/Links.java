@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -27,8 +28,9 @@ import skycube.hub.ledger.BoardId;
 import skycube.hub.ledger.Ledger;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
-import skycube.wire.Definition;
 import skycube.wire.Dialing;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 import skycube.wire.Message;
 import skycube.wire.Message.Facts;
 import skycube.wire.Message.FinalPart;
@@ -87,18 +89,78 @@ public final class Links {
     private final Crew crew;
     private final Peer peer;
     private final SortedMap<String, SiteLine> lines = new TreeMap<>();
+    /** Lines of sites that only a draft had. An evaluation that is under way may still name them. */
+    private final Map<String, SiteLine> droppedLines = new TreeMap<>();
+
+    private final List<Message.AboutFleet> fleetMessages = new ArrayList<>();
+
     /** A deposed leader may linger beside the new one, so a site can have several. */
     private final Map<Connection, Caller> callers = new LinkedHashMap<>();
 
     private final Deque<SiteLine> withFrames = new ArrayDeque<>();
     private boolean owesAcknowledgements;
+    private Fleet fleet;
 
-    public Links(Hub.Parts parts, Ledger ledger, Crew crew, Now now) {
+    public Links(Hub.Parts parts, Ledger ledger, Crew crew) {
         this.parts = parts;
         this.ledger = ledger;
         this.crew = crew;
         peer = new Peer(parts.layout(), parts.name(), parts.dialer());
-        parts.layout().sites().forEach(site -> lines.put(site.name(), new SiteLine(site, parts.codec(), now)));
+        fleet = parts.draft();
+    }
+
+    public void onFleet(Fleet next, Now now) {
+        fleet = next;
+        peer.onFleet(next, now);
+        droppedLines.putAll(lines);
+        lines.clear();
+        for (FleetSite site : next.sites()) {
+            SiteLine line = Objects.requireNonNullElseGet(
+                    droppedLines.remove(site.name()), () -> new SiteLine(site, parts.codec(), now));
+            line.update(site);
+            lines.put(site.name(), line);
+        }
+    }
+
+    /** What the other hub has said about changing the fleet since the last call. */
+    public List<Message.AboutFleet> takeFleetMessages() {
+        List<Message.AboutFleet> taken = List.copyOf(fleetMessages);
+        fleetMessages.clear();
+        return taken;
+    }
+
+    /** A time that has surely come, since a site has sealed it. It rests on no single clock. */
+    public long sealedTime(Now now) {
+        return lines.values().stream()
+                .filter(line -> line.progress().sealedBefore() != Long.MIN_VALUE)
+                .mapToLong(line -> line.progress().sealedBefore() + line.progressAge(now))
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
+
+    /** This hub has made no window final that ends after this time. */
+    public long latestTime(Now now) {
+        return Math.max(ClusterTime.of(lines(), now), sealedTime(now));
+    }
+
+    public List<SiteLine> linesInService(Now now) {
+        long time = latestTime(now);
+        return lines.values().stream()
+                .filter(line -> line.site().isInServiceAt(time))
+                .toList();
+    }
+
+    public boolean hasHeardPeerSince(long elapsed) {
+        return hasPeersCatalog() && requireNonNull(peer.session()).connection().heardAt() >= elapsed;
+    }
+
+    /** Whether this hub is connected to the other, or some site says that it is. */
+    public boolean isOtherHubAlive() {
+        return peer.isUp() || sessions().anyMatch(Session::peerReachesOtherHub);
+    }
+
+    public boolean hasAnySitesCatalog() {
+        return callers.values().stream().anyMatch(caller -> caller.session.hasTheirCatalog());
     }
 
     public Peer peer() {
@@ -110,11 +172,11 @@ public final class Links {
     }
 
     public SiteLine line(String site) {
-        return requireNonNull(lines.get(site));
+        return requireNonNull(lines.getOrDefault(site, droppedLines.get(site)));
     }
 
-    public boolean isStoredElsewhere(Definition definition) {
-        return sessions().anyMatch(session -> session.peerHasStored(definition));
+    public boolean isStoredElsewhere(Catalog.Entry entry) {
+        return sessions().anyMatch(session -> session.peerHasStored(entry));
     }
 
     public boolean hasPeersCatalog() {
@@ -126,17 +188,16 @@ public final class Links {
     }
 
     public void onMessage(Connection from, byte[] bytes, Catalog catalog, Listener listener, Now now) {
-        boolean isPeer = parts.layout()
-                .otherHub(parts.name())
-                .filter(from.peer()::equals)
-                .isPresent();
+        boolean isPeer = peer.name().filter(from.peer()::equals).isPresent();
         try {
-            if (!isPeer && !lines.containsKey(from.peer())) {
-                throw new CorruptException("it is not in this hub's topology");
+            if (!isPeer
+                    && !lines.containsKey(from.peer())
+                    && parts.layout().site(from.peer()).isEmpty()) {
+                throw new CorruptException("it is neither a site nor the other hub of this cluster");
             }
             Session session = isPeer
                     ? peer.sessionOn(from, catalog, now)
-                    : callers.computeIfAbsent(from, _ -> new Caller(new Session(from, 0, catalog, now))).session;
+                    : callers.computeIfAbsent(from, _ -> new Caller(new Session(from, 0, catalog, false, now))).session;
             Message message = Messages.decode(bytes);
             if (session == null) {
                 from.close();
@@ -146,9 +207,14 @@ public final class Links {
                 onPeerMessage(message, from.heardAt(), listener, now);
             } else if (message instanceof Facts facts) {
                 requireNonNull(callers.get(from)).sentFactsAt = now.elapsed();
-                onFacts(line(from.peer()), facts, false, from.heardAt(), now);
+                onFacts(from.peer(), facts, false, from.heardAt(), now)
+                        .ifPresent(reason -> session.send(new Message.Refused(reason), now));
             } else if (message instanceof Message.Gone(long view, Span window)) {
-                listener.onGone(from.peer(), new BoardId(view, window));
+                // A refused log cannot speak for the records of the one that counts.
+                if (lines.get(from.peer()) instanceof SiteLine line
+                        && line.fork().isEmpty()) {
+                    listener.onGone(from.peer(), new BoardId(view, window));
+                }
             } else {
                 throw new CorruptException(
                         "a site does not send " + message.getClass().getSimpleName());
@@ -209,7 +275,7 @@ public final class Links {
     }
 
     /** What the other ends have sent that has not been confirmed to them as stored. */
-    public List<Definition> arrivedDefinitions() {
+    public List<Catalog.Entry> arrivedEntries() {
         return sessions().flatMap(session -> session.unstored().stream()).toList();
     }
 
@@ -234,12 +300,14 @@ public final class Links {
         peer.poll(catalog, now);
         long behind = sitesBehind(now);
         for (Caller caller : List.copyOf(callers.values())) {
-            SiteLine line = line(caller.session.connection().peer());
-            var outlook = new Outlook(peer.relays(now), neededFrom, paceOf(line, behind, now), fullAt(line));
+            // A site that the fleet lacks is told nothing, so it lets none of its records expire.
+            Outlook outlook = lines.get(caller.session.connection().peer()) instanceof SiteLine line
+                    ? new Outlook(peer.relays(now), neededFrom, paceOf(line, behind, now), fullAt(line))
+                    : null;
             if (caller.isLost(now)) {
                 caller.session.connection().close();
                 callers.remove(caller.session.connection());
-            } else if (!outlook.equals(caller.told)) {
+            } else if (outlook != null && !outlook.equals(caller.told)) {
                 caller.session.send(outlook, now);
                 caller.told = outlook;
             }
@@ -271,15 +339,26 @@ public final class Links {
                 .toList();
     }
 
-    private void onFacts(SiteLine line, Facts facts, boolean isRelayed, long arrivedAt, Now now) {
-        String site = line.site().name();
+    /** Returns why the site's frames are refused, if they are. */
+    private Optional<String> onFacts(String site, Facts facts, boolean isRelayed, long arrivedAt, Now now) {
+        SiteLine line = lines.get(site);
+        if (line == null) {
+            return Optional.of(
+                    "the cluster has no such site. Add it to a hub's topology with a `since` in the future, and"
+                            + " restart that hub while the other runs");
+        }
+        Optional<String> refusal = line.refuse(facts, fleet.schema(), ledger.knownLog(site));
+        if (refusal.isPresent()) {
+            return refusal;
+        }
         if (!isRelayed && facts.role() == Role.LEAD_AND_RELAY) {
             peer.offer(new Relayed(site, facts), facts.frame().length, now);
         }
-        line.onFacts(facts, isRelayed, ledger.position(site), arrivedAt, now);
+        line.onFacts(facts, isRelayed, ledger.knownLog(site).position(), arrivedAt, now);
         if (line.hasFrames() && !withFrames.contains(line)) {
             withFrames.add(line);
         }
+        return Optional.empty();
     }
 
     private void onPeerMessage(Message message, long arrivedAt, Listener listener, Now now) {
@@ -287,10 +366,10 @@ public final class Links {
             case Relayed(String site, Message.ToSite reply) -> sendTo(site, new Relayed(site, reply), now);
             case Relayed(String site, Facts facts) -> {
                 peer.onBulk(facts.frame().length, arrivedAt);
-                if (lines.containsKey(site)) {
-                    onFacts(line(site), facts, true, arrivedAt, now);
-                }
+                // The site hears of a refusal when it turns to this hub for want of acknowledgements.
+                var _ = onFacts(site, facts, true, arrivedAt, now);
             }
+            case Message.AboutFleet about -> fleetMessages.add(about);
             case Taken taken -> peer.onTaken(taken, now);
             default -> {
                 peer.onBulk(

@@ -2,11 +2,13 @@ package skycube.hub.links;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
+import skycube.wire.Fleet;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.LinkControl;
@@ -15,7 +17,7 @@ import skycube.wire.Message.Taken;
 import skycube.wire.Session;
 
 /**
- * The other hub. The first hub of the layout dials the second. The relay is budgeted like any thin link: what does not
+ * The other hub. The hub with the lesser name dials. The relay is budgeted like any thin link: what does not
  * fit is dropped rather than queued, and the sites are told to send to both hubs for as long as that lasts.
  */
 public final class Peer {
@@ -34,10 +36,14 @@ public final class Peer {
 
     private record Sent(long at, long upToBytes, LinkControl.Flight flight) {}
 
-    private final @Nullable Dialing dialing;
-    private final long leastRoom;
+    private final Layout file;
+    private final String self;
+    private final Connection.Dialer dialer;
     private final LinkBudget budget = new LinkBudget();
     private final List<Sent> inFlight = new ArrayList<>();
+    private Optional<String> name = Optional.empty();
+    private @Nullable Dialing dialing;
+    private long leastRoom = LEAST_ROOM_BYTES;
     private @Nullable Session session;
     private long sentBytes;
     private long takenBytes;
@@ -46,11 +52,29 @@ public final class Peer {
     private long confirmedBytes;
     private long overflowedAt = Now.LONG_AGO;
 
-    Peer(Layout layout, String self, Connection.Dialer dialer) {
+    Peer(Layout file, String self, Connection.Dialer dialer) {
+        this.file = file;
+        this.self = self;
+        this.dialer = dialer;
+    }
+
+    /** A hub that the fleet does not list yet has only its file to say whom to ask. */
+    void onFleet(Fleet fleet, Now now) {
         leastRoom =
-                Math.max(LEAST_ROOM_BYTES, ROOM_BYTES_PER_SITE * layout.sites().size());
-        boolean dials = layout.hubs().size() > 1 && layout.hubs().getFirst().equals(self);
-        dialing = dials ? new Dialing(dialer, layout.hubs().getLast()) : null;
+                Math.max(LEAST_ROOM_BYTES, ROOM_BYTES_PER_SITE * fleet.sites().size());
+        Optional<String> other = fleet.hub(self).isPresent() ? fleet.otherHub(self) : file.otherHub(self);
+        if (!other.equals(name)) {
+            hangUp(now);
+            name = other;
+            dialing = other.filter(hub -> self.compareTo(hub) < 0 && file.hubs().contains(hub))
+                    .map(hub -> new Dialing(dialer, hub))
+                    .orElse(null);
+        }
+    }
+
+    /** Empty in a cluster with one hub. */
+    public Optional<String> name() {
+        return name;
     }
 
     public boolean isUp() {
@@ -94,8 +118,7 @@ public final class Peer {
         return isUp() && now.since(overflowedAt) > REST_MILLIS;
     }
 
-    @Nullable
-    Session session() {
+    public @Nullable Session session() {
         return session;
     }
 
@@ -107,7 +130,7 @@ public final class Peer {
         }
         if (session == null || session.connection() != connection) {
             hangUp(now);
-            use(new Session(connection, 0, catalog, now));
+            use(new Session(connection, 0, catalog, false, now));
         }
         return session;
     }
@@ -148,7 +171,7 @@ public final class Peer {
 
     void poll(Catalog catalog, Now now) {
         if (dialing != null) {
-            dialing.poll(0, catalog, now);
+            dialing.poll(0, catalog, false, now);
             use(dialing.session());
         } else if (session != null && session.silentMillis(now) > Dialing.HUB_SILENCE_MILLIS) {
             hangUp(now);

@@ -2,6 +2,7 @@ package skycube.hub.links;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,21 +18,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
+import skycube.cube.Schema;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.hub.asks.OrderBook;
+import skycube.hub.ledger.KnownLog;
 import skycube.hub.ledger.Ledger;
 import skycube.wire.Chain;
+import skycube.wire.FleetSite;
 import skycube.wire.Frame;
 import skycube.wire.FrameCodec;
-import skycube.wire.Layout;
 import skycube.wire.Message;
 import skycube.wire.Message.Ack;
 import skycube.wire.Message.Facts;
 import skycube.wire.Message.Lost;
+import skycube.wire.Message.Origin;
 import skycube.wire.Message.Progress;
 import skycube.wire.Message.Role;
 import skycube.wire.Report;
+import skycube.wire.SchemaFormat;
 
 /** Follows one site's chain of frames, by whichever way they come, and carries the hub's replies. */
 public final class SiteLine {
@@ -43,7 +48,9 @@ public final class SiteLine {
 
     private record Waiting(Facts facts, long since) {}
 
-    private final Layout.Site site;
+    /** Why the site's newest chain is not followed. */
+    private record Refusal(Chain chain, String reason, Optional<KnownLog.Fork> fork) {}
+
     private final FrameCodec codec;
     private final Deque<Waiting> inbox = new ArrayDeque<>();
     private final List<Message.ToSite> replies = new ArrayList<>();
@@ -51,6 +58,8 @@ public final class SiteLine {
     private final Backlog backlog = new Backlog();
     private final Map<Long, Meter> viewMeters = new HashMap<>();
 
+    private FleetSite site;
+    private @Nullable Refusal refusal;
     private Chain chain = Chain.NONE;
     private FrameCodec.@Nullable Decoder decoder;
     /** The frames before these numbers are in the inbox, and on disk. */
@@ -75,14 +84,31 @@ public final class SiteLine {
     private Set<Answer.Degradation> degradations = Set.of();
     private long degradedAt = Now.LONG_AGO;
 
-    public SiteLine(Layout.Site site, FrameCodec codec, Now now) {
+    public SiteLine(FleetSite site, FrameCodec codec, Now now) {
         this.site = site;
         this.codec = codec;
         heardAt = now.elapsed();
     }
 
-    public Layout.Site site() {
+    public FleetSite site() {
         return site;
+    }
+
+    void update(FleetSite newVersion) {
+        site = newVersion;
+    }
+
+    /** The history of the site's log that is refused because it lacks records, if there is one. */
+    public Optional<KnownLog.Fork> fork() {
+        return refusal == null ? Optional.empty() : refusal.fork;
+    }
+
+    /** Stops following the present chain, so that the site must begin another. */
+    public void dropChain() {
+        chain = Chain.NONE;
+        decoder = null;
+        refusal = null;
+        inbox.clear();
     }
 
     public Chain chain() {
@@ -134,16 +160,16 @@ public final class SiteLine {
         return leaderChangedAt;
     }
 
-    public Hub.SiteStatus status(Hub.Parts parts, Backlog.Debt debt, Now now) {
-        String route = !isSpeaking(now)
-                ? ""
-                : relayed ? parts.layout().otherHub(parts.name()).orElseThrow() : parts.name();
+    /** @param isRetired see {@link Hub.SiteStatus} */
+    public Hub.SiteStatus status(String hub, String otherHub, Backlog.Debt debt, boolean isRetired, Now now) {
+        String route = !isSpeaking(now) ? "" : relayed ? otherHub : hub;
         Set<Answer.Degradation> degradedBy = now.since(degradedAt) < UNREACHABLE_MILLIS ? degradations : Set.of();
         return new Hub.SiteStatus(
-                site.name(),
-                site.place().region(),
+                site,
                 route,
                 isSpeaking(now),
+                isRetired,
+                Optional.ofNullable(refusal).map(Refusal::reason),
                 silentMillis(now),
                 progress.position(),
                 meter.total(),
@@ -165,7 +191,45 @@ public final class SiteLine {
         return viewMeter == null ? 0 : viewMeter.perMinute(now);
     }
 
-    /** @param knownPosition the furthest that any chain of this site has reported */
+    /** Returns why the frame's chain must not be followed, if its facts cannot be merged with those of the ledger. */
+    Optional<String> refuse(Facts facts, Schema schema, KnownLog known) {
+        if (facts.origin().orElse(null) instanceof Origin origin) {
+            Optional<Refusal> found = check(origin, facts, schema, known);
+            if (found.isPresent() && (refusal == null || !refusal.reason.equals(found.get().reason))) {
+                LOG.error("Refusing the reports of {}: {}", site.name(), found.get().reason);
+            }
+            if (found.isPresent() && facts.chain().equals(chain)) {
+                dropChain(); // Another history of the log has given out the same term.
+            }
+            refusal = found.orElse(null);
+        }
+        return Optional.ofNullable(refusal)
+                .filter(last -> last.chain.equals(facts.chain()))
+                .map(Refusal::reason);
+    }
+
+    private Optional<Refusal> check(Origin origin, Facts facts, Schema schema, KnownLog known) {
+        if (origin.schemaDigest() != SchemaFormat.digest(schema, site.place())) {
+            String reason =
+                    "its topology gives it another schema or region. The cluster has it in %s, with the schema %s"
+                            .formatted(site.place().region(), SchemaFormat.describe(schema));
+            return Optional.of(new Refusal(facts.chain(), reason, Optional.empty()));
+        }
+        return known.forkOf(origin.log(), facts.progress().position())
+                .map(fork -> new Refusal(facts.chain(), explain(fork), Optional.of(fork)));
+    }
+
+    private String explain(KnownLog.Fork fork) {
+        String found = "its log is not the one that it reported from before, and may lack records from "
+                + Instant.ofEpochMilli(fork.from()) + " on. ";
+        return found
+                + (fork.isDeclared()
+                        ? "The loss was accepted at the site, which counts again as soon as both hubs have agreed on that"
+                        : "Start its nodes on their own folders, or if those are gone run `skycube accept-loss "
+                                + site.name() + "`");
+    }
+
+    /** @param knownPosition the furthest that any chain of this site has reported; one before it is a deposed leader's */
     void onFacts(Facts facts, boolean isRelayed, long knownPosition, long arrivedAt, Now now) {
         int age = facts.chain().compareTo(chain);
         if (age < 0 && now.since(appliedAt) < QUIET_MILLIS) {
@@ -226,8 +290,10 @@ public final class SiteLine {
             appliedAt = now.elapsed();
             behindAt = progress.backlogKilobytes() > 0 ? appliedAt : behindAt;
             applied++;
+            refusal = null;
             unacknowledged = next;
-            return Optional.of(new Ledger.Arrival(site.name(), chain, facts.number(), progress, cutAt, frame));
+            return Optional.of(new Ledger.Arrival(
+                    site.name(), chain, facts.number(), progress, facts.origin().map(Origin::log), cutAt, frame));
         } catch (CorruptException e) {
             LOG.warn(
                     "Frame {} of {} from {} is damaged, so the site must start over: {}",

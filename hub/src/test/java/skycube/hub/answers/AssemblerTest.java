@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -34,6 +35,7 @@ import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 import skycube.wire.Chain;
+import skycube.wire.Fleet;
 import skycube.wire.Frame;
 import skycube.wire.Layout;
 import skycube.wire.Message.Progress;
@@ -58,7 +60,7 @@ final class AssemblerTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final MemoryStore store = new MemoryStore();
     private final Finals finals = new Finals(store);
-    private final Topic topic = new Topic(PLAN, new Layout(Schema.CDN, List.of("east"), List.of()));
+    private final Topic topic = new Topic(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
     private final Question question = topic.questions().computeIfAbsent(WINDOW, window -> new Question(topic, window));
     private final List<Question> finished = new ArrayList<>();
     private SteppedCrew crew;
@@ -160,7 +162,7 @@ final class AssemblerTest {
         send("syd", OLD, hits(10), hits(600));
         consider("fra", "syd");
 
-        assembler.abandon();
+        assembler.abandonAfter(Long.MIN_VALUE);
         Evaluation.gather(question, Schema.CDN, ledger.board(question.board()), roll("fra"), true)
                 .conclude(finals);
         crew.finish();
@@ -226,7 +228,9 @@ final class AssemblerTest {
         List<Block> blocks = hits.isEmpty() ? List.of() : List.of(new Block(List.of(WINDOW), totals));
         var report = new Report(topic.view(), SHAPE, SEALED_AT, List.of(), false, blocks, List.of(status));
         var progress = new Progress(SEALED_AT, true, WINDOW.end(), 0, 0, 0);
-        ledger.commit(List.of(new Ledger.Arrival(site, chain, 0, progress, 0, new Frame(List.of(report)))), _ -> true);
+        ledger.commit(
+                List.of(new Ledger.Arrival(site, chain, 0, progress, Optional.empty(), 0, new Frame(List.of(report)))),
+                _ -> true);
     }
 
     private Evaluation.Roll roll(String... sites) {
@@ -235,7 +239,7 @@ final class AssemblerTest {
                 .map(site -> ledger.witness(new Place(site, "europe"), question.board(), board)
                         .orElseThrow())
                 .toList();
-        return new Evaluation.Roll(witnesses, List.of(), List.of(), List.of(), Map.of());
+        return new Evaluation.Roll(1, witnesses, List.of(), List.of(), List.of(), Map.of());
     }
 
     private void consider(String... sites) {

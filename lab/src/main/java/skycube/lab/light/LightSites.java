@@ -174,8 +174,8 @@ public final class LightSites implements AutoCloseable {
         }
 
         @Override
-        public void remember(List<Definition> definitions) {
-            catalog = catalog.with(definitions);
+        public void remember(List<Catalog.Entry> entries) {
+            catalog = catalog.with(entries);
             cube.keep(catalog.live().stream()
                     .flatMap(definition -> demand(definition, place).stream())
                     .map(Demand::view)

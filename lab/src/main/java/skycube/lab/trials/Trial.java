@@ -145,8 +145,8 @@ final class Trial implements Seams {
         }
 
         @Override
-        public void remember(List<Definition> definitions) {
-            log.remember(definitions);
+        public void remember(List<Catalog.Entry> entries) {
+            log.remember(entries);
         }
     }
 }

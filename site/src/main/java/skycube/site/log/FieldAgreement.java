@@ -12,7 +12,7 @@ import skycube.cube.Schema;
 
 /**
  * Batches do not name their fields, so every node of a site, and every run on a folder, must have the same ones in the
- * same order. Coarser levels are computed, and may change freely.
+ * same order. Coarser levels are computed, and are checked against the fleet instead.
  *
  * <p>The file {@code fields} is one line: {@code 1 DIGEST FIELDS}. If it is damaged, it is written anew.
  */

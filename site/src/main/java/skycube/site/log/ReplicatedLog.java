@@ -32,7 +32,6 @@ import skycube.site.log.store.Mender;
 import skycube.site.log.store.SegmentFolder;
 import skycube.site.log.store.SegmentStore;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
 import skycube.wire.LogHistory;
 
 /** One node's part in its site's log, on Apache Ratis. {@code docs/site-log.md} tells how it works and fails. */
@@ -160,10 +159,9 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     @Override
-    public void remember(List<Definition> definitions) {
-        List<Definition> news = definitions.stream()
-                .filter(definition -> !catalog().has(definition))
-                .toList();
+    public void remember(List<Catalog.Entry> entries) {
+        List<Catalog.Entry> news =
+                entries.stream().filter(entry -> !catalog().has(entry)).toList();
         if (!news.isEmpty() && remembering.isDone()) {
             remembering = route(Commands.encode(new Command.Remember(news)));
         }

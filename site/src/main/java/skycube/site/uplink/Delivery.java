@@ -3,6 +3,7 @@ package skycube.site.uplink;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
@@ -10,6 +11,7 @@ import skycube.wire.Chain;
 import skycube.wire.LinkControl;
 import skycube.wire.Message.Ack;
 import skycube.wire.Message.Facts;
+import skycube.wire.Message.Origin;
 import skycube.wire.Message.Role;
 import skycube.wire.Session;
 
@@ -47,6 +49,7 @@ final class Delivery {
     }
 
     private final Chain chain;
+    private final Origin origin;
     private final LinkControl budget;
     /** The home hub first. */
     private final List<Reader> readers;
@@ -59,8 +62,9 @@ final class Delivery {
     private long heardAt;
     private boolean broken;
 
-    Delivery(Chain chain, List<HubLine> lines, LinkControl budget, Now now) {
+    Delivery(Chain chain, Origin origin, List<HubLine> lines, LinkControl budget, Now now) {
         this.chain = chain;
+        this.origin = origin;
         this.budget = budget;
         this.readers = lines.stream().map(Reader::new).toList();
         this.heardAt = now.elapsed();
@@ -186,7 +190,8 @@ final class Delivery {
                 .toList();
         Feed.Built built = requireNonNull(kept.get(number));
         HubLine line = isDirect(reader) ? reader.line : lead().line;
-        line.send(new Facts(chain, number, roleOf(line, served), built.progress(), built.frame()), now);
+        line.send(
+                new Facts(chain, number, roleOf(line, served), built.progress(), originIn(number), built.frame()), now);
         served.forEach(one -> one.sent++);
     }
 
@@ -197,9 +202,22 @@ final class Delivery {
             if (canGoOn(reader) && !isDirect(reader) && reader.acknowledged < reader.sent && overdue) {
                 probedAt = now.elapsed();
                 Feed.Built last = kept.lastEntry().getValue();
-                lead().line.send(new Facts(chain, reader.sent, Role.LEAD_AND_RELAY, last.progress(), new byte[0]), now);
+                lead().line
+                        .send(
+                                new Facts(
+                                        chain,
+                                        reader.sent,
+                                        Role.LEAD_AND_RELAY,
+                                        last.progress(),
+                                        Optional.empty(),
+                                        new byte[0]),
+                                now);
             }
         }
+    }
+
+    private Optional<Origin> originIn(long number) {
+        return number == 0 ? Optional.of(origin) : Optional.empty();
     }
 
     private Role roleOf(HubLine line, List<Reader> served) {

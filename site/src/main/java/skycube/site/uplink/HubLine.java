@@ -3,6 +3,8 @@ package skycube.site.uplink;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
 import skycube.wire.Chain;
@@ -16,6 +18,9 @@ import skycube.wire.Session;
 
 /** The site's connection to one hub, and the frames that are on it. */
 final class HubLine {
+    private static final Logger LOG = LoggerFactory.getLogger(HubLine.class);
+    private static final long REFUSED_MILLIS = 5_000;
+    private static final long REFUSAL_LOG_MILLIS = 60_000;
     private static final long PULSE_MILLIS = 5_500;
     private static final long SETTLING_MILLIS = 25_000;
     private static final long TOGETHER_MILLIS = 5_000;
@@ -51,6 +56,8 @@ final class HubLine {
     private @Nullable Session session;
     private long changedAt;
     private long polledAt;
+    private String refusal = "";
+    private long refusalLoggedAt = Now.LONG_AGO;
     private Outlook outlook = new Outlook(false, Long.MIN_VALUE, Long.MAX_VALUE, List.of());
 
     HubLine(String hub, Connection.Dialer dialer, LinkControl budget) {
@@ -98,26 +105,42 @@ final class HubLine {
         outlook = news;
     }
 
+    /** Whether the fleet lists this hub. One that it does not list gets the catalog, which tells it so, and no frames. */
+    boolean isIn(Catalog catalog) {
+        return catalog.fleet().map(fleet -> fleet.hub(hub).isPresent()).orElse(true);
+    }
+
+    /** Says the reason in the log, once, and tries again after a pause. */
+    void onRefused(String reason, Now now) {
+        if (!reason.equals(refusal) || now.since(refusalLoggedAt) > REFUSAL_LOG_MILLIS) {
+            LOG.error("The hub {} refuses this site's reports: {}", hub, reason);
+            refusal = reason;
+            refusalLoggedAt = now.elapsed();
+        }
+        dialing.hangUpFor(REFUSED_MILLIS, now);
+    }
+
     /** Returns whether a session has ended. */
-    boolean poll(long term, Catalog catalog, Now now) {
-        dialing.poll(term, catalog, now);
+    boolean poll(long term, Catalog catalog, boolean reachesOtherHub, Now now) {
+        dialing.poll(term, catalog, reachesOtherHub, now);
+        Session next = isIn(catalog) ? dialing.session() : null;
         // What the last turn sent left only when that turn was over.
         inFlight.replaceAll(sent ->
                 sent.flight().sentAt() >= polledAt ? sent.noSoonerThan(now.elapsed() - BETWEEN_TURNS_MILLIS) : sent);
         polledAt = now.elapsed();
-        boolean hasEnded = session != null && session != dialing.session();
-        if (session != dialing.session()) {
+        boolean hasEnded = session != null && session != next;
+        if (session != next) {
             inFlight.forEach(sent -> budget.onAbandoned(sent.flight()));
             inFlight.clear();
             knownChain = Chain.NONE;
-            session = dialing.session();
+            session = next;
             changedAt = now.elapsed();
         }
         while (!repeats.isEmpty() && now.elapsed() >= repeats.getFirst().crossedAt()) {
             budget.onAbandoned(repeats.removeFirst().flight());
         }
-        if (session != null) {
-            session.keepAlive(PULSE_MILLIS, now);
+        if (dialing.session() instanceof Session open) {
+            open.keepAlive(PULSE_MILLIS, now);
         }
         if (!inFlight.isEmpty()) {
             budget.onWaiting(inFlight.getFirst().flight(), now);

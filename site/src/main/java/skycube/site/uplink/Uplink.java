@@ -21,6 +21,7 @@ import skycube.wire.Chain;
 import skycube.wire.Connection;
 import skycube.wire.Definition;
 import skycube.wire.Endpoint;
+import skycube.wire.Fleet;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkControl;
@@ -29,9 +30,11 @@ import skycube.wire.Message;
 import skycube.wire.Message.Ack;
 import skycube.wire.Message.Lost;
 import skycube.wire.Message.Orders;
+import skycube.wire.Message.Origin;
 import skycube.wire.Message.Outlook;
 import skycube.wire.Message.Relayed;
 import skycube.wire.Messages;
+import skycube.wire.SchemaFormat;
 import skycube.wire.Session;
 
 /** A site's side of the wide-area protocol. It runs on every node, and speaks only while that node leads. */
@@ -84,7 +87,7 @@ public final class Uplink implements Endpoint {
     private @Nullable Broadcast broadcast;
     private long catalogChangedAt;
     private long rememberedAt = Now.LONG_AGO;
-    private List<Definition> remembering = List.of();
+    private List<Catalog.Entry> remembering = List.of();
     private long turnAt = Now.LONG_AGO;
     private long chainsBegun;
     private long framesSent;
@@ -143,7 +146,7 @@ public final class Uplink implements Endpoint {
         Catalog catalog = parts.catalog().catalog();
         for (HubLine line : lines) {
             // That hub's last orders may be lost, and only a frame tells the other that it must give its own.
-            if (line.poll(leading.getAsLong(), catalog, now) && broadcast != null) {
+            if (line.poll(leading.getAsLong(), catalog, reachesAnother(line), now) && broadcast != null) {
                 broadcast.feed().breakSilence();
             }
         }
@@ -173,10 +176,12 @@ public final class Uplink implements Endpoint {
             case Outlook outlook -> {
                 line.onOutlook(outlook);
                 neededFrom = lines.stream()
+                        .filter(each -> each.isIn(parts.catalog().catalog()))
                         .mapToLong(each -> each.outlook().neededFrom())
                         .min()
-                        .orElseThrow();
+                        .orElse(Long.MIN_VALUE);
             }
+            case Message.Refused(String reason) -> line.onRefused(reason, now);
             case Relayed(var _, Message.ToSite inner) ->
                 lines.stream().filter(other -> other != line).forEach(other -> onReply(other, inner, now));
             case Message.ToSite reply -> onReply(line, reply, now);
@@ -184,6 +189,10 @@ public final class Uplink implements Endpoint {
                 throw new CorruptException(
                         "a hub does not send " + message.getClass().getSimpleName());
         }
+    }
+
+    private boolean reachesAnother(HubLine line) {
+        return lines.stream().anyMatch(other -> other != line && other.isUp());
     }
 
     private void onReply(HubLine hub, Message.ToSite reply, Now now) {
@@ -216,9 +225,9 @@ public final class Uplink implements Endpoint {
                 broadcast.feed().demand(demands.byView(), now);
             }
         }
-        var unstored = new ArrayList<Definition>();
+        var unstored = new ArrayList<Catalog.Entry>();
         for (HubLine line : lines) {
-            Session session = line.session();
+            Session session = line.dialing().session();
             if (session != null) {
                 session.confirm(catalog, now);
                 unstored.addAll(session.unstored());
@@ -227,13 +236,21 @@ public final class Uplink implements Endpoint {
                 }
             }
         }
-        List<Definition> news =
-                unstored.stream().filter(one -> !catalog.has(one)).distinct().toList();
+        List<Catalog.Entry> news = unstored.stream()
+                .filter(one -> !catalog.has(one) && fitsRecords(one))
+                .distinct()
+                .toList();
         if (!news.isEmpty() && now.since(rememberedAt) >= (news.equals(remembering) ? 10 : 1) * REMEMBER_MILLIS) {
             parts.catalog().remember(news);
             remembering = news;
             rememberedAt = now.elapsed();
         }
+    }
+
+    /** A node stops if its log holds a fleet that its topology contradicts, and the records' fields cannot be changed. */
+    private boolean fitsRecords(Catalog.Entry entry) {
+        return !(entry instanceof Fleet fleet)
+                || fleet.schema().fields().equals(parts.layout().schema().fields());
     }
 
     private void renewChain(long leadingTerm, Now now) {
@@ -246,7 +263,9 @@ public final class Uplink implements Endpoint {
         if (broadcast == null && lines.stream().anyMatch(HubLine::isUp)) {
             var chain = new Chain(leadingTerm, chainsBegun++);
             LOG.info("Beginning {}", chain);
-            broadcast = new Broadcast(new Feed(parts), new Delivery(chain, lines, budget, now), now.elapsed());
+            var origin = new Origin(
+                    SchemaFormat.digest(parts.layout().schema(), parts.site().place()), history.tail(Origin.EPOCHS));
+            broadcast = new Broadcast(new Feed(parts), new Delivery(chain, origin, lines, budget, now), now.elapsed());
             broadcast.feed().demand(demands.byView(), now);
         }
     }

@@ -24,7 +24,6 @@ import skycube.cube.View;
 import skycube.site.CatalogKeeper;
 import skycube.wire.Catalog;
 import skycube.wire.Chain;
-import skycube.wire.Definition;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
@@ -126,7 +125,7 @@ final class FeedTest {
         }
 
         @Override
-        public void remember(List<Definition> definitions) {
+        public void remember(List<Catalog.Entry> entries) {
             throw new AssertionError("a feed stores no query");
         }
     }

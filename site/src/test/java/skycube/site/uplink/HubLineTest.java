@@ -3,6 +3,7 @@ package skycube.site.uplink;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
@@ -10,9 +11,12 @@ import skycube.wire.Catalog;
 import skycube.wire.Chain;
 import skycube.wire.Connection;
 import skycube.wire.LinkBudget;
+import skycube.wire.LogHistory;
 import skycube.wire.Message;
 
 final class HubLineTest implements Connection {
+    private static final Message.Origin ORIGIN =
+            new Message.Origin(0, LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)));
     private static final Chain CHAIN = new Chain(1, 0);
 
     private final LinkBudget budget = new LinkBudget();
@@ -24,7 +28,7 @@ final class HubLineTest implements Connection {
     @BeforeEach
     void greet() {
         turn(0);
-        requireNonNull(line.dialing().sessionOn(this)).handle(new Message.Hello(0, 0));
+        requireNonNull(line.dialing().sessionOn(this)).handle(new Message.Hello(0, 0, false));
         turn(0);
     }
 
@@ -81,6 +85,7 @@ final class HubLineTest implements Connection {
                             number + 1,
                             Message.Role.LEAD,
                             new Message.Progress(0, true, 0, 0, 0, 0),
+                            Optional.of(ORIGIN),
                             new byte[10]),
                     now());
             turn(50);
@@ -126,16 +131,16 @@ final class HubLineTest implements Connection {
         assertThat(line.hasJustReturned(late)).isFalse();
 
         time += 30_000;
-        late.poll(1, Catalog.EMPTY, now());
+        late.poll(1, Catalog.EMPTY, false, now());
         assertThat(late.hasJustReturned(line)).isFalse();
     }
 
     private HubLine upAfter(long millis) {
         turn(millis);
         var other = new HubLine("west", _ -> this, budget);
-        other.poll(1, Catalog.EMPTY, now());
-        requireNonNull(other.dialing().sessionOn(this)).handle(new Message.Hello(0, 0));
-        other.poll(1, Catalog.EMPTY, now());
+        other.poll(1, Catalog.EMPTY, false, now());
+        requireNonNull(other.dialing().sessionOn(this)).handle(new Message.Hello(0, 0, false));
+        other.poll(1, Catalog.EMPTY, false, now());
         return other;
     }
 
@@ -155,12 +160,17 @@ final class HubLineTest implements Connection {
 
     private static Message frame(int number) {
         return new Message.Facts(
-                CHAIN, number, Message.Role.LEAD, new Message.Progress(0, true, 0, 0, 0, 0), new byte[100_000]);
+                CHAIN,
+                number,
+                Message.Role.LEAD,
+                new Message.Progress(0, true, 0, 0, 0, 0),
+                Optional.of(ORIGIN),
+                new byte[100_000]);
     }
 
     private void turn(long afterMillis) {
         time += afterMillis;
-        line.poll(1, Catalog.EMPTY, now());
+        line.poll(1, Catalog.EMPTY, false, now());
     }
 
     private Now now() {

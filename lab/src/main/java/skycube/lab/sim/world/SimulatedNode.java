@@ -106,8 +106,8 @@ public final class SimulatedNode implements CatalogKeeper {
     }
 
     @Override
-    public void remember(List<Definition> definitions) {
-        machine.post(random.nextInt(50), () -> site.remember(this, definitions));
+    public void remember(List<Catalog.Entry> entries) {
+        machine.post(random.nextInt(50), () -> site.remember(this, entries));
     }
 
     boolean isInTouch() {

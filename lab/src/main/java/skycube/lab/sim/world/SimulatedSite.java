@@ -15,7 +15,6 @@ import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.SealPolicy;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
 import skycube.wire.Layout;
 import skycube.wire.LogHistory;
 
@@ -105,9 +104,9 @@ public final class SimulatedSite {
         return log;
     }
 
-    void remember(SimulatedNode asker, List<Definition> definitions) {
-        if (asker.isInTouch() && leader().isPresent() && !definitions.stream().allMatch(catalog()::has)) {
-            commit(new Command.Remember(definitions));
+    void remember(SimulatedNode asker, List<Catalog.Entry> entries) {
+        if (asker.isInTouch() && leader().isPresent() && !entries.stream().allMatch(catalog()::has)) {
+            commit(new Command.Remember(entries));
         }
     }
 

@@ -2,7 +2,7 @@ package skycube.site.log.state;
 
 import java.util.List;
 import skycube.site.SiteLog;
-import skycube.wire.Definition;
+import skycube.wire.Catalog;
 
 /** What a log entry can ask for. */
 public sealed interface Command {
@@ -12,7 +12,7 @@ public sealed interface Command {
     /** Closes all time before {@code before}, and lets records booked before {@code keepFrom} expire. */
     record Seal(long before, long keepFrom) implements Command {}
 
-    record Remember(List<Definition> definitions) implements Command {}
+    record Remember(List<Catalog.Entry> entries) implements Command {}
 
     /** A leader's first command in its term. See {@link skycube.wire.LogHistory}. */
     record BeginEpoch(long term, long id, long startMillis) implements Command {}

@@ -8,7 +8,7 @@ import skycube.cube.Schema;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
-import skycube.wire.Definition;
+import skycube.wire.Catalog;
 
 /**
  * Commands as bytes, inside log entries that have their own version and checksum.
@@ -16,7 +16,7 @@ import skycube.wire.Definition;
  * <pre>
  * 0 named? [producer sequence bodyHash] rejections rejectedCount batch     see {@link Outcomes}, {@link BatchCodec}
  * 1 before keepFrom
- * 2 count definition*
+ * 2 count entry*                                                           see {@link Catalog.Entry}
  * 3 term id:8 startMillis
  * </pre>
  */
@@ -37,8 +37,7 @@ public final class Commands {
             }
             case Command.Seal(long before, long keepFrom) ->
                 out.oneByte(1).varint(before).varint(keepFrom);
-            case Command.Remember(List<Definition> definitions) ->
-                out.oneByte(2).list(definitions, definition -> definition.write(out));
+            case Command.Remember(List<Catalog.Entry> entries) -> Catalog.write(entries, out.oneByte(2));
             case Command.BeginEpoch(long term, long id, long startMillis) ->
                 out.oneByte(3).varint(term).fixed(id).signed(startMillis);
         }
@@ -50,7 +49,7 @@ public final class Commands {
         return switch (in.below(4)) {
             case 0 -> readSave(schema, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
-            case 2 -> new Command.Remember(in.list(() -> Definition.read(in)));
+            case 2 -> new Command.Remember(Catalog.read(in));
             default -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
         };
     }

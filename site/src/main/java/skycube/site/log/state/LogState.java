@@ -15,7 +15,6 @@ import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteLog.Trouble;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
 import skycube.wire.LogHistory;
 
 /**
@@ -49,7 +48,7 @@ public final class LogState {
                 return Optional.of(save(submission, encoded));
             }
             case Command.Seal(long before, long keepFrom) -> seal(before, keepFrom);
-            case Command.Remember(List<Definition> definitions) -> catalog = catalog.with(definitions);
+            case Command.Remember(List<Catalog.Entry> entries) -> catalog = catalog.with(entries);
             case Command.BeginEpoch epoch -> begin(epoch);
         }
         return Optional.empty();
@@ -82,7 +81,7 @@ public final class LogState {
     public void write(ByteWriter out) {
         out.varint(position).varint(sealedBefore);
         producers.write(out);
-        out.list(catalog.all(), definition -> definition.write(out));
+        Catalog.write(catalog.entries(), out);
         history.write(out.varint(epochTerm));
     }
 
@@ -99,7 +98,7 @@ public final class LogState {
         state.position = in.varint();
         state.sealedBefore = in.varint();
         state.producers.read(in);
-        state.catalog = Catalog.EMPTY.with(in.list(() -> Definition.read(in)));
+        state.catalog = Catalog.EMPTY.with(Catalog.read(in));
         return state;
     }
 

@@ -1,15 +1,14 @@
-package skycube.hub;
+package skycube.hub.links;
 
 import java.util.Collection;
 import java.util.List;
 import skycube.cube.Now;
-import skycube.hub.links.SiteLine;
 
 /**
  * What time it is, for telling which windows have begun. A hub trusts its own clock if some site bears it out, by its
  * leader's clock or by its seal, and otherwise goes by the sites.
  */
-final class ClusterTime {
+public final class ClusterTime {
     private static final long TOLERANCE_MILLIS = 5_000;
     /** A seal usually trails the time by the lateness allowed and up to a slice. */
     private static final long SEAL_LAG_MILLIS = 10_000;
@@ -23,7 +22,7 @@ final class ClusterTime {
 
     private ClusterTime() {}
 
-    static long of(Collection<SiteLine> lines, Now now) {
+    public static long of(Collection<SiteLine> lines, Now now) {
         List<Opinion> opinions = lines.stream()
                 .filter(line -> line.isSpeaking(now))
                 .map(line -> new Opinion(

@@ -1,0 +1,110 @@
+package skycube.hub.fleet;
+
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Now;
+import skycube.hub.Store;
+import skycube.hub.answers.Answers;
+import skycube.hub.ledger.Ledger;
+import skycube.hub.links.Links;
+import skycube.wire.Fleet;
+import skycube.wire.SchemaFormat;
+import skycube.wire.TopologyRefusedException;
+
+/** The version of the fleet that this hub goes by. It stores each new one, and brings the hub's parts in line with it. */
+public final class ActiveFleet {
+    private static final Logger LOG = LoggerFactory.getLogger(ActiveFleet.class);
+    private static final byte[] KEY = {'F'};
+
+    private final String self;
+    private final Fleet file;
+    private final Store store;
+    private final Ledger ledger;
+    private final Links links;
+    private final Answers answers;
+    /** Any thread may read it. */
+    private volatile Fleet fleet;
+
+    /**
+     * @param file the topology file, as a draft
+     * @throws TopologyRefusedException if the file's schema is not the cluster's
+     */
+    public ActiveFleet(String self, Fleet file, Store store, Ledger ledger, Links links, Answers answers, Now now) {
+        this.self = self;
+        this.file = file;
+        this.store = store;
+        this.ledger = ledger;
+        this.links = links;
+        this.answers = answers;
+        fleet = read(store, KEY).orElse(file);
+        activate(now);
+    }
+
+    public Fleet get() {
+        return fleet;
+    }
+
+    /** Whether this hub is one of the fleet's. One that is not gives no answers. */
+    public boolean hasSelf() {
+        return fleet.hub(self).isPresent();
+    }
+
+    /**
+     * Goes by that version from now on, unless the present one is as new.
+     *
+     * @throws TopologyRefusedException if the file's schema is not the cluster's
+     */
+    public void adopt(Fleet next, Now now) {
+        if (!next.supersedes(fleet)) {
+            return;
+        }
+        if (!wasAskedAbout(next)
+                && !(next.sites().equals(fleet.sites()) && next.schema().equals(fleet.schema()))) {
+            answers.discardFinals();
+        }
+        write(store, KEY, next);
+        fleet = next;
+        LOG.info(
+                "Going by version {} of the fleet: {} sites, and the hubs {}",
+                next.version(),
+                next.sites().size(),
+                next.hubNames());
+        activate(now);
+    }
+
+    static Optional<Fleet> read(Store store, byte[] key) {
+        return Optional.ofNullable(store.get(key)).map(bytes -> Fleet.read(new ByteReader(bytes)));
+    }
+
+    static void write(Store store, byte[] key, Fleet fleet) {
+        var out = new ByteWriter();
+        fleet.write(out);
+        store.write(List.of(new Store.Put(key, out.toArray())));
+        store.sync();
+    }
+
+    /** Changes that were made while this hub was no member took no account of its finals, which may contradict them. */
+    private boolean wasAskedAbout(Fleet next) {
+        return next.foundedAt() == fleet.foundedAt()
+                && hasSelf()
+                && next.hub(self).equals(fleet.hub(self));
+    }
+
+    private void activate(Now now) {
+        if (!fleet.schema().equals(file.schema())) {
+            throw new TopologyRefusedException(
+                    ("the topology's schema is %s, but the cluster's is %s. Stored totals and"
+                                    + " answers were made under that one, so it cannot change: put it back, or start a new cluster")
+                            .formatted(SchemaFormat.describe(file.schema()), SchemaFormat.describe(fleet.schema())));
+        }
+        links.onFleet(fleet, now);
+        fleet.sites().stream()
+                .filter(ledger::applyLosses)
+                .forEach(site -> links.line(site.name()).dropChain());
+        answers.onFleet(fleet);
+    }
+}

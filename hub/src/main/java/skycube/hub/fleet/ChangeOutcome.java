@@ -1,0 +1,13 @@
+package skycube.hub.fleet;
+
+/** What became of a request to change the fleet. */
+public sealed interface ChangeOutcome {
+    /** It holds, and is stored on two machines. */
+    record Made() implements ChangeOutcome {}
+
+    /** Nothing has changed, and the same request would be refused again. */
+    record Refused(String reason) implements ChangeOutcome {}
+
+    /** It could not be settled just now. Asking again is safe. */
+    record Unsettled(String reason) implements ChangeOutcome {}
+}

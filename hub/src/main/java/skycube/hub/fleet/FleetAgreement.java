@@ -1,0 +1,155 @@
+package skycube.hub.fleet;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Now;
+import skycube.hub.Store;
+import skycube.hub.answers.Answers;
+import skycube.hub.links.Links;
+import skycube.wire.Fleet;
+import skycube.wire.Message.Proposal;
+import skycube.wire.Message.Rejection;
+import skycube.wire.Session;
+
+/**
+ * Two-phase commit of the next version of the fleet between the two hubs.
+ *
+ * <ol>
+ *   <li>The proposer stops making final the windows that the version would change, stores it, and sends it.
+ *   <li>The other hub stops likewise and checks the deadline. Then it adopts the version, which commits it, or rejects it.
+ *   <li>The proposer learns of a commit through the catalog, from the other hub or from any site.
+ * </ol>
+ *
+ * Until it knows the outcome the proposer keeps those windows open, also across a restart. If two proposals cross, that
+ * of the hub with the lesser name goes first.
+ */
+final class FleetAgreement {
+    private static final byte[] PROPOSAL_KEY = {'P'};
+
+    private final String self;
+    private final Store store;
+    private final ActiveFleet active;
+    private final Links links;
+    private final Answers answers;
+
+    /** This hub's proposal, from before it is sent until its outcome is known. */
+    private @Nullable Proposal own;
+
+    private @Nullable Session sentOn;
+    private @Nullable Proposal received;
+    private Optional<String> rejection = Optional.empty();
+
+    FleetAgreement(String self, Store store, ActiveFleet active, Links links, Answers answers) {
+        this.self = self;
+        this.store = store;
+        this.active = active;
+        this.links = links;
+        this.answers = answers;
+        if (store.get(PROPOSAL_KEY) instanceof byte[] stored) {
+            var in = new ByteReader(stored);
+            own = new Proposal(in.fixed(), Fleet.read(in));
+        }
+    }
+
+    /** Whether the other hub may have committed a version that this one has not heard of. */
+    boolean isInDoubt() {
+        return own != null;
+    }
+
+    /** Why this hub's last proposal was rejected. Each reason is given once. */
+    Optional<String> takeRejection() {
+        Optional<String> taken = rejection;
+        rejection = Optional.empty();
+        return taken;
+    }
+
+    /** The caller has checked the deadline, and no proposal is in doubt. */
+    void propose(Fleet next) {
+        own = new Proposal(active.get().digest(), next);
+        var out = new ByteWriter().fixed(own.base());
+        next.write(out);
+        store.write(List.of(new Store.Put(PROPOSAL_KEY, out.toArray())));
+        store.sync();
+        rejection = Optional.empty();
+        holdFinals();
+    }
+
+    void onProposal(Proposal proposal) {
+        received = proposal;
+    }
+
+    void onRejection(Rejection reply) {
+        if (own != null && own.next().digest() == reply.proposed()) {
+            rejection = Optional.of(reply.reason());
+            endOwn();
+        }
+    }
+
+    void poll(Now now) {
+        if (own != null || received != null) {
+            dropOutdated(active.get().digest());
+        }
+        if (holdFinals()) {
+            send(now);
+            answer(now);
+        }
+    }
+
+    /** Returns whether no final that a proposal would change is still being made. */
+    private boolean holdFinals() {
+        return answers.holdFinalsAfter(Math.min(firstDifference(own), firstDifference(received)));
+    }
+
+    private long firstDifference(@Nullable Proposal proposal) {
+        return proposal == null ? Long.MAX_VALUE : proposal.next().firstDifferenceFrom(active.get());
+    }
+
+    /** A proposal is decided, one way or the other, once its base has a successor. One that was cut off is sent again. */
+    private void dropOutdated(long present) {
+        if (own != null && own.base() != present) {
+            endOwn();
+        }
+        if (received != null && (received.base() != present || !links.peer().isUp())) {
+            received = null;
+        }
+    }
+
+    private void send(Now now) {
+        if (own == null) {
+            return;
+        }
+        if (active.get().otherHub(self).isEmpty()) {
+            active.adopt(own.next(), now);
+        } else if (links.peer().session() instanceof Session session
+                && session != sentOn
+                && session.peerHasStored(active.get())) {
+            session.send(own, now);
+            sentOn = session;
+        }
+    }
+
+    private void answer(Now now) {
+        boolean ownGoesFirst = own != null && active.get().hubNames().getFirst().equals(self);
+        if (received == null || ownGoesFirst || !(links.peer().session() instanceof Session session)) {
+            return;
+        }
+        Fleet next = received.next();
+        received = null;
+        long time = links.latestTime(now);
+        if (next.deadlineAfter(active.get()) >= time) {
+            active.adopt(next, now);
+        } else {
+            session.send(new Rejection(next.digest(), TopologyRequest.whyTooLate(active.get(), next, time)), now);
+        }
+    }
+
+    private void endOwn() {
+        own = null;
+        sentOn = null;
+        store.write(List.of(new Store.Delete(PROPOSAL_KEY)));
+        store.sync();
+    }
+}

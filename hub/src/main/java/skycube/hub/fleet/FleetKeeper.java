@@ -1,0 +1,203 @@
+package skycube.hub.fleet;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.Store;
+import skycube.hub.answers.Answers;
+import skycube.hub.ledger.KnownLog;
+import skycube.hub.links.Links;
+import skycube.hub.links.SiteLine;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.Message;
+import skycube.wire.TopologyRefusedException;
+
+/** Founds a new cluster's fleet, and turns an edited topology file and an operator's commands into changes of it. */
+public final class FleetKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(FleetKeeper.class);
+    private static final byte[] LAST_FILE_KEY = {'T'};
+    private static final long COMMAND_MILLIS = 8_000;
+
+    private final String self;
+    private final Fleet file;
+    private final Store store;
+    private final ActiveFleet active;
+    private final Links links;
+    private final FleetAgreement agreement;
+    private final FleetChanges changes;
+    private final TopologyRequest request;
+    private final Set<String> acceptingLoss = new HashSet<>();
+    private boolean isRequestSettled;
+    private boolean isRequestAsked;
+    private Optional<String> refusal = Optional.empty();
+
+    /** @param file the topology file, as a draft */
+    public FleetKeeper(String self, Fleet file, Store store, ActiveFleet active, Links links, Answers answers) {
+        this.self = self;
+        this.file = file;
+        this.store = store;
+        this.active = active;
+        this.links = links;
+        agreement = new FleetAgreement(self, store, active, links, answers);
+        changes = new FleetChanges(active, links, agreement);
+        // An emptied folder has no earlier file to compare with, so its file asks for nothing.
+        Optional<Fleet> last = active.get().isDraft() ? Optional.empty() : ActiveFleet.read(store, LAST_FILE_KEY);
+        request = new TopologyRequest(last.orElse(file), file);
+        if (request.last().equals(file)) {
+            settleRequest();
+        }
+    }
+
+    public boolean isRequestSettled() {
+        return isRequestSettled;
+    }
+
+    /** Sentences for an operator, on everything that keeps the file and the fleet apart. */
+    public List<String> warnings(Now now) {
+        List<String> differences = TopologyRequest.differences(file, active.get(), links.latestTime(now));
+        String why = refusal.map(reason -> "its edit was refused: " + reason)
+                .orElse(isRequestSettled ? "only an edit asks for a change" : "its edit waits for the other hub");
+        return differences.isEmpty()
+                ? List.of()
+                : List.of(
+                        "the cluster does not go by this hub's topology file, since %s. In version %d of the fleet, %s"
+                                .formatted(why, active.get().version(), String.join("; ", differences)));
+    }
+
+    public void logWarnings(Now now) {
+        warnings(now).forEach(warning -> LOG.warn("Note that {}", warning));
+    }
+
+    public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {
+        return changes.ask(
+                (fleet, agreedBy) ->
+                        fleet.with(siteOf(fleet, site).with(new FleetSite.WriteOff(Span.sliceOf(from), agreedBy))),
+                COMMAND_MILLIS,
+                now);
+    }
+
+    /** Lets the site go on with the history of its log that this hub now refuses. Without one, it changes nothing. */
+    public CompletableFuture<ChangeOutcome> acceptLoss(String site, Now now) {
+        return changes.ask(
+                (fleet, agreedBy) -> {
+                    FleetSite present = siteOf(fleet, site);
+                    return links.line(site)
+                            .fork()
+                            .map(fork -> fleet.with(present.with(fork.asLoss(agreedBy))))
+                            .orElse(fleet);
+                },
+                COMMAND_MILLIS,
+                now);
+    }
+
+    public void onMessage(Message.AboutFleet message) {
+        switch (message) {
+            case Message.Proposal proposal -> agreement.onProposal(proposal);
+            case Message.Rejection rejection -> agreement.onRejection(rejection);
+        }
+    }
+
+    /**
+     * @param isPatient whether the hub has only just started, so that nodes which are silent may yet speak
+     * @throws TopologyRefusedException if the file's request is refused before the hub has begun to serve
+     */
+    public void poll(boolean isPatient, boolean hasServed, Now now) {
+        if (active.get().isDraft()) {
+            foundIfNew(isPatient, now);
+        } else if (active.hasSelf()) {
+            if (!isRequestSettled && !isRequestAsked) {
+                askForRequest(isPatient, now);
+            }
+            acceptDeclaredLosses(now);
+        }
+        changes.poll(now);
+        agreement.poll(now);
+        if (refusal.isPresent() && !isRequestSettled) {
+            if (!hasServed) {
+                throw new TopologyRefusedException(refusal.get());
+            }
+            LOG.error("The edit of the topology is refused, and changes nothing: {}", refusal.get());
+            settleRequest();
+        }
+    }
+
+    /** The cluster is new if the nodes that were heard have no fleet. The other hub alone may have lost its disk too. */
+    private void foundIfNew(boolean isPatient, Now now) {
+        boolean hasHeardPeer = file.hubs().size() == 1 || links.hasPeersCatalog();
+        if (hasHeardSites(isPatient, now)
+                && links.hasAnySitesCatalog()
+                && (hasHeardPeer || !(isPatient || links.peer().isUp()))) {
+            active.adopt(file.founded(links.latestTime(now)), now);
+        }
+    }
+
+    /** This hub's disk may be old, so its file is judged only against a fleet that others have confirmed. */
+    private void askForRequest(boolean isPatient, Now now) {
+        Fleet fleet = active.get();
+        Optional<String> removed = fleet.otherHub(self)
+                .filter(other -> request.changesHubs(fleet) && file.hub(other).isEmpty());
+        if (fleet.hubs().size() > 1 && removed.isEmpty() ? !links.hasPeersCatalog() : !hasHeardSites(isPatient, now)) {
+            return;
+        }
+        if (removed.isPresent()) {
+            remove(removed.get(), now);
+            return;
+        }
+        isRequestAsked = true;
+        var _ = changes.ask((present, _) -> request.applyTo(present), Long.MAX_VALUE, now)
+                .thenAccept(outcome -> {
+                    if (outcome instanceof ChangeOutcome.Refused(String reason)) {
+                        refusal = Optional.of(reason);
+                    } else {
+                        settleRequest();
+                    }
+                });
+    }
+
+    /** A lost hub cannot agree. The version that it may have committed, unknown to this hub, is skipped. */
+    private void remove(String other, Now now) {
+        Fleet fleet = active.get();
+        if (links.isOtherHubAlive()) {
+            refusal = Optional.of("the topology leaves out the hub " + other
+                    + ", which is running. Put it back, or stop it first if it is to be removed");
+        } else {
+            LOG.warn("Removing the hub {}, as the topology asks", other);
+            active.adopt(fleet.withHubs(fleet.hub(self).stream().toList()).withVersion(fleet.version() + 2), now);
+        }
+    }
+
+    /** Notes that the hub has run with its file, so that the next start does not ask for the same edits again. */
+    private void settleRequest() {
+        isRequestSettled = true;
+        ActiveFleet.write(store, LAST_FILE_KEY, file);
+    }
+
+    /** An operator who accepted a loss at the site need not accept it again here. */
+    private void acceptDeclaredLosses(Now now) {
+        for (SiteLine line : links.lines()) {
+            String site = line.site().name();
+            if (line.fork().filter(KnownLog.Fork::isDeclared).isPresent() && acceptingLoss.add(site)) {
+                var _ = acceptLoss(site, now).thenRun(() -> acceptingLoss.remove(site));
+            }
+        }
+    }
+
+    private boolean hasHeardSites(boolean isPatient, Now now) {
+        List<SiteLine> inService = links.linesInService(now);
+        return inService.stream()
+                        .allMatch(line -> links.hasCatalogOf(line.site().name()))
+                || (!isPatient && links.hasAnySitesCatalog());
+    }
+
+    private static FleetSite siteOf(Fleet fleet, String name) {
+        return fleet.site(name)
+                .orElseThrow(() -> new TopologyRefusedException("the cluster has no site named " + name));
+    }
+}

@@ -1,0 +1,120 @@
+package skycube.hub.fleet;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.TopologyRefusedException;
+
+/**
+ * What a hub's topology file asks for: the values that were edited since the hub last ran. A site or a time that the
+ * file leaves out asks for nothing, so an outdated file cannot drop a site or call off its retirement.
+ *
+ * @param last the file that the hub last ran with, as a draft
+ * @param file the present file, as a draft
+ */
+record TopologyRequest(Fleet last, Fleet file) {
+    /** @throws TopologyRefusedException if an edit can never be made safely */
+    Fleet applyTo(Fleet fleet) {
+        Fleet next = file.finalsMillis() == last.finalsMillis() ? fleet : fleet.withFinalsMillis(file.finalsMillis());
+        for (FleetSite wanted : file.sites()) {
+            Optional<FleetSite> before = last.site(wanted.name());
+            if (!before.equals(Optional.of(wanted))) {
+                next = next.with(fleet.site(wanted.name())
+                        .map(present -> edited(present, before, wanted))
+                        .orElseGet(() -> added(wanted)));
+            }
+        }
+        if (next.sites().size() > Math.max(Fleet.MAX_SITES, fleet.sites().size())) {
+            throw new TopologyRefusedException(
+                    "a cluster can have " + Fleet.MAX_SITES + " sites in its life, the retired ones included");
+        }
+        return changesHubs(fleet) ? next.withHubs(hubsAfter(fleet)) : next;
+    }
+
+    boolean changesHubs(Fleet fleet) {
+        return !file.hubNames().equals(last.hubNames()) && !file.hubNames().equals(fleet.hubNames());
+    }
+
+    /** Lists where the file is not what the cluster goes by. A site that is out of service may be left out. */
+    static List<String> differences(Fleet file, Fleet fleet, long time) {
+        var found = new ArrayList<String>();
+        if (!file.hubNames().equals(fleet.hubNames())) {
+            found.add("the hubs are " + fleet.hubNames());
+        }
+        if (file.finalsMillis() != fleet.finalsMillis()) {
+            found.add("final answers are kept for " + fleet.finalsMillis() + " ms");
+        }
+        file.sites().stream()
+                .filter(site -> fleet.site(site.name()).isEmpty())
+                .forEach(site -> found.add("there is no site " + site.name()));
+        for (FleetSite site : fleet.sites()) {
+            boolean differs = file.site(site.name())
+                    .map(listed -> !describe(listed).equals(describe(site)))
+                    .orElse(site.isInServiceAt(Math.max(time, site.since())));
+            if (differs) {
+                found.add("there is " + describe(site));
+            }
+        }
+        return found;
+    }
+
+    private static String describe(FleetSite site) {
+        return "the site " + site.name() + " in " + site.place().region()
+                + (site.since() == Long.MIN_VALUE ? "" : " since " + Instant.ofEpochMilli(site.since()))
+                + (site.until() == Long.MAX_VALUE ? "" : " until " + Instant.ofEpochMilli(site.until()));
+    }
+
+    private List<Fleet.Hub> hubsAfter(Fleet fleet) {
+        return file.hubNames().stream()
+                .map(name -> fleet.hub(name).orElse(new Fleet.Hub(name, fleet.version() + 1)))
+                .toList();
+    }
+
+    private static FleetSite added(FleetSite wanted) {
+        if (wanted.since() == Long.MIN_VALUE) {
+            throw new TopologyRefusedException("the site " + wanted.name()
+                    + " is new to this cluster, whose earlier windows are final without it; give it a `since` in the"
+                    + " future");
+        }
+        return wanted;
+    }
+
+    private static FleetSite edited(FleetSite present, Optional<FleetSite> before, FleetSite wanted) {
+        boolean editsRegion =
+                before.filter(old -> old.place().equals(wanted.place())).isEmpty();
+        if (editsRegion && !wanted.place().equals(present.place())) {
+            throw new TopologyRefusedException(("the site %s is in the region %s, and its stored totals and answers say"
+                            + " so. Put that back; to have it in %s, retire it and add it under a new name")
+                    .formatted(
+                            present.name(),
+                            present.place().region(),
+                            wanted.place().region()));
+        }
+        boolean editsSince = wanted.since() != Long.MIN_VALUE
+                && before.filter(old -> old.since() == wanted.since()).isEmpty();
+        boolean editsUntil = wanted.until() != Long.MAX_VALUE
+                && before.filter(old -> old.until() == wanted.until()).isEmpty();
+        return present.withTimes(
+                editsSince ? wanted.since() : present.since(), editsUntil ? wanted.until() : present.until());
+    }
+
+    /** Says why the hubs can no longer agree on that version, whose deadline has passed. */
+    static String whyTooLate(Fleet fleet, Fleet next, long time) {
+        FleetSite late = next.sites().stream()
+                .filter(site -> fleet.with(site).deadlineAfter(fleet) < time)
+                .findFirst()
+                .orElseThrow();
+        return fleet.site(late.name())
+                .map(present -> present.since() == late.since() && present.until() == late.until()
+                        ? "the hubs did not agree in time; ask again"
+                        : ("the cluster has %s, and it is %s, so windows may be final under those times. Only a time in"
+                                        + " the future can be set, and only until it has come. A name cannot be used twice")
+                                .formatted(describe(present), Instant.ofEpochMilli(time)))
+                .orElse(
+                        "the `since` of %s, %s, has passed, so windows after it may be final without the site; give it one in the future"
+                                .formatted(late.name(), Instant.ofEpochMilli(late.since())));
+    }
+}

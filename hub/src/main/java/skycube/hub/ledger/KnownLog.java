@@ -1,0 +1,97 @@
+package skycube.hub.ledger;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.wire.FleetSite;
+import skycube.wire.LogHistory;
+import skycube.wire.LogHistory.Epoch;
+import skycube.wire.Message.Origin;
+
+/**
+ * The prefix of a site's log that the ledger's facts come from. Facts of two histories must never be merged, so a new
+ * chain is followed only if its log holds this prefix.
+ *
+ * @param history empty until the site has been heard
+ * @param position the furthest that the site has reported, in the newest epoch of that history
+ * @param lossEpoch names the newest {@link FleetSite.DataLoss} that the ledger has acted on, or is 0
+ */
+public record KnownLog(LogHistory history, long position, long lossEpoch) {
+    static final KnownLog NONE = new KnownLog(LogHistory.EMPTY, 0, 0);
+
+    /**
+     * A log that may lack records which a hub has counted.
+     *
+     * @param from the records that were booked before this time are the same in both histories
+     * @param isDeclared whether an operator has accepted the loss at the site
+     */
+    public record Fork(long from, LogHistory log, boolean isDeclared) {
+        public FleetSite.DataLoss asLoss(long agreedBy) {
+            return new FleetSite.DataLoss(from, agreedBy, log.tail(1));
+        }
+    }
+
+    static KnownLog after(FleetSite.DataLoss loss) {
+        return new KnownLog(loss.log(), loss.log().newest().afterPosition(), loss.epoch());
+    }
+
+    /**
+     * Empty if a chain from that log, at that position, can be followed. A loss that the site declares counts even if
+     * this hub saw none of the lost records, because the other hub may have.
+     */
+    public Optional<Fork> forkOf(LogHistory log, long atPosition) {
+        List<Epoch> declared = log.epochs().reversed().stream()
+                .takeWhile(epoch -> epoch.id() != lossEpoch && !history.epochs().contains(epoch))
+                .filter(Epoch::lossAccepted)
+                .toList();
+        boolean isSameLog =
+                history.epochs().isEmpty() || isPrefix(history, position, log) || isPrefix(log, atPosition, history);
+        return Stream.concat(
+                        declared.stream().map(Epoch::sealedBefore),
+                        isSameLog ? Stream.empty() : Stream.of(partedAt(log)))
+                .min(Long::compare)
+                .map(from -> new Fork(from, log, !declared.isEmpty()));
+    }
+
+    KnownLog advancedTo(Optional<LogHistory> log, long reported) {
+        return new KnownLog(log.orElse(history), Math.max(position, reported), lossEpoch);
+    }
+
+    void write(ByteWriter out) {
+        history.write(out.varint(position).fixed(lossEpoch));
+    }
+
+    static KnownLog read(ByteReader in) {
+        long position = in.varint();
+        long lossEpoch = in.fixed();
+        return new KnownLog(LogHistory.read(in), position, lossEpoch);
+    }
+
+    /** Only the newest epochs cross the link. An epoch that is older than all of those is taken to be one of the rest. */
+    private static boolean isPrefix(LogHistory shorter, long position, LogHistory longer) {
+        Epoch oldest = longer.epochs().getFirst();
+        boolean isBeyondTail = longer.epochs().size() >= Origin.EPOCHS
+                && shorter.newest().startMillis() < oldest.startMillis()
+                && position <= oldest.afterPosition();
+        return shorter.logId() == longer.logId()
+                && (longer.covers(shorter.newest().id(), position) || isBeyondTail);
+    }
+
+    /** The sealed time at which the first epoch began that only one of the two histories has. */
+    private long partedAt(LogHistory log) {
+        if (log.epochs().stream().noneMatch(history.epochs()::contains)) {
+            return Math.min(history.createdMillis(), log.createdMillis());
+        }
+        return Stream.concat(afterCommon(history, log), afterCommon(log, history))
+                .mapToLong(Epoch::sealedBefore)
+                .min()
+                .orElse(history.newest().sealedBefore());
+    }
+
+    private static Stream<Epoch> afterCommon(LogHistory one, LogHistory other) {
+        return one.epochs().reversed().stream()
+                .takeWhile(epoch -> !other.epochs().contains(epoch));
+    }
+}

@@ -1,0 +1,151 @@
+package skycube.wire;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Digest;
+import skycube.cube.Schema;
+
+/**
+ * The one description of the cluster that decides what an answer is about. It travels in the {@link Catalog}, so both
+ * hubs and every site's log have a copy. Each version comes from the one before it, with the agreement of all its hubs.
+ * A topology file only asks for a change.
+ *
+ * <pre>
+ * version foundedAt schema hubs(name joinedIn)* sites* finalsMillis
+ * </pre>
+ *
+ * @param version 0 for a draft, which a hub reads from its file and uses only until it has heard the others
+ * @param foundedAt when a hub made version 1
+ * @param finalsMillis how long the hubs keep final answers
+ */
+public record Fleet(
+        long version, long foundedAt, Schema schema, List<Hub> hubs, List<FleetSite> sites, long finalsMillis)
+        implements Catalog.Entry {
+    /** Retired sites count too, because the answers of their time name them. */
+    public static final int MAX_SITES = 2_000;
+
+    /** The last two keys only decide between hubs that each founded a new cluster at the same time. */
+    private static final Comparator<Fleet> PRECEDENCE = Comparator.comparingLong(Fleet::version)
+            .thenComparingLong(fleet -> -fleet.foundedAt)
+            .thenComparingLong(Fleet::digest);
+
+    /** @param joinedIn the version that added it, which shows whether it was removed and added again */
+    public record Hub(String name, long joinedIn) {}
+
+    public Fleet {
+        hubs = hubs.stream().sorted(Comparator.comparing(Hub::name)).toList();
+        sites = sites.stream().sorted(Comparator.comparing(FleetSite::name)).toList();
+    }
+
+    public static Fleet draft(Layout file, long finalsMillis) {
+        return new Fleet(
+                0,
+                0,
+                file.schema(),
+                file.hubs().stream().map(name -> new Hub(name, 1)).toList(),
+                file.sites().stream().map(FleetSite::of).toList(),
+                finalsMillis);
+    }
+
+    public boolean isDraft() {
+        return version == 0;
+    }
+
+    /** Turns a draft into version 1. */
+    public Fleet founded(long time) {
+        return new Fleet(1, time, schema, hubs, sites, finalsMillis);
+    }
+
+    public Fleet withVersion(long next) {
+        return new Fleet(next, foundedAt, schema, hubs, sites, finalsMillis);
+    }
+
+    public Fleet withHubs(List<Hub> next) {
+        return new Fleet(version, foundedAt, schema, next, sites, finalsMillis);
+    }
+
+    public Fleet withFinalsMillis(long next) {
+        return new Fleet(version, foundedAt, schema, hubs, sites, next);
+    }
+
+    /** Adds the site, or replaces the one of that name. */
+    public Fleet with(FleetSite site) {
+        Stream<FleetSite> others = sites.stream().filter(other -> !other.name().equals(site.name()));
+        return new Fleet(
+                version,
+                foundedAt,
+                schema,
+                hubs,
+                Stream.concat(others, Stream.of(site)).toList(),
+                finalsMillis);
+    }
+
+    public Optional<FleetSite> site(String name) {
+        return sites.stream().filter(site -> site.name().equals(name)).findFirst();
+    }
+
+    public Optional<Hub> hub(String name) {
+        return hubs.stream().filter(hub -> hub.name().equals(name)).findFirst();
+    }
+
+    public List<String> hubNames() {
+        return hubs.stream().map(Hub::name).toList();
+    }
+
+    public Optional<String> otherHub(String name) {
+        return hubNames().stream().filter(other -> !other.equals(name)).findFirst();
+    }
+
+    public boolean supersedes(Fleet other) {
+        return this != other && !equals(other) && PRECEDENCE.compare(this, other) > 0;
+    }
+
+    /** Windows that end by this time have the same answers under both versions. */
+    public long firstDifferenceFrom(Fleet earlier) {
+        return sites.stream()
+                .mapToLong(site -> site.firstDifferenceFrom(earlier.orAbsent(site)))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** The hubs must agree on this version by this time, or a window that it changes could be final already. */
+    public long deadlineAfter(Fleet earlier) {
+        return sites.stream()
+                .mapToLong(site -> site.deadlineAfter(earlier.orAbsent(site)))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    public long digest() {
+        var out = new ByteWriter();
+        write(out);
+        return Digest.of(out.toArray());
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        SchemaFormat.write(schema, out.varint(version).signed(foundedAt));
+        out.list(hubs, hub -> out.text(hub.name).varint(hub.joinedIn))
+                .list(sites, site -> site.write(out))
+                .varint(finalsMillis);
+    }
+
+    public static Fleet read(ByteReader in) {
+        return new Fleet(
+                in.varint(),
+                in.signed(),
+                SchemaFormat.read(in),
+                in.list(() -> new Hub(in.text(), in.varint())),
+                in.list(() -> FleetSite.read(in)),
+                in.varint());
+    }
+
+    /** A site that this version lacks is like one that never begins. */
+    private FleetSite orAbsent(FleetSite site) {
+        return site(site.name()).orElseGet(() -> site.withTimes(Long.MAX_VALUE, site.until()));
+    }
+}

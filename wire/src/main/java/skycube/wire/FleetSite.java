@@ -1,0 +1,153 @@
+package skycube.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Place;
+import skycube.cube.Span;
+
+/**
+ * What the {@link Fleet} says of one site. The site is outside the windows that end by {@code since}, and outside those
+ * that start at {@code until} or later.
+ *
+ * <pre>
+ * name region since until hasWriteOff [from agreedBy] losses(from agreedBy log)*
+ * </pre>
+ *
+ * @param losses the oldest first
+ */
+public record FleetSite(Place place, long since, long until, Optional<WriteOff> writeOff, List<DataLoss> losses) {
+    /** Beyond this the two oldest are merged into one that spans both. */
+    public static final int MAX_LOSSES = 16;
+
+    /**
+     * Windows that end after {@code from} do without the site.
+     *
+     * @param agreedBy both hubs knew of it by then, so only a window that ends by then can be final with the site in it
+     */
+    public record WriteOff(long from, long agreedBy) {}
+
+    /**
+     * The site lost records that were booked from {@code from} on, and goes on with another history of its log.
+     *
+     * @param agreedBy both hubs knew of it by then
+     * @param log the newest epoch of the history that counts from now on
+     */
+    public record DataLoss(long from, long agreedBy, LogHistory log) {
+        public long epoch() {
+            return log.newest().id();
+        }
+    }
+
+    public FleetSite {
+        losses = List.copyOf(losses);
+    }
+
+    public static FleetSite of(Layout.Site site) {
+        return new FleetSite(site.place(), site.since(), site.until(), Optional.empty(), List.of());
+    }
+
+    public String name() {
+        return place.site();
+    }
+
+    public boolean existsIn(Span window) {
+        return window.end() > since && window.start() < until;
+    }
+
+    public boolean isWrittenOffIn(Span window) {
+        return writeOff.filter(off -> window.end() > off.from).isPresent();
+    }
+
+    public boolean hasLossIn(Span window) {
+        return losses.stream().anyMatch(loss -> window.end() > loss.from && window.start() < loss.agreedBy);
+    }
+
+    /** Whether a hub could have made the window final with records of this site that no longer count. */
+    public boolean wasChangedAfter(Span window) {
+        return writeOff.filter(off -> window.end() > off.from && window.end() <= off.agreedBy)
+                        .isPresent()
+                || losses.stream().anyMatch(loss -> window.end() > loss.from && window.end() <= loss.agreedBy);
+    }
+
+    /** Whether the records that it saves at that time count. */
+    public boolean isInServiceAt(long time) {
+        return time >= since
+                && time < Math.min(until, writeOff.map(WriteOff::from).orElse(Long.MAX_VALUE));
+    }
+
+    public FleetSite withTimes(long newSince, long newUntil) {
+        return new FleetSite(place, newSince, newUntil, writeOff, losses);
+    }
+
+    /** A second write-off can only move the first to an earlier time. */
+    public FleetSite with(WriteOff next) {
+        return writeOff.filter(off -> off.from <= next.from).isPresent()
+                ? this
+                : new FleetSite(place, since, until, Optional.of(next), losses);
+    }
+
+    public FleetSite with(DataLoss loss) {
+        var next = new ArrayList<>(losses);
+        next.add(loss);
+        if (next.size() > MAX_LOSSES) {
+            DataLoss oldest = next.removeFirst();
+            DataLoss second = next.getFirst();
+            next.set(0, new DataLoss(Math.min(oldest.from, second.from), second.agreedBy, second.log));
+        }
+        return new FleetSite(place, since, until, writeOff, next);
+    }
+
+    long firstDifferenceFrom(FleetSite earlier) {
+        return earliestChange(
+                earlier,
+                newWriteOff(earlier).map(WriteOff::from),
+                newLosses(earlier).map(DataLoss::from));
+    }
+
+    long deadlineAfter(FleetSite earlier) {
+        return earliestChange(
+                earlier,
+                newWriteOff(earlier).map(WriteOff::agreedBy),
+                newLosses(earlier).map(DataLoss::agreedBy));
+    }
+
+    void write(ByteWriter out) {
+        out.text(place.site()).text(place.region()).signed(since).signed(until).flag(writeOff.isPresent());
+        writeOff.ifPresent(off -> out.signed(off.from).signed(off.agreedBy));
+        out.list(losses, loss -> loss.log.write(out.signed(loss.from).signed(loss.agreedBy)));
+    }
+
+    static FleetSite read(ByteReader in) {
+        return new FleetSite(
+                new Place(in.text(), in.text()),
+                in.signed(),
+                in.signed(),
+                in.flag() ? Optional.of(new WriteOff(in.signed(), in.signed())) : Optional.empty(),
+                in.list(() -> new DataLoss(in.signed(), in.signed(), LogHistory.read(in))));
+    }
+
+    private Stream<WriteOff> newWriteOff(FleetSite earlier) {
+        return writeOff.stream().filter(_ -> !writeOff.equals(earlier.writeOff));
+    }
+
+    private Stream<DataLoss> newLosses(FleetSite earlier) {
+        return losses.stream().filter(loss -> earlier.losses.stream().noneMatch(old -> old.epoch() == loss.epoch()));
+    }
+
+    private long earliestChange(FleetSite earlier, Stream<Long> writeOffTimes, Stream<Long> lossTimes) {
+        return LongStream.concat(
+                        LongStream.of(earlierIfMoved(since, earlier.since), earlierIfMoved(until, earlier.until)),
+                        Stream.concat(writeOffTimes, lossTimes).mapToLong(Long::longValue))
+                .min()
+                .orElseThrow();
+    }
+
+    private static long earlierIfMoved(long one, long other) {
+        return one == other ? Long.MAX_VALUE : Math.min(one, other);
+    }
+}

@@ -1,0 +1,90 @@
+package skycube.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Coarsening;
+import skycube.cube.Column;
+import skycube.cube.Column.Field;
+import skycube.cube.Column.Level;
+import skycube.cube.Digest;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+
+/**
+ * A schema as bytes, and as words for an operator.
+ *
+ * <pre>
+ * table fields(name type isMeasure)* levels(name field rule argument)*
+ * </pre>
+ */
+public final class SchemaFormat {
+    private SchemaFormat() {}
+
+    /** Equal for two nodes if every column means the same to both for that site's records. */
+    public static long digest(Schema schema, Place place) {
+        var out = new ByteWriter().text(place.site()).text(place.region());
+        write(schema, out);
+        return Digest.of(out.toArray());
+    }
+
+    /** Lists the columns in their order, with each level's rule in the topology's own words. */
+    public static String describe(Schema schema) {
+        Stream<String> fields = schema.fields().stream()
+                .map(field -> field.name()
+                        + (field.isMeasure() ? " measure" : field.type() == Column.Type.TEXT ? " text" : " integer"));
+        Stream<String> levels = schema.levels().stream()
+                .map(level -> level.name() + " = " + level.source().name() + " " + describe(level.rule()));
+        return Stream.concat(fields, levels).collect(Collectors.joining(", ", schema.table() + "(", ")"));
+    }
+
+    static void write(Schema schema, ByteWriter out) {
+        out.text(schema.table());
+        out.list(
+                schema.fields(),
+                field -> out.text(field.name()).varint(field.type().ordinal()).flag(field.isMeasure()));
+        out.list(
+                schema.levels(),
+                level -> write(
+                        level.rule(),
+                        out.text(level.name()).varint(level.source().index())));
+    }
+
+    static Schema read(ByteReader in) {
+        String table = in.text();
+        var fields = new ArrayList<Field>();
+        for (int left = in.count(); left > 0; left--) {
+            fields.add(new Field(
+                    in.text(), Column.Type.values()[in.below(Column.Type.values().length)], fields.size(), in.flag()));
+        }
+        List<Level> levels = in.list(() -> new Level(in.text(), fields.get(in.below(fields.size())), readRule(in)));
+        return new Schema(table, fields, levels);
+    }
+
+    private static String describe(Coarsening rule) {
+        return switch (rule) {
+            case Coarsening.AfterFirst(char separator) -> "after_first \"" + separator + "\"";
+            case Coarsening.BeforeSecond(char separator) -> "before_second \"" + separator + "\"";
+            case Coarsening.DivideBy(long divisor) -> "divide_by " + divisor;
+        };
+    }
+
+    private static void write(Coarsening rule, ByteWriter out) {
+        switch (rule) {
+            case Coarsening.AfterFirst(char separator) -> out.varint(0).varint(separator);
+            case Coarsening.BeforeSecond(char separator) -> out.varint(1).varint(separator);
+            case Coarsening.DivideBy(long divisor) -> out.varint(2).varint(divisor);
+        }
+    }
+
+    private static Coarsening readRule(ByteReader in) {
+        return switch (in.below(3)) {
+            case 0 -> new Coarsening.AfterFirst((char) in.below(128));
+            case 1 -> new Coarsening.BeforeSecond((char) in.below(128));
+            default -> new Coarsening.DivideBy(in.varint());
+        };
+    }
+}
