@@ -191,6 +191,9 @@ public final class Hub implements Endpoint {
     /** A longer gap between turns means that the hub did not run. */
     private static final long PAUSE_MILLIS = 5_000;
 
+    /** While the hub catches up, a turn counts as at most this long. */
+    private static final long LONG_TURN_MILLIS = 500;
+
     private static final String NO_MEMBER =
             "a place in the fleet, which does not list this hub; if it is to serve, restart the fleet's hub with a topology that adds it";
 
@@ -202,7 +205,9 @@ public final class Hub implements Endpoint {
     private final Registrar registrar;
     private final ActiveFleet active;
     private final FleetKeeper keeper;
-    private final long startedAt;
+    /** When the hub started, moved forward by the time that it has not run since. */
+    private long startedAt;
+
     private Optional<String> waitingFor = Optional.of("starting");
     private boolean hasServed;
     private Now now;
@@ -240,6 +245,8 @@ public final class Hub implements Endpoint {
 
     @Override
     public void poll(Now time) {
+        // Nobody could be heard in a long gap, as before the first turn on a busy machine, so it uses up no patience.
+        startedAt += Math.max(0, time.since(now.elapsed()) - LONG_TURN_MILLIS);
         if (time.since(now.elapsed()) > PAUSE_MILLIS) {
             links.onResumed(now.elapsed(), time);
         }
