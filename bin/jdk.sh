@@ -1,4 +1,8 @@
 # Sourced by the other scripts. Points JAVA_HOME at a JDK 25 or newer, whatever the default `java` is.
+
+# A JVM decodes its arguments, its environment and file names by the locale, and no flag of its own overrides that.
+{ export LC_ALL=C.UTF-8; } 2>/dev/null
+
 find_jdk() {
   local candidate version on_path
   on_path=$(dirname "$(dirname "$(readlink -f "$(command -v java || echo /)")")")

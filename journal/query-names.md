@@ -26,6 +26,8 @@ console use it. A DELETE by name is refused (409) if the catalog, or the hub's m
 simulator's `NameClash` broke that within 200 seeds: a query can be deleted before its rival is made at a hub that knows of
 neither. A definition now counts the deletions that its hub knew of, and any further one makes a DELETE by name ambiguous.
 
+With names handed over at once again, `NameClash` failed 13 of the 20 seeds that draw it among the first 100.
+
 **What remains.** A DELETE by name cannot be told from a new one if it goes to a hub that has not heard of the first, or if
 the name was given again after a first try that got no reply.
 

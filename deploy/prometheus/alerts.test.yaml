@@ -24,3 +24,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, site: gru}
             exp_annotations: {summary: Windows have been waiting for gru for 20 minutes, runbook: a-window-is-stuck}
+  - name: a scrape that leaves out rows is reported at once
+    interval: 1m
+    input_series:
+      - {series: 'skycube_answer_rows_omitted{instance="east", query="errors"}', values: 0 0 7}
+    alert_rule_test:
+      - {alertname: SkycubeAnswerCutShort, eval_time: 1m}
+      - alertname: SkycubeAnswerCutShort
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, query: errors}
+            exp_annotations: {summary: "Scrapes of errors leave out rows, which no rule can alert on", runbook: a-scrape-is-cut-short}

@@ -68,3 +68,13 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} ends within 30 days", runbook: renewing-certificates}
+      # These two are about the jobs that scrape answers, whose names must begin with "skycube-".
+      - alert: SkycubeAnswerCutShort
+        expr: max by (query) (skycube_answer_rows_omitted) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Scrapes of {{ $labels.query }} leave out rows, which no rule can alert on", runbook: a-scrape-is-cut-short}
+      - alert: SkycubeAnswerNotScraped
+        expr: max by (job) (up{job=~"skycube-.+"}) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "No hub answers the job {{ $labels.job }}", runbook: a-scrape-is-cut-short}

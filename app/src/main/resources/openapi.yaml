@@ -170,7 +170,10 @@ paths:
       summary: Scrape a query's latest answer
       parameters:
         - {$ref: "#/components/parameters/name"}
-        - {$ref: "#/components/parameters/limit"}
+        - name: limit
+          in: query
+          description: The rows beyond it are counted in skycube_answer_rows_omitted.
+          schema: {type: integer, minimum: 0, maximum: 100000, default: 100000}
         - {name: window, in: query, schema: {enum: [ended, open], default: ended}}
       responses:
         "200": {$ref: "#/components/responses/Prometheus"}

@@ -49,7 +49,7 @@ function rollups(answer, keys) {
   const isKey = column => keys.includes(column) || !answer.columns.includes(column);
   const name = columns.filter(isKey).map(column => value(answer.rollups[0][column])).join(' ');
   return [
-    name && html('p', {}, 'These totals include the groups that are not listed. The largest is ',
+    name && html('p', {}, `These totals, the first ${ROLLUPS} at most, include the groups that are not listed. The largest is `,
       html('b', {id: 'victim'}, name), ': in a flood of new keys, the likely victim.'),
     table(columns, answer.rollups.slice(0, ROLLUPS), isKey, {}),
   ];

@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.PrintStream;
 import java.io.PrintWriter;
+import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -24,9 +27,24 @@ public final class Main {
     public static void main(String[] arguments) {
         // Unlike System.out, this tells when its reader is gone, and does not depend on the locale.
         var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
-        int exitCode = commandLine(arguments).setOut(out).execute(arguments);
+        System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
+        var err = new PrintWriter(System.err, true, UTF_8);
+        undecodable(arguments).ifPresent(text -> {
+            err.println("skycube: this is not UTF-8, or the system lacks the locale C.UTF-8: " + text);
+            System.exit(Failure.MISCONFIGURED);
+        });
+        int exitCode = commandLine(arguments).setOut(out).setErr(err).execute(arguments);
         out.flush();
         System.exit(exitCode);
+    }
+
+    /** The JVM puts U+FFFD for bytes that it cannot decode, which would make SQL or a file name mean something else. */
+    private static Optional<String> undecodable(String[] arguments) {
+        Stream<String> paths =
+                Stream.of("SKYCUBE_TOPOLOGY", "SKYCUBE_CA").flatMap(name -> Stream.ofNullable(System.getenv(name)));
+        return Stream.concat(Stream.of(arguments), paths)
+                .filter(text -> text.contains("\uFFFD"))
+                .findFirst();
     }
 
     /** Builds only the subcommand that the arguments name, if they name one, so that a node pays for no other. */

@@ -33,7 +33,7 @@ import skycube.sql.Rows;
  */
 public final class AnswerPages {
     private static final int DEFAULT_LIMIT = 1_000;
-    private static final int MAX_LIMIT = 100_000;
+    public static final int MAX_LIMIT = 100_000;
     private static final String STORED = "final_";
     private static final Pattern CURSOR = Pattern.compile("((?:" + STORED + ")?[0-9a-f]{16})-(\\d{1,9})");
     private static final Duration TIDY_PAUSE = Duration.ofMillis(100);

@@ -29,7 +29,7 @@ final class AnswerText {
                         answer.get("rows").valueStream())));
         long more = answer.get("row_count").asLong() - answer.get("rows").size();
         if (more > 0) {
-            lines.add("… and " + more + " more rows");
+            lines.add("… and " + more + " more rows; --limit sets how many are shown");
         }
         if (answer.hasNonNull("unlisted")) {
             lines.add(Terminal.safe(answer.get("unlisted")
@@ -44,7 +44,7 @@ final class AnswerText {
                     .map(Map.Entry::getKey)
                     .filter(name -> !Set.of("_bounds", "_maybe").contains(name))
                     .toList();
-            lines.add("Rolled up, listed or not:\n"
+            lines.add("Rolled up, listed or not (the " + ROLLUPS_SHOWN + " largest at most):\n"
                     + table(columns, answer.get("rollups").valueStream().limit(ROLLUPS_SHOWN)));
         }
         return String.join("\n", lines) + "\n";

@@ -12,6 +12,7 @@ import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ final class Client {
         }
     }
 
-    record Reply(URI node, int status, InputStream body) {
+    record Reply(URI node, int status, UnaryOperator<@Nullable String> headers, InputStream body) {
         JsonNode json() {
             try (body) {
                 return Json.MAPPER.readTree(body);
@@ -115,7 +116,7 @@ final class Client {
         }
         int status = connection.getResponseCode();
         if (status < 300) {
-            return new Reply(node, status, connection.getInputStream());
+            return new Reply(node, status, connection::getHeaderField, connection.getInputStream());
         }
         InputStream problem = Objects.requireNonNullElse(connection.getErrorStream(), InputStream.nullInputStream());
         var refusal = new Refusal(status, Json.MAPPER.readTree(problem));

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -85,6 +86,11 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
 
     private boolean records(String site, RowPrinter printer) {
         Client.Reply reply = cluster.site(site).send("GET", "/v1/records?from=" + from + "&to=" + to, null);
+        String sealedBefore = reply.headers().apply("Skycube-Sealed-Before");
+        if (sealedBefore != null && Long.parseLong(sealedBefore) < to) {
+            terminal.remark("The site has sealed only up to %s, so it may yet book more records in the span."
+                    .formatted(Instant.ofEpochMilli(Long.parseLong(sealedBefore))));
+        }
         try (var lines = new BufferedReader(new InputStreamReader(reply.body(), UTF_8))) {
             for (String line; (line = lines.readLine()) != null; ) {
                 printer.print(Json.MAPPER.readTree(line));
@@ -102,6 +108,9 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
         JsonNode query = hubs.get(Client.queryPath(name));
         long length = Times.duration(query.get("window").asText());
         long slide = Times.duration(query.get("slide").asText());
+        if (Math.ceilDiv(from, slide) * slide < query.get("from").asLong()) {
+            terminal.remark("The query has no windows before " + Terminal.time(query.get("from")) + ".");
+        }
         boolean whole = true;
         for (long start = Math.max(query.get("from").asLong(), Math.ceilDiv(from, slide) * slide);
                 start + length <= to;

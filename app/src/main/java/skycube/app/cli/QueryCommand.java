@@ -121,7 +121,7 @@ public final class QueryCommand implements Subcommand {
             terminal.print(query, QueryCommand::describe);
         } else {
             long start = at - at % Times.duration(query.get("slide").asText());
-            terminal.print(hubs.get(Client.queryPath(name) + "/windows/" + start + "?limit=" + limit), AnswerText::of);
+            terminal.printAnswer(hubs.get(Client.queryPath(name) + "/windows/" + start + "?limit=" + limit));
         }
     }
 
@@ -173,7 +173,7 @@ public final class QueryCommand implements Subcommand {
         new QueryWatch(cluster.hubs(), name, limit, terminal::remark).run(answer -> {
             boolean isFinal = answer.get("final").asBoolean();
             if (isFinal || !finalOnly) {
-                terminal.print(answer, AnswerText::of);
+                terminal.printAnswer(answer);
             }
             return count == null || finals.addAndGet(isFinal ? 1 : 0) < count;
         });

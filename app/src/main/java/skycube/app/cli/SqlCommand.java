@@ -68,7 +68,7 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
                     () -> nodes.send("POST", "/v1/sql?limit=" + limit, request, silenceMillis())
                             .json());
         }
-        terminal.print(answer, AnswerText::of);
+        terminal.printAnswer(answer);
         return answer.get("final").asBoolean() ? 0 : Failure.NOT_FINAL;
     }
 

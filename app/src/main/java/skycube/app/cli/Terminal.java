@@ -76,6 +76,16 @@ final class Terminal {
         requireReader();
     }
 
+    /** The table says how many rows it lacks. A script that takes the JSON's rows might not look, so it gets a remark. */
+    void printAnswer(JsonNode answer) {
+        print(answer, AnswerText::of);
+        int shown = answer.get("rows").size();
+        if (json && shown < answer.get("row_count").asLong()) {
+            remark("Only the first %d of %s rows are printed; --limit sets how many."
+                    .formatted(shown, answer.get("row_count")));
+        }
+    }
+
     void remark(String text) {
         requireNonNull(command).commandLine().getErr().println(text);
     }

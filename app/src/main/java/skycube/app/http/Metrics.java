@@ -2,6 +2,10 @@ package skycube.app.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -10,6 +14,8 @@ import java.util.Map;
  */
 public final class Metrics {
     public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private static final int PIECE = 64 << 10;
 
     private final Map<String, StringBuilder> families = new LinkedHashMap<>();
 
@@ -23,6 +29,22 @@ public final class Metrics {
 
     public void counter(String name, String help, double value, String... labels) {
         sample(name, "counter", help, value, labels);
+    }
+
+    /** In characters. */
+    public long length() {
+        return families.values().stream().mapToLong(StringBuilder::length).sum();
+    }
+
+    /** Unlike {@link #toBytes}, this makes no copy of the whole. */
+    public void writeTo(OutputStream stream) throws IOException {
+        var out = new OutputStreamWriter(new BufferedOutputStream(stream, PIECE), UTF_8);
+        for (StringBuilder family : families.values()) {
+            for (int from = 0; from < family.length(); from += PIECE) {
+                out.append(family, from, Math.min(family.length(), from + PIECE));
+            }
+        }
+        out.flush();
     }
 
     public byte[] toBytes() {

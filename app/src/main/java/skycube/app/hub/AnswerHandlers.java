@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +28,19 @@ final class AnswerHandlers {
     /** Each makes every site read its cube and spend its link. */
     private static final int MAX_LOOKS_BACK = 16;
 
+    /** In characters. Each scrape holds its text in the heap, where it may take twice its length. */
+    private static final long MAX_SCRAPE_LENGTH =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+    private static final int MAX_LARGE_SCRAPES = 2;
+    private static final int SCRAPE_WAIT_SECONDS = 5;
+
     private final Desk desk;
     private final Schema schema;
     private final AnswerPages pages;
     private final Semaphore streams = new Semaphore(MAX_STREAMS);
     private final Semaphore looksBack = new Semaphore(MAX_LOOKS_BACK);
+    private final Semaphore largeScrapes = new Semaphore(MAX_LARGE_SCRAPES);
     private final LongAdder slowReaders = new LongAdder();
 
     AnswerHandlers(Desk desk, Schema schema, AnswerPages pages) {
@@ -77,25 +86,42 @@ final class AnswerHandlers {
     /**
      * The newest window that has ended, so that counts do not saw; with {@code window=open}, the newest that has begun.
      */
-    void metrics(Call call) throws IOException {
+    void metrics(Call call) throws IOException, InterruptedException {
         String name = call.segment("name");
         String which = Objects.requireNonNullElse(call.parameter("window"), "ended");
         if (!which.equals("ended") && !which.equals("open")) {
             throw new Problem(400, "window: expected \"ended\" or \"open\"");
         }
-        int limit = AnswerPages.limit(call);
+        int limit = call.number("limit").isPresent() ? AnswerPages.limit(call) : AnswerPages.MAX_LIMIT;
         Definition definition =
                 desk.ask((hub, _) -> QueryHandlers.find(hub, name)).definition();
         Series windows = definition.windows();
         long latestStart = Clock.now().wall() - (which.equals("open") ? 0 : windows.length());
         long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
-        var metrics = new Metrics();
         Hub.Lookup lookup = desk.await((hub, now) -> hub.answer(name, start, null, now));
-        if (!(lookup instanceof Hub.NotFound)) {
-            new AnswerMetrics(name, Plan.compile(schema, definition.sql()).keyOutputs(), found(lookup))
-                    .report(limit, metrics);
+        if (lookup instanceof Hub.NotFound) {
+            call.reply(200, Metrics.CONTENT_TYPE, new byte[0]);
+        } else {
+            scrape(
+                    call,
+                    new AnswerMetrics(
+                            name, Plan.compile(schema, definition.sql()).keyOutputs(), found(lookup)),
+                    limit);
         }
-        call.reply(200, Metrics.CONTENT_TYPE, metrics.toBytes());
+    }
+
+    private void scrape(Call call, AnswerMetrics answer, int limit) throws IOException, InterruptedException {
+        int places = Math.min(limit, answer.answer().rows().count()) > AnswerMetrics.PAGE_ROWS ? 1 : 0;
+        if (!largeScrapes.tryAcquire(places, SCRAPE_WAIT_SECONDS, TimeUnit.SECONDS)) {
+            throw new Problem(429, "this hub is busy with other large scrapes; ask again, or ask the other hub");
+        }
+        try {
+            var metrics = new Metrics();
+            answer.report(limit, MAX_SCRAPE_LENGTH, metrics);
+            metrics.writeTo(call.stream(Metrics.CONTENT_TYPE));
+        } finally {
+            largeScrapes.release(places);
+        }
     }
 
     void lookBack(Call call) throws IOException, InterruptedException {

@@ -14,7 +14,11 @@ import skycube.sql.Row;
  * One answer as Prometheus samples: a row's group columns become labels, and each other value a sample with its bounds.
  */
 record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
-    void report(int limit, Metrics metrics) {
+    /** The rows that are read at a time. */
+    static final int PAGE_ROWS = 1_000;
+
+    /** Reports rows until there are that many, or until the text is that long, and then says how many are left out. */
+    void report(int limit, long maxLength, Metrics metrics) {
         String[] labels = {"query", query};
         metrics.gauge(
                 "skycube_answer_window_end_timestamp_seconds",
@@ -39,7 +43,38 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
         metrics.gauge("skycube_answer_sites", help, complete, "query", query, "state", "complete");
         metrics.gauge("skycube_answer_sites", help, answer.missing().size(), "query", query, "state", "missing");
         var seen = new HashMap<List<String>, Integer>();
-        answer.rows().page(0, limit).forEach(row -> report(row, seen, metrics));
+        int wanted = Math.min(limit, answer.rows().count());
+        int reported = 0;
+        while (reported < wanted && metrics.length() < maxLength) {
+            for (Row row : answer.rows().page(reported, Math.min(PAGE_ROWS, wanted - reported))) {
+                if (metrics.length() < maxLength) {
+                    report(row, seen, metrics);
+                    reported++;
+                }
+            }
+        }
+        metrics.gauge(
+                "skycube_answer_rows_omitted",
+                "Rows of the answer that this scrape leaves out.",
+                answer.rows().count() - reported,
+                labels);
+        if (answer.unlisted() != null) {
+            answer.unlisted().forEach((column, bounds) -> reportUnlisted(column, bounds, metrics));
+        }
+    }
+
+    private void reportUnlisted(String column, Row.Bounded bounds, Metrics metrics) {
+        String[] labels = {"query", query, "column", column};
+        metrics.gauge(
+                "skycube_answer_unlisted_low",
+                "A row that the degraded answer does not list has at least this.",
+                or(bounds.low(), Double.NEGATIVE_INFINITY),
+                labels);
+        metrics.gauge(
+                "skycube_answer_unlisted_high",
+                "A row that the degraded answer does not list has at most this.",
+                or(bounds.high(), Double.POSITIVE_INFINITY),
+                labels);
     }
 
     private void report(Row row, Map<List<String>, Integer> seen, Metrics metrics) {

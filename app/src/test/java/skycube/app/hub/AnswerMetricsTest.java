@@ -3,7 +3,10 @@ package skycube.app.hub;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import skycube.app.answers.Answers;
 import skycube.app.http.Metrics;
@@ -32,7 +35,7 @@ class AnswerMetricsTest {
                 List.of());
         var metrics = new Metrics();
 
-        new AnswerMetrics("q", List.of("query", "status"), answer).report(10, metrics);
+        new AnswerMetrics("q", List.of("query", "status"), answer).report(10, Long.MAX_VALUE, metrics);
 
         String labels = "{query=\"q\",group_0=\"a\",status=\"200\"";
         assertThat(new String(metrics.toBytes(), UTF_8))
@@ -44,5 +47,49 @@ class AnswerMetricsTest {
                         "skycube_answer_low" + labels + ",column=\"count(*)\"} 5\n",
                         "skycube_answer_high" + labels + ",column=\"count(*)\"} +Inf\n",
                         "skycube_answer_value" + labels + ",repeat=\"2\",column=\"count(*)\"} 0.5\n");
+    }
+
+    @Test
+    void aScrapeThatIsCutShortByRowsOrByLengthSaysHowManyItOmits() throws IOException {
+        assertThat(scrape(Answers.of(2_500), 100_000, Long.MAX_VALUE))
+                .contains("column=\"n\"} 2499\n", "skycube_answer_rows_omitted{query=\"q\"} 0\n");
+        assertThat(scrape(Answers.of(2_500), 1_200, Long.MAX_VALUE))
+                .contains("skycube_answer_rows_omitted{query=\"q\"} 1300\n");
+
+        String cut = scrape(Answers.of(2_500), 100_000, 50_000);
+        long shown = cut.lines()
+                .filter(line -> line.startsWith("skycube_answer_value"))
+                .count();
+        assertThat(cut)
+                .hasSizeBetween(50_000, 51_000)
+                .contains("skycube_answer_rows_omitted{query=\"q\"} " + (2_500 - shown) + "\n");
+    }
+
+    @Test
+    void theBoundsOfRowsThatAreNotListedAreReported() throws IOException {
+        var degraded = new Answer(
+                new Span(0, 5_000),
+                "r",
+                false,
+                false,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of("n"),
+                Answers.listing(),
+                Map.of("n", new Row.Bounded(1L, 1L, 20L)),
+                List.of(),
+                List.of());
+
+        assertThat(scrape(degraded, 10, Long.MAX_VALUE))
+                .contains("skycube_answer_unlisted_high{query=\"q\",column=\"n\"} 20\n");
+    }
+
+    private static String scrape(Answer answer, int limit, long maxLength) throws IOException {
+        var metrics = new Metrics();
+        new AnswerMetrics("q", List.of(), answer).report(limit, maxLength, metrics);
+        var text = new ByteArrayOutputStream();
+        metrics.writeTo(text);
+        return text.toString(UTF_8);
     }
 }

@@ -48,6 +48,11 @@ abstract class PrometheusChecks {
             Programs.succeeds(metrics, promtool, "check", "metrics");
             served.append(metrics);
         }
+        served.append(new String(
+                stage.hub("east")
+                        .open("/v1/queries/" + Stage.QUERY + "/metrics")
+                        .readAllBytes(),
+                UTF_8));
 
         String rules = Files.readString(DEPLOY.resolve("alerts.yaml"));
         assertThat(found("(skycube_\\w+)", rules)).isNotEmpty().isSubsetOf(found("(?m)^(skycube_\\w+)", served));

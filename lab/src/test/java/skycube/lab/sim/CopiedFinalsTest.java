@@ -48,10 +48,15 @@ class CopiedFinalsTest implements Seams {
     @Test
     void aFinalThatTheOtherHubLacksCostsNoOlderOne() {
         // East is asked about a plan that it lacks, and west takes the denial to be about its own.
+        // Copies of old windows are slow, so that west has not opened them all by then.
+        var replies = new HashMap<Span, Integer>();
         var lacking = new Span(KEPT_FROM - 60_000, KEPT_FROM - 55_000);
         isGarbled = message ->
                 (message instanceof FinalWanted wanted && wanted.window().equals(lacking))
-                        || (message instanceof FinalPart part && part.window().equals(lacking));
+                        || (message instanceof FinalPart part && part.window().equals(lacking))
+                        || (message instanceof FinalPart old
+                                && old.window().start() < KEPT_FROM - 600_000
+                                && replies.merge(old.window(), 1, Integer::sum) == 1);
 
         assertThat(windowsLostByWest()).containsExactly(lacking.start());
     }

@@ -1,0 +1,150 @@
+package skycube.app;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The real launcher and JVM without a locale, as under cron, against a hub that has fixed replies. */
+@Timeout(120)
+class CommandLineTest {
+    private static final String ANSWER = """
+            {"final": true, "rows": [{"path": "/café"}], "row_count": 3}""";
+
+    private record Ran(int exitCode, String out, String err) {}
+
+    @TempDir
+    Path folder;
+
+    private HttpServer hub;
+    private final Map<String, String> replies = new ConcurrentHashMap<>();
+    private final List<String> requests = new CopyOnWriteArrayList<>();
+
+    @BeforeEach
+    void layOut() throws IOException {
+        for (String script : List.of("skycube", "jdk.sh")) {
+            write("bin/" + script, Files.readString(Path.of("../bin", script)));
+        }
+        write("jdk/release", "JAVA_VERSION=\"25.0.1\"");
+        write("jdk/bin/java", """
+                #!/bin/bash
+                while [ "$1" != skycube.app.Main ]; do shift; done
+                exec '%s/bin/java' -cp '%s' "$@"
+                """.formatted(System.getProperty("java.home"), System.getProperty("java.class.path")));
+        hub = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        hub.createContext("/", exchange -> {
+            requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI() + " "
+                    + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            byte[] reply = replies.getOrDefault(exchange.getRequestURI().getPath(), "{}")
+                    .getBytes(UTF_8);
+            exchange.sendResponseHeaders(200, reply.length);
+            try (var body = exchange.getResponseBody()) {
+                body.write(reply);
+            }
+        });
+        hub.start();
+    }
+
+    @AfterEach
+    void stop() {
+        hub.stop(0);
+    }
+
+    @Test
+    void argumentsFileNamesAndOutputAreUtf8() throws Exception {
+        replies.put("/v1/sql", ANSWER);
+
+        Ran ran = run("echo t > jetón; bin/skycube sql \"path = '/café'\" --json --token-file jetón");
+
+        assertThat(ran.exitCode()).as(ran.err()).isZero();
+        assertThat(requests).singleElement().asString().contains("path = '/café'");
+        assertThat(ran.out()).contains("/café");
+    }
+
+    @Test
+    void theEnvironmentAndErrorsAreUtf8() throws Exception {
+        assertThat(run("SKYCUBE_TOPOLOGY=nüll.yaml bin/skycube status").err()).contains("nüll.yaml");
+    }
+
+    @Test
+    void anArgumentInAnotherEncodingIsRefused() throws Exception {
+        Ran ran = run("bin/skycube sql $'caf\\xe9'");
+
+        assertThat(ran.exitCode()).isEqualTo(2);
+        assertThat(ran.err()).contains("not UTF-8");
+        assertThat(requests).isEmpty();
+    }
+
+    @Test
+    void rowsThatAreNotPrintedAreRemarkedOn() throws Exception {
+        replies.put("/v1/sql", ANSWER);
+
+        assertThat(run("bin/skycube sql x --json").err()).contains("Only the first 1 of 3 rows");
+    }
+
+    @Test
+    void anExportRemarksOnASpanThatBeginsBeforeItsQuery() throws Exception {
+        replies.put("/v1/queries/q", "{\"window\": \"1m\", \"slide\": \"1m\", \"from\": 120000}");
+
+        assertThat(run("bin/skycube export --query q --from 0 --to 60000").err())
+                .contains("no windows before 1970-01-01T00:02:00Z");
+    }
+
+    @Test
+    void aQueryIsRemovedByItsId() throws Exception {
+        replies.put("/v1/queries/q", "{\"name\": \"q\", \"id\": \"00000000000000ab\"}");
+
+        run("bin/skycube query rm q");
+
+        assertThat(requests).last().isEqualTo("DELETE /v1/queries/q?id=00000000000000ab ");
+    }
+
+    @Test
+    void aFolderWithAFileThatWouldBePassedOverIsNotApplied() throws Exception {
+        write("queries/a.yaml", "sql: x");
+        write("queries/b.yml", "sql: x");
+
+        assertThat(run("bin/skycube query apply queries --prune").err()).contains("b.yml");
+        assertThat(requests).isEmpty();
+    }
+
+    /** The command goes through a file, so that this JVM's own locale does not matter. */
+    private Ran run(String command) throws Exception {
+        write("command", command);
+        var builder = new ProcessBuilder("bash", "command")
+                .directory(folder.toFile())
+                .redirectError(folder.resolve("err").toFile());
+        builder.environment().keySet().retainAll(List.of("PATH"));
+        builder.environment()
+                .putAll(Map.of(
+                        "JAVA_HOME",
+                        folder.resolve("jdk").toString(),
+                        "SKYCUBE_TOKEN",
+                        "t",
+                        "SKYCUBE_URL",
+                        "http://127.0.0.1:" + hub.getAddress().getPort()));
+        Process process = builder.start();
+        String out = new String(process.getInputStream().readAllBytes(), UTF_8);
+        return new Ran(process.waitFor(), out, Files.readString(folder.resolve("err")));
+    }
+
+    private void write(String name, String text) throws IOException {
+        Path file = folder.resolve(name);
+        Files.createDirectories(file.getParent());
+        Files.writeString(file, text).toFile().setExecutable(true);
+    }
+}
