@@ -21,6 +21,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [panes](panes.md): what a sealed slice leaves on disk, and when records are scanned again instead.
 - [followers](followers.md): why followers copy the leader's panes, rather than aggregate or replay.
 - [standing-roll-up](standing-roll-up.md): the view that outlives the records, and what it costs.
+- [roll-up-copies](roll-up-copies.md): copying the roll-up, retention in the log, and three faults after expiry.
 
 **Across the link**
 - [facts](facts.md): why a site keeps what is unsent, not what was sent.

@@ -14,6 +14,11 @@ public sealed interface Column {
 
     Type type();
 
+    /** Text that is equal only for columns that mean the same, in every version. */
+    default String canonical() {
+        return name();
+    }
+
     /** A field of the record, at {@code index} in a {@link Batch}. Measures cannot be grouped by. */
     record Field(String name, Type type, int index, boolean isMeasure) implements Column {}
 
@@ -22,6 +27,17 @@ public sealed interface Column {
         @Override
         public Type type() {
             return source.type();
+        }
+
+        /** It holds the rule, so that totals made under one rule are never taken for another's. */
+        @Override
+        public String canonical() {
+            String applied = switch (rule) {
+                case Coarsening.AfterFirst(char separator) -> "after_first '" + separator + "'";
+                case Coarsening.BeforeSecond(char separator) -> "before_second '" + separator + "'";
+                case Coarsening.DivideBy(long divisor) -> "divide_by " + divisor;
+            };
+            return name + "(" + source.name() + " " + applied + ")";
         }
     }
 

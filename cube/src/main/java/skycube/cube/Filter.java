@@ -33,12 +33,12 @@ public sealed interface Filter {
             case And(var terms) -> join("and", terms.stream().map(Filter::canonical));
             case Or(var terms) -> join("or", terms.stream().map(Filter::canonical));
             case Not(var term) -> "not(" + term.canonical() + ")";
-            case Between(var column, long low, long high) -> column.name() + " in " + low + ".." + high;
+            case Between(var column, long low, long high) -> column.canonical() + " in " + low + ".." + high;
             case In(var column, var values) ->
-                join(column.name() + " in", values.stream().map(Filter::quote));
+                join(column.canonical() + " in", values.stream().map(Filter::quote));
             case Before(var column, var limit, boolean orEqual) ->
-                column.name() + (orEqual ? " <= " : " < ") + quote(limit);
-            case Like(var column, var pattern) -> column.name() + " like " + quote(pattern);
+                column.canonical() + (orEqual ? " <= " : " < ") + quote(limit);
+            case Like(var column, var pattern) -> column.canonical() + " like " + quote(pattern);
         };
     }
 

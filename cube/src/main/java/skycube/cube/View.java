@@ -18,14 +18,14 @@ public record View(Filter filter, List<Column> keys, List<Measure> measures, Lis
         public static final Measure RECORDS = new Measure(Fold.COUNT, null, Filter.ALL);
 
         String canonical() {
-            return fold + "(" + (column == null ? "*" : column.name()) + ")" + where(filter);
+            return fold + "(" + (column == null ? "*" : column.canonical()) + ")" + where(filter);
         }
     }
 
     /** The values of a column among the group's records that pass the filter. */
     public record Distribution(Column column, Filter filter) {
         String canonical() {
-            return "VALUES(" + column.name() + ")" + where(filter);
+            return "VALUES(" + column.canonical() + ")" + where(filter);
         }
     }
 
@@ -41,7 +41,7 @@ public record View(Filter filter, List<Column> keys, List<Measure> measures, Lis
                                 measures.stream().map(Measure::canonical),
                                 distributions.stream().map(Distribution::canonical))
                         .collect(Collectors.joining(", ", "[", "]"))
-                + where(filter) + " BY " + keys.stream().map(Column::name).toList();
+                + where(filter) + " BY " + keys.stream().map(Column::canonical).toList();
     }
 
     /** Names the view on disk and on the link. It is computed on each call, so keep it. */

@@ -12,15 +12,20 @@ public interface Records {
      */
     void scan(Span span, long throughPosition, Consumer<Booked> reader);
 
-    /** The position of the first seal at or beyond that time, which must have been sealed. The same on every node. */
+    /** The position of the first seal at or beyond that time, which must have been sealed. The same on every node.
+     * It is right only for the times that the {@link #horizon} knows. */
     long sealPosition(long millis);
 
-    /** How many late records are booked in the span, in batches up to that position. */
+    /** How many late records are booked in the span, in batches up to that position. It is right only if the {@link #horizon} knows both ends. */
     long late(Span span, long throughPosition);
 
     /** The starts of the slices in the span that hold records, ascending. */
     long[] slices(Span span);
 
+    Horizon horizon();
+
     /** Records booked before this time may have been deleted. */
-    long keptFrom();
+    default long keptFrom() {
+        return horizon().recordsFrom();
+    }
 }

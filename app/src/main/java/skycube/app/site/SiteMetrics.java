@@ -4,9 +4,11 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import skycube.app.http.Metrics;
 import skycube.app.link.LinkLoop;
+import skycube.site.Retention;
 import skycube.site.SiteLog;
 import skycube.site.ingest.Intake;
 import skycube.site.log.ReplicatedLog;
+import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.SiteCube;
 
@@ -37,12 +39,33 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loo
                     "skycube_site_seal_lag_seconds",
                     "How far the seal is behind the site's clock. Windows that end in that time cannot be final.",
                     (log.clockMillis() - figures.sealedBefore()) / 1e3);
+            reportSettings(log.settings(), metrics);
         }
         metrics.gauge("skycube_site_reachable_peers", "Of the site's two other nodes.", figures.reachablePeers());
         metrics.gauge("skycube_site_record_bytes", "What the saved records take on disk.", figures.recordBytes());
         metrics.gauge("skycube_site_waiting_bytes", "Batches on their way into the log.", figures.waitingBytes());
         metrics.gauge("skycube_site_suspect_segments", "Segments that may be damaged.", figures.suspectSegments());
         metrics.counter("skycube_site_mended_segments_total", "Segments copied from peers.", figures.mendedSegments());
+    }
+
+    private static void reportSettings(SiteSettings settings, Metrics metrics) {
+        Retention retention = settings.retention();
+        metrics.gauge(
+                "skycube_site_retention_records_seconds",
+                "How long the site keeps records.",
+                retention.recordsMillis() / 1e3);
+        metrics.gauge(
+                "skycube_site_retention_minutes_seconds",
+                "How long it keeps the roll-up's minutes.",
+                retention.minutesMillis() / 1e3);
+        metrics.gauge(
+                "skycube_site_retention_hours_seconds",
+                "How long it keeps the roll-up's hours.",
+                retention.hoursMillis() / 1e3);
+        metrics.gauge(
+                "skycube_site_lateness_seconds",
+                "How long after its time a record may be sent.",
+                settings.latenessMillis() / 1e3);
     }
 
     private void reportCube(Metrics metrics) {
@@ -52,6 +75,18 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loo
         metrics.gauge("skycube_cube_memory_bytes", "The totals of open slices.", stats.memoryBytes());
         metrics.gauge("skycube_cube_pane_bytes", "The totals of sealed slices, on disk.", stats.paneBytes());
         metrics.counter("skycube_cube_lost_panes_total", "Panes found missing or damaged.", stats.panesLost());
+        metrics.flag(
+                "skycube_cube_rollup_checked",
+                "Whether this node has all of the roll-up that any node has.",
+                cube.rollUpObstacle().isEmpty());
+        metrics.counter(
+                "skycube_cube_rollup_copied_files_total",
+                "Files of the roll-up copied from peers.",
+                stats.rollUpCopied());
+        metrics.gauge(
+                "skycube_cube_rollup_lost_files",
+                "Files of the roll-up that no node has or can make.",
+                stats.rollUpLost());
         metrics.counter(
                 "skycube_cube_scanned_seconds_total",
                 "Event time totalled from records on disk.",

@@ -22,10 +22,12 @@ import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Slab;
 import skycube.site.Records;
+import skycube.site.Retention;
 import skycube.site.SiteLog;
 import skycube.site.ingest.Intake;
 import skycube.site.log.LogConfig;
 import skycube.site.log.ReplicatedLog;
+import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.FolderPaneStore;
@@ -35,7 +37,7 @@ import skycube.wire.LinkBudget;
 
 /**
  * A running site node. Its data folder holds {@code log} (the only truth), {@code panes} (totals, which can be computed
- * again while their records are kept) and {@code spill} (tables too large for the heap, as files already deleted).
+ * again or copied from the other nodes) and {@code spill} (tables too large for the heap, as files already deleted).
  */
 final class SiteNode {
     /** Of the heap, the cube takes a quarter, requests a quarter, and the uplink and cursors an eighth each. */
@@ -47,7 +49,7 @@ final class SiteNode {
     private final Schema schema;
     private final LinkLoop loop = new LinkLoop();
     /** The cube must exist before the log, but needs its records, possibly before {@code open} has returned. */
-    private final CompletableFuture<SiteLog> opened = new CompletableFuture<>();
+    private final CompletableFuture<ReplicatedLog> opened = new CompletableFuture<>();
 
     private final SiteCube cube;
     private final Progress progress;
@@ -74,7 +76,8 @@ final class SiteNode {
         intake = new Intake(schema, log::clockMillis, log::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
-        repeat("catalog", () -> {
+        repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
+        repeat("catalog", PAUSE, () -> {
             catalog.refresh();
             cube.follow(log.leadersPanes());
         });
@@ -85,7 +88,7 @@ final class SiteNode {
         var export = new ExportApi(schema, this::recordsIfServing, progress);
         var sql = new SqlApi(schema, () -> catalog.site(node.site().layout()), cube, this::role, pages);
         return new Routes()
-                .health(this::role)
+                .health(this::health)
                 .metrics(node, new SiteMetrics(log, cube, intake, loop, uplink)::report)
                 .add("POST", "/v1/records", Access.INGEST, records::save)
                 .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save)
@@ -94,11 +97,11 @@ final class SiteNode {
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
     }
 
-    private static void repeat(String name, Runnable turn) {
+    private static void repeat(String name, Duration pause, Runnable turn) {
         Thread.ofPlatform().name(name).daemon().start(() -> {
             while (true) {
                 turn.run();
-                LockSupport.parkNanos(PAUSE.toNanos());
+                LockSupport.parkNanos(pause.toNanos());
             }
         });
     }
@@ -113,29 +116,35 @@ final class SiteNode {
         };
     }
 
+    /** Operators replace the next disk once this succeeds, so it also waits for the roll-up. Saving records does not. */
+    private String health() {
+        String role = role();
+        cube.rollUpObstacle().ifPresent(obstacle -> {
+            throw new Problem(503, obstacle);
+        });
+        return role;
+    }
+
     private Records recordsIfServing() {
         role();
         return log.records();
     }
 
     private SiteCube.Parts cubeParts() throws IOException {
-        Topology.Retention retention = node.topology().retention();
         return new SiteCube.Parts(
                 schema,
                 place(),
                 () -> opened.join().records(),
+                () -> opened.join().peersRollUps(),
                 new FolderPaneStore(folder("panes")),
                 Executors.newCachedThreadPool(
                         Thread.ofPlatform().name("cube-", 1).daemon().factory()),
-                CubeSettings.defaults()
-                        .withRollUpDelay(Duration.ofMillis(retention.recordsMillis() / 2))
-                        .withRetention(
-                                Duration.ofMillis(retention.minutesMillis()),
-                                Duration.ofMillis(retention.hoursMillis())));
+                CubeSettings.defaults());
     }
 
     private LogConfig logConfig() {
         Tls tls = node.logTls();
+        Topology.Retention retention = node.topology().retention();
         return new LogConfig(
                 node.name(),
                 node.site().nodes().stream().map(SiteNode::member).toList(),
@@ -143,10 +152,13 @@ final class SiteNode {
                 schema,
                 tls.keys(),
                 tls.trust(),
-                Duration.ofMillis(node.site().latenessMillis()),
-                Duration.ofMillis(node.topology().retention().recordsMillis()),
-                () -> Math.min(hubsNeedFrom.getAsLong(), cube.neededFrom()),
+                SiteSettings.of(
+                        new Retention(retention.recordsMillis(), retention.minutesMillis(), retention.hoursMillis()),
+                        node.site().latenessMillis()),
+                () -> hubsNeedFrom.getAsLong(),
+                cube::rolledUpBefore,
                 progress,
+                cube,
                 cube,
                 Halt::because);
     }

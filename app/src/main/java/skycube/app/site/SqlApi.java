@@ -22,6 +22,7 @@ import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.Look;
+import skycube.site.views.RollUpPendingException;
 import skycube.site.views.SiteCube;
 import skycube.site.views.TooCostlyException;
 import skycube.sql.Plan;
@@ -119,6 +120,7 @@ final class SqlApi {
     private static RuntimeException explain(@Nullable Throwable cause) {
         return switch (cause) {
             case ExpiredException e -> new Problem(410, String.valueOf(e.getMessage()));
+            case RollUpPendingException e -> new Problem(503, e.getMessage() + "; try another node of the site");
             case TooCostlyException e -> new Problem(422, String.valueOf(e.getMessage()));
             case RejectedExecutionException e -> new Problem(429, String.valueOf(e.getMessage()));
             case null, default -> new IllegalStateException("a look at the cube failed", cause);

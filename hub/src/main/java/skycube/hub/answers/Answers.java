@@ -253,7 +253,7 @@ public final class Answers implements Links.Listener {
                                         ? new Hub.NotFound("that window has not begun")
                                         : new Hub.NotYet("that window has not begun here"));
                     }
-                    return query.topic().isGone(window) && !query.hasUnopened(window)
+                    return query.hasGivenUp(window)
                             ? Optional.of(new Hub.Expired("the sites no longer keep that window's records"))
                             : Optional.empty();
                 });
@@ -282,7 +282,7 @@ public final class Answers implements Links.Listener {
             for (Question question : List.copyOf(topic.questions().values())) {
                 question.poll(now);
                 evaluator.resumeIfDeferred(question, endedBy);
-                if (topic.isGone(question.window())) {
+                if (question.isExpiredAtSite()) {
                     giveUpUnlessPeerHas(question);
                 }
                 if (question.isOpen() && question.isDue(now) && isNeeded(question, now) && !restsOnPeer(question)) {
@@ -299,23 +299,15 @@ public final class Answers implements Links.Listener {
 
     /** The other hub may have an older final and lack this one, so it is asked for each. */
     private void giveUpUnlessPeerHas(Question question) {
-        question.onExpiredAtSite();
-        if (isOnlyHub()) {
-            question.topic()
-                    .queries()
-                    .forEach(query -> query.skipThrough(question.window().start()));
-        }
         if (isOnlyHub() || question.isLostAtPeer()) {
-            question.topic().questions().remove(question.window());
+            question.topic().giveUp(question.window());
             question.close(new Hub.Expired("the sites no longer keep that window's records"));
         }
     }
 
     /** Nothing of that window is here or at the sites, so its readers wait for the copy or the denial. */
     private boolean restsOnPeer(Question question) {
-        return question.topic().isGone(question.window())
-                && links.peer().isUp()
-                && ledger.board(question.board()) == null;
+        return question.isExpiredAtSite() && links.peer().isUp() && ledger.board(question.board()) == null;
     }
 
     private boolean isOnlyHub() {

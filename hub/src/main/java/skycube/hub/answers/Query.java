@@ -64,6 +64,8 @@ final class Query {
     private long recentFrom = Long.MAX_VALUE;
     /** Where {@link #recentFrom} was at first: it falls as old windows are opened, newest first. */
     private long oldBefore;
+    /** The start of the newest window that nobody could supply. */
+    private long givenUpThrough = Long.MIN_VALUE;
 
     /** @param finalBefore all windows that start before this are final */
     Query(Definition definition, Topic topic, Finals finals, long finalBefore) {
@@ -124,8 +126,13 @@ final class Query {
         }
     }
 
-    void skipThrough(long start) {
-        old = from(old, start + 1);
+    void onGivenUp(Span window) {
+        givenUpThrough = Math.max(givenUpThrough, window.start());
+    }
+
+    /** Ask only about a window that is neither open nor final. */
+    boolean hasGivenUp(Span window) {
+        return window.start() <= givenUpThrough && !hasUnopened(window);
     }
 
     /** Null if the window is final. */

@@ -287,6 +287,10 @@ final class Question {
         }
     }
 
+    boolean isExpiredAtSite() {
+        return expiredAtSite;
+    }
+
     /**
      * Whether the other hub has said that it lacks the final answer, when asked after a site let the window go. A copy
      * that timed out says nothing, and an earlier denial may be out of date.

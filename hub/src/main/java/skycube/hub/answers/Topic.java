@@ -33,7 +33,6 @@ final class Topic {
     private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
 
     private SortedMap<String, FleetSite> sites = new TreeMap<>();
-    private long goneUpTo = Long.MIN_VALUE;
 
     Topic(Plan plan, Fleet fleet) {
         this.plan = plan;
@@ -134,15 +133,17 @@ final class Topic {
         }
     }
 
-    /** Records expire oldest first, so the windows before that one have lost theirs too. */
+    /** It says nothing of other windows: the site's roll-up may answer an older one that begins and ends on a minute. */
     void onGone(String site, Span window) {
-        if (sites.containsKey(site) && questions.containsKey(window)) {
-            goneUpTo = Math.max(goneUpTo, window.start());
+        if (sites.containsKey(site) && questions.get(window) instanceof Question question) {
+            question.onExpiredAtSite();
         }
     }
 
-    boolean isGone(Span window) {
-        return window.start() <= goneUpTo;
+    /** Neither the sites nor the other hub can supply that window. */
+    void giveUp(Span window) {
+        questions.remove(window);
+        queries.stream().filter(query -> query.windows().has(window)).forEach(query -> query.onGivenUp(window));
     }
 
     void onChangeOf(String site) {

@@ -47,6 +47,7 @@ final class Rig implements AutoCloseable {
                 Schema.CDN,
                 Workload.PLACE,
                 () -> tape,
+                List::of,
                 new FolderPaneStore(folder),
                 isInline ? Runnable::run : this::execute,
                 settings));

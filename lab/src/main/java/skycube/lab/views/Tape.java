@@ -16,6 +16,7 @@ import skycube.cube.Booked;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.lab.traffic.Source;
+import skycube.site.Horizon;
 import skycube.site.Records;
 import skycube.site.SiteLog;
 
@@ -115,8 +116,8 @@ final class Tape implements Records {
     }
 
     @Override
-    public long keptFrom() {
-        return 0;
+    public Horizon horizon() {
+        return new Horizon(START, 0, 0, 0, sealedBefore() - sealedBefore() % Horizon.MINUTE_MILLIS);
     }
 
     static long threadCpuNanos() {

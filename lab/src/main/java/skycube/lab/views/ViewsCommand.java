@@ -1,7 +1,6 @@
 package skycube.lab.views;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -88,13 +87,7 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
                 steady("a cut every 5 s", tape, workload, withoutRollUp(), 1);
                 steady("a cut every 1 s", tape, workload, withoutRollUp(), 5);
             }
-            case rollup ->
-                steady(
-                        "no cuts, with the standing roll-up",
-                        tape,
-                        workload,
-                        CubeSettings.defaults().withRollUpDelay(Duration.ZERO),
-                        0);
+            case rollup -> steady("no cuts, with the standing roll-up", tape, workload, CubeSettings.defaults(), 0);
             case index -> {
                 aggregate("with the index", tape, workload, view -> view);
                 aggregate("testing each view", tape, workload, EachViewTests::hideFromIndex);
@@ -211,6 +204,6 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
     }
 
     private static CubeSettings withoutRollUp() {
-        return CubeSettings.defaults().withRetention(Duration.ZERO, Duration.ZERO);
+        return CubeSettings.defaults().withoutRollUp();
     }
 }

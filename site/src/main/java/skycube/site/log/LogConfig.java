@@ -1,7 +1,6 @@
 package skycube.site.log;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -9,7 +8,9 @@ import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 import skycube.cube.Schema;
 import skycube.site.PaneSource;
+import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
+import skycube.site.log.state.SiteSettings;
 
 /**
  * What one node needs to take part in its site's log.
@@ -18,11 +19,13 @@ import skycube.site.SiteLog;
  * @param members the site's three nodes; this one listens at its own address
  * @param folder the log's own, under the node's data folder; it is made if it is missing
  * @param trust admits the nodes of this site and nobody else; it is asked about certificates only, never addresses
- * @param lateness how long after its own time a record may be sent without turning late
- * @param retention how long records are kept at least
+ * @param settings those in this node's topology. The site's own are in its log: see {@link SettingsRequest}.
  * @param neededFrom the oldest time that a standing query still needs, from which on nothing expires: {@code
  *     Long.MAX_VALUE} if none needs any, 0 while that is not known. Asked at the leader only, from any thread.
+ * @param rolledUpBefore the time before which this node has the long-term roll-up on its disk. Records expire only once
+ *     two nodes have. Asked from any thread.
  * @param panes this node's, for the others to copy
+ * @param rollUp likewise
  * @param onFatal told once, from any thread, that the node cannot go on safely; it should end the process
  */
 public record LogConfig(
@@ -32,11 +35,12 @@ public record LogConfig(
         Schema schema,
         X509KeyManager keys,
         X509TrustManager trust,
-        Duration lateness,
-        Duration retention,
+        SiteSettings settings,
         LongSupplier neededFrom,
+        LongSupplier rolledUpBefore,
         SiteLog.Listener listener,
         PaneSource panes,
+        RollUpSource rollUp,
         Consumer<Throwable> onFatal) {
     /** A node, and the address of its log port. */
     public record Member(String name, String host, int port) {}

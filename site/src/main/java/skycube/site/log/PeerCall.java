@@ -29,7 +29,11 @@ enum PeerCall {
     SEGMENT(_ -> Duration.ofSeconds(10)),
 
     /** A slice, the number of one of its pane files and an offset, for a chunk of that. */
-    PANE(_ -> Duration.ofSeconds(2));
+    PANE(_ -> Duration.ofSeconds(2)),
+    /** The start and end of a minute or an hour, and an offset, for a chunk of its file of the roll-up. */
+    ROLL_UP(_ -> Duration.ofSeconds(10)),
+    /** Settings, which the leader is to commit. Unlike a batch, they are taken while a disk is full. */
+    CONFIGURE(_ -> Duration.ofSeconds(5));
 
     private static final String SERVICE = "skycube.log.v1";
 

@@ -14,15 +14,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.site.PaneSource;
+import skycube.site.RollUpSource;
 import skycube.site.log.raft.NodeTls;
 import skycube.site.log.raft.RecipientCheck;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteClock;
+import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.Mender;
 
 /** One of the other two nodes, as this one sees it. One thread polls; any may make the other calls. */
-final class PeerNode implements Mender.Source, PaneSource {
+final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     /** How often a node is asked for its status, and how long a silence then makes it unreachable. */
     enum Attention {
         /** While this node is waiting for what it may hear. */
@@ -153,6 +156,20 @@ final class PeerNode implements Mender.Source, PaneSource {
     @Override
     public byte[] readPane(long slice, int file, long offset) throws IOException {
         return ask(PeerCall.PANE, new ByteWriter().varint(slice).varint(file).varint(offset));
+    }
+
+    @Override
+    public byte[] readRollUp(Span span, long offset) throws IOException {
+        if (!isReachable()) {
+            throw new IOException("cannot reach " + describeTrouble());
+        }
+        return ask(
+                PeerCall.ROLL_UP,
+                new ByteWriter().varint(span.start()).varint(span.end()).varint(offset));
+    }
+
+    CompletableFuture<byte[]> configure(SiteSettings changes) {
+        return PeerCall.CONFIGURE.make(channel, changes.write(new ByteWriter()).toArray());
     }
 
     void close() {

@@ -14,6 +14,7 @@ import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.Outcomes;
+import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.CheckpointFile;
 import skycube.wire.Catalog;
@@ -29,6 +30,7 @@ final class Replica {
             Catalog catalog,
             LogHistory history,
             long epochTerm,
+            SiteSettings settings,
             long appliedBytes) {}
 
     record Capture(EntryId entry, CheckpointFile.Draft draft) {}
@@ -43,7 +45,8 @@ final class Replica {
     /** Null before the first checkpoint is loaded, and after a failure has left an entry half applied. */
     private @Nullable LogState state;
 
-    private volatile Summary summary = new Summary(EntryId.NONE, 0, 0, Catalog.EMPTY, LogHistory.EMPTY, 0, 0);
+    private volatile Summary summary =
+            new Summary(EntryId.NONE, 0, 0, Catalog.EMPTY, LogHistory.EMPTY, 0, SiteSettings.INITIAL, 0);
 
     Replica(Schema schema, BiConsumer<String, Batch> onNamedBatch) {
         this.schema = schema;
@@ -114,6 +117,7 @@ final class Replica {
                 from.catalog(),
                 from.history(),
                 from.epochTerm(),
+                from.settings(),
                 summary.appliedBytes() + bytes);
     }
 }

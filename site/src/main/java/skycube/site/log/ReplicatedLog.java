@@ -9,13 +9,16 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
 import skycube.cube.Disk;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.site.PaneSource;
 import skycube.site.Records;
+import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
 import skycube.site.log.PeerNode.Attention;
 import skycube.site.log.raft.Gate;
@@ -25,8 +28,10 @@ import skycube.site.log.raft.Raft;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.Outcomes;
+import skycube.site.log.state.RollUpQuorum;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteClock;
+import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.CheckpointFile;
 import skycube.site.log.store.Mender;
 import skycube.site.log.store.SegmentFolder;
@@ -68,6 +73,7 @@ public final class ReplicatedLog implements SiteLog {
     private final Proposer proposer = new Proposer(this::proposeEntry);
     private final EpochStarter epochs = new EpochStarter(proposer);
     private final Sealer sealer;
+    private final SettingsRequest settingsRequest;
     private final Replica replica;
     private final Engine engine;
     private final Recovery recovery;
@@ -89,6 +95,7 @@ public final class ReplicatedLog implements SiteLog {
         mender = new Mender(store, segments, () -> List.copyOf(reachablePeers()));
         admission = new Admission(surroundings.maxWaitingBytes(), deadlines);
         sealer = new Sealer(config, proposer);
+        settingsRequest = new SettingsRequest(config.folder().resolve("settings"), config.settings(), this::configure);
         replica = new Replica(config.schema(), (producer, batch) -> sealer.onBatch(producer, batch, siteNow()));
         hint = new Hint(surroundings.hints(), config.folder());
         var gate = new Gate(hint, () -> segments.suspectCount() == 0);
@@ -135,6 +142,7 @@ public final class ReplicatedLog implements SiteLog {
             log.recovery.poll();
         });
         log.loops.start("log-ticker", TICK, log::tick);
+        log.loops.start("log-settings", TICK, log::pollSettings);
         log.loops.start("log-proposer", Duration.ZERO, log.proposer::turn);
         log.loops.start("log-checkpoints", TICK.multipliedBy(5), log.engine::checkpointIfDue);
         log.loops.start("log-deadlines", TICK.multipliedBy(2), log.deadlines::enforce);
@@ -203,6 +211,16 @@ public final class ReplicatedLog implements SiteLog {
         return recovery.caughtUp().flatMap(recovery::leader).map(PaneSource.class::cast);
     }
 
+    /** The other two nodes' copies of the long-term roll-up. */
+    public List<RollUpSource> peersRollUps() {
+        return List.copyOf(peers);
+    }
+
+    /** The settings in force, as far as this node has applied the log. */
+    public SiteSettings settings() {
+        return replica.summary().settings();
+    }
+
     public Figures figures() {
         Replica.Summary summary = replica.summary();
         return new Figures(
@@ -241,7 +259,31 @@ public final class ReplicatedLog implements SiteLog {
             }
             unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
         }
-        sealer.poll(term, replica.summary().sealedBefore(), reachablePeers().size(), unsettledMillis, now);
+        sealer.poll(term, replica.summary(), rolledUpBefore(), reachablePeers().size(), unsettledMillis, now);
+    }
+
+    private long rolledUpBefore() {
+        return RollUpQuorum.heldBefore(Stream.concat(
+                        Stream.of(config.rolledUpBefore().getAsLong()),
+                        peers.stream().flatMap(peer -> peer.status().stream()).map(Status::rolledUpBefore))
+                .toList());
+    }
+
+    private void pollSettings() {
+        if (recovery.caughtUp().isPresent()) {
+            settingsRequest.poll(settings(), surroundings.now());
+        }
+    }
+
+    private CompletableFuture<byte[]> configure(SiteSettings changes) {
+        return engine.raft()
+                .flatMap(recovery::leader)
+                .map(leader -> leader.configure(changes))
+                .orElseGet(() -> proposeSettings(changes));
+    }
+
+    private CompletableFuture<byte[]> proposeSettings(SiteSettings changes) {
+        return proposer.propose(Commands.encode(new Command.Configure(changes)));
     }
 
     /** Returns the term, if this node leads. */
@@ -255,7 +297,7 @@ public final class ReplicatedLog implements SiteLog {
 
     private Attention attention(boolean leads, Now now) {
         if (recovery.caughtUp().isEmpty()
-                || leads && SealPolicy.isSliceFallingDue(config.lateness().toMillis(), now)) {
+                || leads && SealPolicy.isSliceFallingDue(settings().latenessMillis(), now)) {
             return Attention.URGENT;
         }
         return leads ? Attention.CLOSE : Attention.LOOSE;
@@ -307,6 +349,10 @@ public final class ReplicatedLog implements SiteLog {
             case PANE ->
                 CompletableFuture.completedFuture(
                         config.panes().readPane(in.varint(), in.below(Integer.MAX_VALUE), in.varint()));
+            case ROLL_UP ->
+                CompletableFuture.completedFuture(
+                        config.rollUp().readRollUp(new Span(in.varint(), in.varint()), in.varint()));
+            case CONFIGURE -> proposeSettings(SiteSettings.read(in));
         };
     }
 
@@ -318,6 +364,7 @@ public final class ReplicatedLog implements SiteLog {
                 fieldsDigest,
                 now.wall(),
                 arrivals.unsettledMillis(now),
+                config.rolledUpBefore().getAsLong(),
                 raft.mark(),
                 replica.summary().applied(),
                 leads,

@@ -5,9 +5,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.Now;
-import skycube.cube.Span;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
+import skycube.site.log.state.RollUpQuorum;
 import skycube.site.log.state.SealPolicy;
 
 /** Runs a {@link SealPolicy} while this node leads, and proposes the seals. Safe for any thread. */
@@ -29,26 +29,41 @@ final class Sealer {
         }
     }
 
-    /** One thread calls it, several times a second. */
-    void poll(OptionalLong leadingTerm, long sealedBefore, int reachable, long unsettledMillis, Now now) {
-        long before = due(leadingTerm, sealedBefore, reachable, unsettledMillis, now);
-        if (before > sealedBefore && pending.isDone()) {
-            long keepFrom = Math.min(
-                    before - config.retention().toMillis(), config.neededFrom().getAsLong());
-            pending = proposer.propose(Commands.encode(new Command.Seal(before, Span.sliceOf(Math.max(0, keepFrom)))));
+    /**
+     * One thread calls it, several times a second. A new log takes its first leader's settings before its first seal.
+     *
+     * @param rolledUpBefore see {@link RollUpQuorum}
+     */
+    void poll(
+            OptionalLong leadingTerm,
+            Replica.Summary state,
+            long rolledUpBefore,
+            int reachable,
+            long unsettledMillis,
+            Now now) {
+        long before = due(leadingTerm, state, reachable, unsettledMillis, now);
+        if (before > state.sealedBefore() && pending.isDone()) {
+            long keepFrom = Math.min(rolledUpBefore, config.neededFrom().getAsLong());
+            Command command = state.sealedBefore() == 0 && !state.settings().equals(config.settings())
+                    ? new Command.Configure(config.settings())
+                    : new Command.Seal(before, Math.clamp(keepFrom, 0, before));
+            pending = proposer.propose(Commands.encode(command));
         }
     }
 
     private synchronized long due(
-            OptionalLong leadingTerm, long sealedBefore, int reachable, long unsettledMillis, Now now) {
+            OptionalLong leadingTerm, Replica.Summary state, int reachable, long unsettledMillis, Now now) {
+        long sealedBefore = state.sealedBefore();
+        long latenessMillis = state.settings().latenessMillis();
         if (!leadingTerm.equals(term)) {
             term = leadingTerm;
             pending.cancel(false);
-            policy = term.isEmpty() ? null : new SealPolicy(config.lateness().toMillis(), sealedBefore == 0, now);
+            policy = term.isEmpty() ? null : new SealPolicy(latenessMillis, sealedBefore == 0, now);
         }
         if (policy == null) {
             return sealedBefore;
         }
+        policy.setLateness(latenessMillis);
         policy.onUnsettled(unsettledMillis, now);
         return policy.poll(sealedBefore, reachable, now);
     }

@@ -10,18 +10,24 @@ import skycube.site.log.raft.Mark;
  *
  * @param fieldsDigest see {@link FieldAgreement}
  * @param unsettledMillis see {@link Arrivals#unsettledMillis}
+ * @param rolledUpBefore see {@link LogConfig#rolledUpBefore}
  * @param leads whether it leads, in which case {@code applied} is all that earlier terms committed, or more
  */
 record Status(
         long fieldsDigest,
         long wallMillis,
         long unsettledMillis,
+        long rolledUpBefore,
         Mark mark,
         EntryId applied,
         boolean leads,
         boolean isDiskFull) {
     byte[] encode() {
-        var out = new ByteWriter().fixed(fieldsDigest).signed(wallMillis).signed(unsettledMillis);
+        var out = new ByteWriter()
+                .fixed(fieldsDigest)
+                .signed(wallMillis)
+                .signed(unsettledMillis)
+                .signed(rolledUpBefore);
         mark.write(out);
         applied.write(out);
         return out.flag(leads).flag(isDiskFull).toArray();
@@ -29,6 +35,14 @@ record Status(
 
     static Status decode(byte[] bytes) {
         var in = new ByteReader(bytes);
-        return new Status(in.fixed(), in.signed(), in.signed(), Mark.read(in), EntryId.read(in), in.flag(), in.flag());
+        return new Status(
+                in.fixed(),
+                in.signed(),
+                in.signed(),
+                in.signed(),
+                Mark.read(in),
+                EntryId.read(in),
+                in.flag(),
+                in.flag());
     }
 }

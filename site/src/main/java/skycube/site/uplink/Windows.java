@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import skycube.cube.Coarsener;
 import skycube.cube.Demand;
 import skycube.cube.Now;
@@ -27,6 +28,7 @@ import skycube.cube.Split;
 import skycube.cube.View;
 import skycube.site.Cube;
 import skycube.site.views.ExpiredException;
+import skycube.site.views.RollUpPendingException;
 import skycube.wire.Message.Ask;
 import skycube.wire.Message.Steer;
 
@@ -42,15 +44,23 @@ final class Windows {
     private static final int PAST_LOADS_AT_ONCE = 3;
 
     private static final class Followed {
-        final Series series;
+        final Series demanded;
+        /** The demanded windows, less the first ones if the cube can no longer give those. */
+        Series series;
         /** The windows that have not been sealed here yet. */
         Series open;
         /** Whether its first windows have loaded, so that reports speak for it. */
         boolean ready;
 
         Followed(Series series) {
+            this.demanded = series;
             this.series = series;
             this.open = series;
+        }
+
+        void skipThrough(Span window) {
+            series = series.endingAfter(window.end());
+            open = open.endingAfter(window.end());
         }
     }
 
@@ -86,9 +96,7 @@ final class Windows {
                 .filter(demand -> demand.windows().length() == length)
                 .toList()));
         if (followed.removeIf(one -> demanded.stream().noneMatch(series -> hasSameRhythm(series, one.series)))) {
-            List.copyOf(outboxes.values()).stream()
-                    .filter(outbox -> !outbox.isSealed() && !isFollowed(outbox.window()))
-                    .forEach(this::forget);
+            forgetUnfollowed();
         }
     }
 
@@ -265,8 +273,14 @@ final class Windows {
         }
         loads.remove(window);
         finish(load, outbox::adopt, failure -> {
-            // A followed window must never pass for empty, so its series starts over.
-            if (followed.stream().anyMatch(one -> !one.ready && one.series.has(window))) {
+            // A followed window must never pass for empty, so its series begins after it, or else starts over.
+            List<Followed> awaiting = followed.stream()
+                    .filter(one -> !one.ready && one.series.has(window))
+                    .toList();
+            if (failure instanceof ExpiredException || failure instanceof RollUpPendingException) {
+                awaiting.forEach(one -> one.skipThrough(window));
+                forgetUnfollowed();
+            } else if (!awaiting.isEmpty()) {
                 close();
             }
             forget(outbox);
@@ -280,7 +294,8 @@ final class Windows {
         boolean done = work.isDone();
         if (done && work.isCompletedExceptionally()) {
             Throwable failure = work.isCancelled() ? new IllegalStateException("cancelled") : work.exceptionNow();
-            LOG.warn("The cube could not give a window of {}: {}", view.canonical(), failure.toString());
+            LOG.atLevel(failure instanceof ExpiredException ? Level.DEBUG : Level.WARN)
+                    .log("The cube could not give a window of {}: {}", view.canonical(), failure.toString());
             onFailure.accept(failure);
         } else if (done) {
             onResult.accept(work.resultNow());
@@ -304,6 +319,13 @@ final class Windows {
         return outboxes.computeIfAbsent(window, _ -> new Outbox(window, shape, wish(window.length()), coarsener));
     }
 
+    /** An open window that is not followed would miss its increments. */
+    private void forgetUnfollowed() {
+        List.copyOf(outboxes.values()).stream()
+                .filter(outbox -> !outbox.isSealed() && !isFollowed(outbox.window()))
+                .forEach(this::forget);
+    }
+
     private void forget(Outbox outbox) {
         outboxes.remove(outbox.window());
         CompletableFuture<Partial> load = loads.remove(outbox.window());
@@ -322,7 +344,7 @@ final class Windows {
 
     private boolean isNew(Series series) {
         return followed.stream()
-                .noneMatch(one -> hasSameRhythm(series, one.series) && one.series.first() <= series.first());
+                .noneMatch(one -> hasSameRhythm(series, one.series) && one.demanded.first() <= series.first());
     }
 
     private static boolean hasSameRhythm(Series a, Series b) {

@@ -20,23 +20,33 @@ final class Backstage implements LiveTotals.Helpers {
     private final ViewPanes panes;
     private final TaskLane catchUps;
     private final TaskLane writes;
+    private final Consumer<Snapshot> rollUp;
     private final List<Consumer<Snapshot>> upkeep;
+    private volatile Snapshot latest = Snapshot.NOTHING;
 
-    Backstage(SiteCube.Parts parts, Scanner scanner, ViewPanes panes, StandingRollUp standing) {
+    Backstage(SiteCube.Parts parts, Scanner scanner, ViewPanes panes, RollUpKeeper keeper) {
         this.scanner = scanner;
         this.panes = panes;
         // Coding between events keeps tallies from piling up faster than they shrink.
         inbox = new Inbox(parts.executor(), parts.settings().queueBytes(), this::codeLayers);
         catchUps = new TaskLane(parts.executor(), parts.settings().threads());
         writes = new TaskLane(parts.executor(), parts.settings().threads());
+        rollUp = parts.settings().rollsUp() ? latestOnly(parts.executor(), keeper::tend) : _ -> {};
         upkeep = List.of(
                 latestOnly(parts.executor(), panes::rollUp),
                 latestOnly(parts.executor(), panes::makeUpForAbsence),
-                eachMinute(latestOnly(parts.executor(), standing::advance)),
-                eachMinute(latestOnly(parts.executor(), snapshot -> {
-                    panes.expire(snapshot.sealedBefore());
-                    standing.expire(snapshot.sealedBefore());
-                })));
+                oncePer(Grain.SLICE, this::tendRollUp),
+                oncePer(Grain.MINUTE, latestOnly(parts.executor(), snapshot -> panes.expire(snapshot.sealedBefore()))));
+    }
+
+    /** Starts a round of the {@link RollUpKeeper}. */
+    void tendRollUp(Snapshot snapshot) {
+        latest = snapshot.withoutTotals();
+        rollUp.accept(latest);
+    }
+
+    void tendRollUpAgain() {
+        rollUp.accept(latest);
     }
 
     Inbox inbox() {
@@ -98,19 +108,19 @@ final class Backstage implements LiveTotals.Helpers {
     /** Runs the job in the background, and skips the snapshots that a newer one overtakes meanwhile. */
     private static Consumer<Snapshot> latestOnly(Executor executor, Consumer<Snapshot> job) {
         var lane = new TaskLane(executor, 1);
-        var latest = new AtomicReference<Snapshot>();
+        var newest = new AtomicReference<Snapshot>();
         return snapshot -> {
-            if (latest.getAndSet(snapshot) == null) {
-                lane.execute(() -> job.accept(requireNonNull(latest.getAndSet(null))));
+            if (newest.getAndSet(snapshot) == null) {
+                lane.execute(() -> job.accept(requireNonNull(newest.getAndSet(null))));
             }
         };
     }
 
-    private static Consumer<Snapshot> eachMinute(Consumer<Snapshot> job) {
+    private static Consumer<Snapshot> oncePer(Grain grain, Consumer<Snapshot> job) {
         var last = new AtomicLong(-1);
         return snapshot -> {
-            long minute = Grain.MINUTE.around(snapshot.sealedBefore()).start();
-            if (last.getAndSet(minute) != minute) {
+            long start = grain.around(snapshot.sealedBefore()).start();
+            if (last.getAndSet(start) != start) {
                 job.accept(snapshot);
             }
         };

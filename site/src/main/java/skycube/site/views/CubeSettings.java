@@ -1,6 +1,5 @@
 package skycube.site.views;
 
-import java.time.Duration;
 import skycube.cube.aggregate.Aggregator;
 
 /**
@@ -8,33 +7,21 @@ import skycube.cube.aggregate.Aggregator;
  *
  * @param memoryBytes about how much heap it may hold, apart from the totals that it hands out
  * @param threads how many loads, or scans of the records, run side by side
- * @param rollUpDelay how long after its seal a minute joins the standing roll-up. The records answer until then, and
- *     cannot expire, so it should be well under their retention. It moves the work, and saves none.
- * @param minutes how long the standing roll-up keeps its minutes
- * @param hours how long it keeps its hours. With both at zero it is not made.
+ * @param rollsUp whether it keeps the long-term roll-up. Only measurements do without.
  */
-public record CubeSettings(long memoryBytes, int threads, Duration rollUpDelay, Duration minutes, Duration hours) {
+public record CubeSettings(long memoryBytes, int threads, boolean rollsUp) {
     /** A quarter of the heap, and up to four threads. */
     public static CubeSettings defaults() {
         Runtime runtime = Runtime.getRuntime();
-        return new CubeSettings(
-                runtime.maxMemory() / 4,
-                Math.min(4, runtime.availableProcessors()),
-                Duration.ofHours(12),
-                Duration.ofDays(7),
-                Duration.ofDays(400));
+        return new CubeSettings(runtime.maxMemory() / 4, Math.min(4, runtime.availableProcessors()), true);
     }
 
-    public CubeSettings withRetention(Duration minutes, Duration hours) {
-        return new CubeSettings(memoryBytes, threads, rollUpDelay, minutes, hours);
-    }
-
-    public CubeSettings withRollUpDelay(Duration rollUpDelay) {
-        return new CubeSettings(memoryBytes, threads, rollUpDelay, minutes, hours);
+    public CubeSettings withoutRollUp() {
+        return new CubeSettings(memoryBytes, threads, false);
     }
 
     public CubeSettings withLimits(long memoryBytes, int threads) {
-        return new CubeSettings(memoryBytes, threads, rollUpDelay, minutes, hours);
+        return new CubeSettings(memoryBytes, threads, rollsUp);
     }
 
     /** For batches that wait their turn. Beyond it, the log's thread has to help. */

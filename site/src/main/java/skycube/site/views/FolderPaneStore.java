@@ -4,6 +4,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.SortedMap;
@@ -18,7 +19,8 @@ public final class FolderPaneStore implements PaneStore {
 
     /** Makes the folder if need be, and removes the drafts that a crash left in it. */
     public FolderPaneStore(Path folder) throws IOException {
-        this.folder = Files.createDirectories(folder);
+        this.folder = folder;
+        Disk.makeFolder(folder);
         try (var drafts = Files.newDirectoryStream(folder, "*" + DRAFT_SUFFIX)) {
             for (Path draft : drafts) {
                 Files.delete(draft);
@@ -28,11 +30,16 @@ public final class FolderPaneStore implements PaneStore {
 
     @Override
     public SortedMap<String, Long> list() throws IOException {
+        Disk.makeFolder(folder);
         var sizes = new TreeMap<String, Long>();
         try (var files =
                 Files.newDirectoryStream(folder, file -> !file.toString().endsWith(DRAFT_SUFFIX))) {
             for (Path file : files) {
-                sizes.put(file.getFileName().toString(), Files.size(file));
+                try {
+                    sizes.put(file.getFileName().toString(), Files.size(file));
+                } catch (NoSuchFileException _) {
+                    // Another thread has just deleted it.
+                }
             }
         }
         return sizes;
@@ -47,6 +54,11 @@ public final class FolderPaneStore implements PaneStore {
             @Override
             public void append(byte[] bytes) throws IOException {
                 out.write(bytes);
+            }
+
+            @Override
+            public byte[] read(long offset, int length) throws IOException {
+                return FolderPaneStore.this.read(name + DRAFT_SUFFIX, offset, length);
             }
 
             @Override

@@ -1,12 +1,13 @@
 package skycube.site.views;
 
 import skycube.cube.Span;
+import skycube.site.Horizon;
 
 /** The lengths of time that panes come in. Each divides the next. */
 enum Grain {
     SLICE(Span.SLICE_MILLIS),
-    MINUTE(60_000),
-    HOUR(3_600_000);
+    MINUTE(Horizon.MINUTE_MILLIS),
+    HOUR(Horizon.HOUR_MILLIS);
 
     final long millis;
 

@@ -16,7 +16,7 @@ import skycube.site.Records;
  * is asked of it, and however much later, is about the same records.
  *
  * <p>Looks take turns on one thread and leave no panes behind, so a costly one delays only other looks. Cancelling a
- * future stops its work. A future fails with {@link ExpiredException}, {@link TooCostlyException}, or {@link
+ * future stops its work. A future fails with {@link ExpiredException}, {@link RollUpPendingException}, {@link TooCostlyException}, or {@link
  * RejectedExecutionException} if too many wait.
  */
 public final class Look {
@@ -26,6 +26,8 @@ public final class Look {
     private final Span span;
     private final Snapshot snapshot;
     private final Desk desk;
+    private final long through;
+    private final long late;
 
     /** What all looks share. */
     record Desk(Reader reader, Supplier<Records> records, TaskLane lane, long maxBytes) {}
@@ -35,6 +37,9 @@ public final class Look {
         this.span = span;
         this.snapshot = snapshot;
         this.desk = desk;
+        // The log may forget these at any seal. A load that begins later then fails, so no answer shows wrong ones.
+        through = isComplete() ? desk.records.get().sealPosition(span.end()) : snapshot.position();
+        late = desk.records.get().late(span, snapshot.position());
     }
 
     /** Whether the span is sealed, so that the answer can no longer change. */
@@ -42,14 +47,14 @@ public final class Look {
         return span.end() <= snapshot.sealedBefore();
     }
 
-    /** The position that the answer is as of. If complete it is that of the seal, while the log remembers that. */
+    /** The position that the answer is as of. If complete it is that of the seal. */
     public long through() {
-        return isComplete() ? desk.records.get().sealPosition(span.end()) : snapshot.position();
+        return through;
     }
 
-    /** How many late records are booked in the span, as far as its records are still kept. */
+    /** How many late records are booked in the span. */
     public long late() {
-        return desk.records.get().late(span, snapshot.position());
+        return late;
     }
 
     public CompletableFuture<Partial> load() {

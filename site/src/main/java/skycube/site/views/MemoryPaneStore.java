@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Panes on the heap, for simulations and tests. */
 public final class MemoryPaneStore implements PaneStore {
@@ -28,6 +29,11 @@ public final class MemoryPaneStore implements PaneStore {
             }
 
             @Override
+            public byte[] read(long offset, int length) throws IOException {
+                return part(name, written.toByteArray(), offset, length);
+            }
+
+            @Override
             public void publish(boolean durable) {
                 put(name, written.toByteArray());
             }
@@ -39,7 +45,10 @@ public final class MemoryPaneStore implements PaneStore {
 
     @Override
     public synchronized byte[] read(String name, long offset, int length) throws IOException {
-        byte[] bytes = files.get(name);
+        return part(name, files.get(name), offset, length);
+    }
+
+    private static byte[] part(String name, byte @Nullable [] bytes, long offset, int length) throws IOException {
         if (bytes == null || offset + length > bytes.length) {
             throw new EOFException(name + " does not reach byte " + (offset + length));
         }

@@ -1,5 +1,6 @@
 package skycube.site.views;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,7 +64,7 @@ final class PaneFormat {
     }
 
     /** How many bytes the directory and the footer take, by the word of a footer that is not checked yet. */
-    static int tailBytes(byte[] footer, long fileBytes) {
+    private static int tailBytes(byte[] footer, long fileBytes) {
         var in = ByteBuffer.wrap(footer);
         expect("the magic number", MAGIC, in.getInt(ROWS_AT + 8));
         expect("the version", VERSION, in.getInt(ROWS_AT + 4));
@@ -72,6 +73,25 @@ final class PaneFormat {
             throw new CorruptException("a directory of " + bytes + " bytes does not fit a file of " + fileBytes);
         }
         return (int) bytes;
+    }
+
+    /** A file's bytes. */
+    interface Bytes {
+        byte[] read(long offset, int length) throws IOException;
+    }
+
+    /** @param sealPosition see {@link Directory} */
+    static Directory readDirectory(Bytes file, long fileBytes, Span span, long sealPosition) throws IOException {
+        int length = tailBytes(file.read(Math.max(0, fileBytes - FOOTER_BYTES), FOOTER_BYTES), fileBytes);
+        return new Directory(file.read(fileBytes - length, length), span, sealPosition);
+    }
+
+    /** Reads all of a view's chunks, and throws if one does not fit its checksum. */
+    static void verify(Bytes file, List<Row> rows) throws IOException {
+        for (Row row : rows) {
+            row.totals.verify(file.read(row.totals.offset, row.totals.length));
+            row.values.verify(file.read(row.values.offset, row.values.length));
+        }
     }
 
     /** A directory as it was read. Safe for any thread. */
@@ -94,6 +114,15 @@ final class PaneFormat {
 
         int memoryBytes() {
             return 128 + tail.capacity();
+        }
+
+        /** @throws CorruptException if the file was made for another view, as under other rules for a level */
+        List<Row> requireRowsOf(long view) {
+            List<Row> found = rowsOf(view);
+            if (found.isEmpty()) {
+                throw new CorruptException("expected the view " + Long.toHexString(view) + ", found only others");
+            }
+            return found;
         }
 
         /** None if the view is not in the pane. */

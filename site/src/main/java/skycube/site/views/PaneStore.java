@@ -9,6 +9,9 @@ public interface PaneStore {
     interface Draft extends AutoCloseable {
         void append(byte[] bytes) throws IOException;
 
+        /** Reads back what has been appended. */
+        byte[] read(long offset, int length) throws IOException;
+
         /** @param durable whether the file must outlast a loss of power */
         void publish(boolean durable) throws IOException;
 

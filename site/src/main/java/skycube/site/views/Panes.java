@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -38,6 +39,12 @@ final class Panes {
     /** @param writtenAt the time that was sealed when it was written, or 0 if that was before this process began */
     record Pane(String name, Span span, long bytes, long writtenAt) {}
 
+    /** Another node's copy of one file. */
+    interface Remote {
+        /** Up to {@link PaneSource#CHUNK_BYTES}, and fewer only at the file's end. */
+        byte[] chunkAt(long offset) throws IOException;
+    }
+
     private final PaneStore store;
     private final String family;
     private final boolean isDurable;
@@ -66,11 +73,6 @@ final class Panes {
 
     long lost() {
         return lost.sum();
-    }
-
-    /** Where the pane that ends first starts, or {@code Long.MAX_VALUE} if there is none. */
-    synchronized long earliest() {
-        return bySpan.isEmpty() ? Long.MAX_VALUE : bySpan.firstKey().start();
     }
 
     /** Where the pane that ends last ends. */
@@ -120,7 +122,12 @@ final class Panes {
             return new byte[0];
         }
         Pane pane = files.get(file);
-        return store.read(pane.name, offset, Math.clamp(pane.bytes - offset, 0, PaneSource.CHUNK_BYTES));
+        try {
+            return store.read(pane.name, offset, Math.clamp(pane.bytes - offset, 0, PaneSource.CHUNK_BYTES));
+        } catch (IOException e) {
+            lose(pane, e);
+            throw e;
+        }
     }
 
     /** Copies another node's files of a slice, and tells whether any came. Like all, they are checked when read. */
@@ -134,6 +141,62 @@ final class Panes {
             LOG.debug("Cannot copy the pane of {}: {}", slice, e.toString());
         }
         return copied > 0;
+    }
+
+    /**
+     * Copies another node's file, and keeps it only if all of the view is sound, so that damage cannot spread.
+     *
+     * @return false if that node has no sound copy
+     * @throws IOException if that node fails. This node's disk throws {@link UncheckedIOException}.
+     */
+    boolean copyChecked(Span span, BoundView view, Remote remote) throws IOException {
+        byte[] chunk = remote.chunkAt(0);
+        if (chunk.length == 0) {
+            return false;
+        }
+        String name = newName(span);
+        try (var incoming = new IncomingPane(store, name)) {
+            incoming.append(chunk);
+            while (chunk.length == PaneSource.CHUNK_BYTES) {
+                chunk = remote.chunkAt(incoming.bytes());
+                incoming.append(chunk);
+            }
+            incoming.publishIfSound(view, span, sealPosition(span));
+            add(new Pane(name, span, incoming.bytes(), 0));
+            return true;
+        } catch (CorruptException e) {
+            LOG.warn("Another node's copy of {} is not sound: {}", name, e.getMessage());
+            return false;
+        }
+    }
+
+    /** Drops the pane if it lacks the view or is damaged. Only its directory is read, unless {@code isThorough}. */
+    void check(Pane pane, BoundView view, boolean isThorough) {
+        PaneFormat.Bytes file = (offset, length) -> store.read(pane.name, offset, length);
+        try {
+            List<Row> rows = PaneFormat.readDirectory(file, pane.bytes, pane.span, sealPosition(pane.span))
+                    .rowsOf(view.id());
+            if (rows.isEmpty()) {
+                throw new IOException("it was made under another schema, so it lacks "
+                        + view.view().canonical());
+            }
+            PaneFormat.verify(file, isThorough ? rows : List.of());
+        } catch (IOException | CorruptException e) {
+            lose(pane, e);
+        }
+    }
+
+    /** Drops the panes whose files are gone or have changed in length. */
+    void dropVanished() {
+        List<Pane> known = all();
+        try {
+            Map<String, Long> sizes = store.list();
+            known.stream()
+                    .filter(pane -> sizes.getOrDefault(pane.name, -1L) != pane.bytes)
+                    .forEach(pane -> lose(pane, new EOFException("expected a file of " + pane.bytes + " bytes")));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list the panes", e);
+        }
     }
 
     void deleteIf(Predicate<Pane> isExpired) {
@@ -183,11 +246,11 @@ final class Panes {
 
     private Directory readDirectory(Pane pane) {
         try {
-            byte[] footer =
-                    store.read(pane.name, Math.max(0, pane.bytes - PaneFormat.FOOTER_BYTES), PaneFormat.FOOTER_BYTES);
-            int length = PaneFormat.tailBytes(footer, pane.bytes);
-            return new Directory(
-                    store.read(pane.name, pane.bytes - length, length), pane.span, sealPosition(pane.span));
+            return PaneFormat.readDirectory(
+                    (offset, length) -> store.read(pane.name, offset, length),
+                    pane.bytes,
+                    pane.span,
+                    sealPosition(pane.span));
         } catch (IOException | CorruptException e) {
             throw lose(pane, e);
         }
@@ -211,7 +274,7 @@ final class Panes {
 
     private long sealPosition(Span span) {
         long position = records.get().sealPosition(span.end());
-        return span.end() > records.get().keptFrom() ? position : PaneFormat.NO_SEAL;
+        return records.get().horizon().knowsEndsOf(span) ? position : PaneFormat.NO_SEAL;
     }
 
     /**
@@ -236,7 +299,7 @@ final class Panes {
         }
     }
 
-    private synchronized List<Pane> all() {
+    synchronized List<Pane> all() {
         return bySpan.values().stream().flatMap(List::stream).toList();
     }
 

@@ -13,6 +13,7 @@ import skycube.cube.Span;
 import skycube.cube.Split;
 import skycube.cube.aggregate.Chunk;
 import skycube.cube.aggregate.Splitter;
+import skycube.site.Horizon;
 import skycube.site.Records;
 
 /** Reads one view over one span, as of a snapshot, from wherever its totals are. Safe for any thread. */
@@ -34,7 +35,8 @@ final class Reader {
 
     /** Whether the answer is known to be empty without reading anything. */
     boolean isEmpty(Ask ask) {
-        return ask.view.view().filter().equals(Filter.NONE) || extent(ask).isEmpty();
+        return (ask.view.view().filter().equals(Filter.NONE) || extent(ask).isEmpty())
+                && records.get().horizon().knowsEndsOf(ask.span);
     }
 
     /** The sealed slices that reading would have to scan the records for. */
@@ -84,7 +86,24 @@ final class Reader {
         }
     }
 
+    /** A span whose seal the log has forgotten has expired, even if panes remain: its answer could not name the seal. */
     private Cover cover(Ask ask) {
+        while (true) {
+            Horizon horizon = records.get().horizon();
+            if (!horizon.knowsEndsOf(ask.span)) {
+                throw new ExpiredException(ask.span, horizon.recordsFrom());
+            }
+            try {
+                return coverFromOwnFiles(ask);
+            } catch (ExpiredException _) {
+                if (!standing.copyLacking(ask)) {
+                    return coverFromOwnFiles(ask); // Another thread may have copied the file meanwhile.
+                }
+            }
+        }
+    }
+
+    private Cover coverFromOwnFiles(Ask ask) {
         Cover.Shelf memory = span -> span.length() == Span.SLICE_MILLIS
                 ? ask.snapshot
                         .held(ask.view, span.start())
@@ -95,8 +114,14 @@ final class Reader {
                 List.of(panes.shelf(ask.view, ask.snapshot), memory, standing.shelf(ask.view, ask.snapshot)));
     }
 
+    /** The roll-up's first files begin a little before the site did, and must be used whole. */
+    private long emptyBefore(Span span) {
+        Horizon horizon = records.get().horizon();
+        return span.end() <= horizon.begunAt() ? span.end() : horizon.rollUpFrom();
+    }
+
     private Cover.Extent extent(Ask ask) {
-        long start = Math.clamp(standing.emptyBefore(ask.snapshot), ask.span.start(), ask.span.end());
+        long start = Math.clamp(emptyBefore(ask.span), ask.span.start(), ask.span.end());
         return Cover.Extent.of(new Span(start, ask.span.end()), ask.snapshot, records.get());
     }
 }

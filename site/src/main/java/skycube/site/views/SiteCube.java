@@ -24,16 +24,18 @@ import skycube.cube.aggregate.Aggregator;
 import skycube.site.Cube;
 import skycube.site.PaneSource;
 import skycube.site.Records;
+import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
 
 /**
  * A node's {@link Cube}, fed by its log. Followers keep it too, mostly by copying the leader's panes, so that any node
- * can take over in seconds. {@link #keep}, {@link #keepFor}, {@link #follow}, {@link #look}, {@link #neededFrom} and
+ * can take over in seconds. {@link #keep}, {@link #keepFor}, {@link #follow}, {@link #look}, the methods about the roll-up and
  * {@link #stats} are safe for any thread.
  */
-public final class SiteCube implements Cube, SiteLog.Listener, PaneSource {
+public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollUpSource {
     /**
      * @param records asked for only after the first {@link #onReset}, so that the log can be made after its listener
+     * @param peers the site's other nodes, whether they can be reached or not
      * @param executor must start each task without waiting for another, as a cached thread pool does, or else run all
      *     on the one thread that also calls the cube. The cube limits its own parallelism.
      */
@@ -41,6 +43,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource {
             Schema schema,
             Place place,
             Supplier<Records> records,
+            Supplier<List<RollUpSource>> peers,
             PaneStore panes,
             Executor executor,
             CubeSettings settings) {}
@@ -51,9 +54,18 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource {
      * @param views those that differ at this site
      * @param panesLost found missing or damaged, since the start
      * @param scannedMillis how much event time has been totalled from stored records, since the start
+     * @param rollUpCopied files of the long-term roll-up copied from other nodes, since the start
+     * @param rollUpLost files of it that no node has, and that cannot be made again
      */
     public record Stats(
-            int views, long queuedBytes, long memoryBytes, long paneBytes, long panesLost, long scannedMillis) {}
+            int views,
+            long queuedBytes,
+            long memoryBytes,
+            long paneBytes,
+            long panesLost,
+            long scannedMillis,
+            long rollUpCopied,
+            int rollUpLost) {}
 
     /** A window up to this long loads from its slices in good time. Rolling up all views adds a third to the CPU. */
     private static final long SHORT_WINDOW_MILLIS = 300_000;
@@ -61,7 +73,8 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource {
     private final Parts parts;
     private final Scanner scanner;
     private final ViewPanes panes;
-    private final StandingRollUp standing;
+    private final RollUpFiles rollUp;
+    private final RollUpKeeper keeper;
     private final Backstage backstage;
     private final Inbox inbox;
     private final Loads loads;
@@ -82,8 +95,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource {
         this.parts = parts;
         scanner = new Scanner(parts.records, parts.settings);
         panes = new ViewPanes(parts, scanner, () -> kept, () -> leader);
-        standing = new StandingRollUp(parts, scanner);
-        backstage = new Backstage(parts, scanner, panes, standing);
+        var standing = new StandingRollUp(parts, scanner);
+        rollUp = standing.files();
+        keeper = new RollUpKeeper(rollUp, parts.records, () -> leader.isPresent());
+        backstage = new Backstage(parts, scanner, panes, keeper);
         inbox = backstage.inbox();
         var reader = new Reader(parts.records, panes, standing, scanner);
         loads = new Loads(reader, panes, parts.executor, parts.settings.threads());
@@ -105,6 +120,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource {
             live = new LiveTotals(start, parts.settings, backstage, increments, feedSerials::getAndIncrement);
             live.follow(leader.isPresent());
             live.keep(kept.distinct());
+            backstage.tendRollUp(start);
         });
     }
 
@@ -149,6 +165,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource {
     @Override
     public byte[] readPane(long slice, int file, long offset) throws IOException {
         return panes.files().readChunk(Grain.SLICE.around(slice), file, offset);
+    }
+
+    @Override
+    public byte[] readRollUp(Span span, long offset) throws IOException {
+        return rollUp.panes().readChunk(span, 0, offset);
     }
 
     /** The first cut waits for all that the log has told, so that a new leader never reports less than the old one. */
@@ -208,9 +229,21 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource {
         return new Look(bind(view), span, inbox.inTurn(() -> live.outline()), desk);
     }
 
-    /** Records from this time on must not expire, because the standing roll-up does not have them yet. */
-    public long neededFrom() {
-        return standing.neededFrom();
+    /** The records before this time are in this node's files of the long-term roll-up. */
+    public long rolledUpBefore() {
+        return keeper.heldBefore();
+    }
+
+    /** Says why another node's disk must not be replaced yet, if this node lacks part of the long-term roll-up. */
+    public Optional<String> rollUpObstacle() {
+        return keeper.obstacle();
+    }
+
+    /** Call it about once a second, so that the repair of the roll-up goes on while nothing is sealed. */
+    public void retryRollUp() {
+        if (keeper.isBehind()) {
+            backstage.tendRollUpAgain();
+        }
     }
 
     public Stats stats() {
@@ -218,9 +251,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource {
                 kept.distinct().size(),
                 inbox.bytes(),
                 inbox.inTurn(() -> live.memoryBytes()),
-                panes.files().bytes() + standing.files().bytes(),
-                panes.files().lost() + standing.files().lost(),
-                scanner.scannedMillis());
+                panes.files().bytes() + rollUp.panes().bytes(),
+                panes.files().lost() + rollUp.panes().lost(),
+                scanner.scannedMillis(),
+                rollUp.copied(),
+                rollUp.givenUp().size());
     }
 
     private synchronized void keep(Set<View> views, Set<View> withLongWindows) {

@@ -4,16 +4,17 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -31,6 +32,7 @@ import skycube.site.SiteLog;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
+import skycube.site.log.state.SiteSettings;
 import skycube.wire.Definition;
 
 /**
@@ -47,6 +49,7 @@ final class NodeMain implements SiteLog.Listener {
     private volatile long heard;
     private volatile long skewMillis;
     private volatile long neededFrom = Long.MAX_VALUE;
+    private volatile long rolledUpBefore = Long.getLong("rolledUpBefore", Long.MAX_VALUE);
     private volatile boolean isListenerStuck;
 
     private NodeMain(int number, Path site, List<LogConfig.Member> members) throws Exception {
@@ -58,11 +61,13 @@ final class NodeMain implements SiteLog.Listener {
                 Files.exists(site.resolve("narrow" + number)) ? NARROW : Schema.CDN,
                 tls.keys(),
                 tls.trust(),
-                Duration.ofSeconds(2),
-                Duration.ofSeconds(Long.getLong("retention", 86_400)),
+                SiteSettings.INITIAL.with(new SiteSettings(Map.of(
+                        SiteSettings.Key.RECORDS, 1_000 * retentionSeconds(site.resolve("retention" + number))))),
                 () -> neededFrom,
+                () -> rolledUpBefore,
                 this,
                 (_, _, _) -> new byte[0],
+                (_, _) -> new byte[0],
                 NodeMain::halt);
         Path fullSign = site.resolve("full" + number);
         log = ReplicatedLog.open(
@@ -138,6 +143,8 @@ final class NodeMain implements SiteLog.Listener {
                 case "batches" -> batches(Long.parseLong(words[1]));
                 case "skew" -> String.valueOf(skewMillis = Long.parseLong(words[1]));
                 case "need" -> String.valueOf(neededFrom = Long.parseLong(words[1]));
+                case "rolledUp" -> String.valueOf(rolledUpBefore = Long.parseLong(words[1]));
+                case "retention" -> String.valueOf(log.settings().retention().recordsMillis() / 1_000);
                 case "stick" -> String.valueOf(isListenerStuck = Boolean.parseBoolean(words[1]));
                 case "slowly" -> appendSlowly(Long.parseLong(words[1]));
                 case "remember" -> remember(Long.parseLong(words[1]));
@@ -212,6 +219,11 @@ final class NodeMain implements SiteLog.Listener {
         if ((int) setpgid.invokeExact(0, 0) != 0) {
             throw new IllegalStateException("cannot begin a process group");
         }
+    }
+
+    /** The file stands for a topology that differs from the other nodes'. */
+    private static long retentionSeconds(Path file) throws IOException {
+        return Files.exists(file) ? Long.parseLong(Files.readString(file)) : Long.getLong("retention", 86_400);
     }
 
     private static void halt(Throwable cause) {

@@ -3,15 +3,12 @@ package skycube.site.views;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.BatchBuilder;
@@ -30,8 +27,8 @@ class BadDiskTest {
 
     /** Version 1, as written for {@link #oneRecord}. */
     private static final String SAMPLE =
-            "0c01020102010104010201ed010104010201ed0280020875b5f1f6c5e98c00000000000000000000000d3822c30a00000009"
-                    + "cecf7ddc000001a2dcec3f80000001a2dcec530800000000000000030000000100000001534b59506546e5e8";
+            "0c01020102010104010201ed010104010201ed02800225b1c15c5f03c8d900000000000000000000000d3822c30a00000009"
+                    + "cecf7ddc000001a2dcec3f80000001a2dcec530800000000000000030000000100000001534b595090fc4f0e";
 
     private final Draws draws = new Draws(new SplittableRandom(1));
 
@@ -89,10 +86,10 @@ class BadDiskTest {
     void recordsAreHeldBackWhileTheStandingRollUpCannotBeWritten() {
         var rig = new Rig(Rig.rollingUp());
         rig.on(rig.tasks::add, new FullDisk()).fillSlices(25, draws);
-        assertThat(rig.cube.neededFrom()).isLessThanOrEqualTo(START);
+        assertThat(rig.cube.rolledUpBefore()).isLessThanOrEqualTo(START);
 
         rig.on(rig.tasks::add, rig.panes).fillSlices(1, draws);
-        assertThat(rig.cube.neededFrom()).isEqualTo(START + 120_000);
+        assertThat(rig.cube.rolledUpBefore()).isEqualTo(START + 120_000);
     }
 
     private static Rig oneRecord() {
@@ -109,25 +106,5 @@ class BadDiskTest {
         var range = new Range(0, new Name(new Key().integer(2).toArray()), 8_000, 8_200);
         assertThat(rig.await(rig.cube.split(VIEW, SLICE, List.of(range))))
                 .containsExactly(new Split(range, List.of(new Split.Piece(8_100, 8_100, 1))));
-    }
-
-    private static final class FullDisk implements PaneStore {
-        @Override
-        public SortedMap<String, Long> list() {
-            return new TreeMap<>();
-        }
-
-        @Override
-        public Draft create(String name) throws IOException {
-            throw new IOException("No space left on device");
-        }
-
-        @Override
-        public byte[] read(String name, long offset, int length) throws IOException {
-            throw new IOException("No such file");
-        }
-
-        @Override
-        public void delete(String name) {}
     }
 }

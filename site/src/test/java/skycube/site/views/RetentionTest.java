@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.site.views.Rig.START;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -20,6 +19,7 @@ import skycube.cube.View;
 import skycube.cube.View.Measure;
 import skycube.cube.aggregate.Binding;
 import skycube.cube.aggregate.Derivation;
+import skycube.site.Retention;
 
 /** Days pass on the log's clock, and the log expires records as the real one does. */
 class RetentionTest {
@@ -33,9 +33,11 @@ class RetentionTest {
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final Draws draws = new Draws(random);
-    private final Rig rig = new Rig(CubeSettings.defaults()
-            .withRollUpDelay(Duration.ofHours(1))
-            .withRetention(Duration.ofHours(12), Duration.ofDays(3)));
+    private final Rig rig = new Rig(Rig.rollingUp());
+
+    RetentionTest() {
+        rig.retention = new Retention(RECORDS_KEPT, 12 * HOUR, 3 * DAY);
+    }
 
     @Test
     void theDefaultSchemaRollsUpByDomainSectionAndStatus() {
@@ -83,7 +85,7 @@ class RetentionTest {
     }
 
     @Test
-    void theTimeBeforeTheFirstRecordIsEmptyUnlessTheNodeCameTooLateToKnow() {
+    void theTimeBeforeTheSiteBeganIsEmptyAndALostRollUpIsNot() {
         live(3 * HOUR);
         var twoDays = new Span(START - 2 * DAY, rig.sealedBefore);
         rig.assertTotals(load(BY_DOMAIN, twoDays), BY_DOMAIN, twoDays, rig.position);
@@ -92,6 +94,8 @@ class RetentionTest {
         rig.restart();
         live(HOUR);
         assertExpired(BY_DOMAIN, twoDays);
+        var beforeTheSite = new Span(START - 2 * DAY, START);
+        rig.assertTotals(load(BY_DOMAIN, beforeTheSite), BY_DOMAIN, beforeTheSite, rig.position);
     }
 
     @Test
@@ -125,7 +129,7 @@ class RetentionTest {
             var times = LongStream.range(0, 12).map(record -> rig.sealedBefore + record % 4 * 30_000);
             rig.add(draws.batch(12, times.iterator()::nextLong));
             long before = rig.sealedBefore + 10 * MINUTE;
-            rig.seal(before, Math.max(rig.records.keptFrom(), Math.min(before - RECORDS_KEPT, rig.cube.neededFrom())));
+            rig.seal(before, rig.cube.rolledUpBefore());
             rig.runTasks();
         }
     }

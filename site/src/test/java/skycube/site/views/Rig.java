@@ -14,6 +14,8 @@ import skycube.cube.Partial;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.site.Horizon;
+import skycube.site.Retention;
 import skycube.site.log.state.MemoryRecords;
 
 /** A cube with a log in memory and an oracle beside it. Its tasks wait until the test lets them run. */
@@ -28,6 +30,10 @@ final class Rig {
     long position = 1;
     long sealedBefore = START;
 
+    /** Records have no retention unless a test sets one, so each minute is rolled up as soon as it is sealed. */
+    Retention retention =
+            new Retention(0, Duration.ofDays(7).toMillis(), Duration.ofDays(400).toMillis());
+
     private final CubeSettings settings;
     private final List<SiteCube> others = new ArrayList<>();
     private final List<Runnable> othersTasks = new ArrayList<>();
@@ -36,18 +42,18 @@ final class Rig {
 
     Rig(CubeSettings settings) {
         this.settings = settings;
-        records.seal(position, sealedBefore, 0);
+        records.seal(position, sealedBefore, Horizon.NONE.afterSeal(sealedBefore, 0, retention));
         restart();
     }
 
     /** Roomy, and without a standing roll-up, so that a test can count the scans. */
     static CubeSettings plain() {
-        return CubeSettings.defaults().withLimits(1 << 28, 3).withRetention(Duration.ZERO, Duration.ZERO);
+        return CubeSettings.defaults().withLimits(1 << 28, 3).withoutRollUp();
     }
 
     /** With a standing roll-up that takes each minute as soon as it is sealed. */
     static CubeSettings rollingUp() {
-        return CubeSettings.defaults().withRollUpDelay(Duration.ZERO);
+        return CubeSettings.defaults();
     }
 
     /** Adds a batch to the oldest open slice and seals it, so many times. */
@@ -73,7 +79,7 @@ final class Rig {
     /** The cube of another node, which hears all of the log from now on. */
     SiteCube otherNode() {
         var other = new SiteCube(new SiteCube.Parts(
-                Schema.CDN, Oracle.PLACE, () -> records, new MemoryPaneStore(), othersTasks::add, settings));
+                Schema.CDN, Oracle.PLACE, () -> records, List::of, new MemoryPaneStore(), othersTasks::add, settings));
         other.onReset(position, sealedBefore);
         others.add(other);
         return other;
@@ -87,7 +93,8 @@ final class Rig {
 
     void restart() {
         tasks.clear();
-        cube = new SiteCube(new SiteCube.Parts(Schema.CDN, Oracle.PLACE, () -> records, store, executor, settings));
+        cube = new SiteCube(
+                new SiteCube.Parts(Schema.CDN, Oracle.PLACE, () -> records, List::of, store, executor, settings));
         cube.onReset(position, sealedBefore);
     }
 
@@ -110,7 +117,7 @@ final class Rig {
 
     void sealUnheard(long before, long keptFrom) {
         sealedBefore = before;
-        records.seal(++position, before, keptFrom);
+        records.seal(++position, before, records.horizon().afterSeal(before, keptFrom, retention));
         others.forEach(other -> other.onSeal(position, before));
     }
 

@@ -64,7 +64,13 @@ public final class SimulatedNode implements CatalogKeeper {
     public void start() {
         var settings = CubeSettings.defaults().withLimits(memoryBytes, 2);
         cube = new SiteCube(new SiteCube.Parts(
-                world.layout().schema(), site.layout().place(), () -> records, panes, machine.executor(), settings));
+                world.layout().schema(),
+                site.layout().place(),
+                () -> records,
+                List::of,
+                panes,
+                machine.executor(),
+                settings));
         var parts = new Uplink.Parts(
                 world.layout(),
                 site.layout(),

@@ -1,12 +1,13 @@
 package skycube.site.log.state;
 
 import skycube.cube.Booked;
+import skycube.site.Horizon;
 import skycube.site.Records;
 
 /** The writing side of {@link Records}. One thread writes, by rising position. */
 public interface Archive extends Records {
     void add(Booked batch, byte[] encoded);
 
-    /** Neither time is ever less than in the call before. */
-    void seal(long position, long sealedBefore, long keptFrom);
+    /** No time is ever less than in the call before. */
+    void seal(long position, long sealedBefore, Horizon horizon);
 }

@@ -9,11 +9,14 @@ public sealed interface Command {
     /** @param encoded the batch as it travelled, which the archive stores as it is */
     record Save(SiteLog.Submission submission, byte[] encoded) implements Command {}
 
-    /** Closes all time before {@code before}, and lets records booked before {@code keepFrom} expire. */
+    /** Closes all time before {@code before}, and lets records expire by the retention, except those from {@code keepFrom} on. */
     record Seal(long before, long keepFrom) implements Command {}
 
     record Remember(List<Catalog.Entry> entries) implements Command {}
 
     /** A leader's first command in its term. See {@link skycube.wire.LogHistory}. */
     record BeginEpoch(long term, long id, long startMillis) implements Command {}
+
+    /** Changes these settings, and leaves the others. */
+    record Configure(SiteSettings changes) implements Command {}
 }

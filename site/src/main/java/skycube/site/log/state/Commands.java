@@ -18,6 +18,7 @@ import skycube.wire.Catalog;
  * 1 before keepFrom
  * 2 count entry*                                                           see {@link Catalog.Entry}
  * 3 term id:8 startMillis
+ * 4 changes     see {@link SiteSettings}
  * </pre>
  */
 public final class Commands {
@@ -40,17 +41,19 @@ public final class Commands {
             case Command.Remember(List<Catalog.Entry> entries) -> Catalog.write(entries, out.oneByte(2));
             case Command.BeginEpoch(long term, long id, long startMillis) ->
                 out.oneByte(3).varint(term).fixed(id).signed(startMillis);
+            case Command.Configure(SiteSettings changes) -> changes.write(out.oneByte(4));
         }
         return out.toArray();
     }
 
     public static Command decode(Schema schema, byte[] bytes) {
         var in = new ByteReader(bytes);
-        return switch (in.below(4)) {
+        return switch (in.below(5)) {
             case 0 -> readSave(schema, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
             case 2 -> new Command.Remember(Catalog.read(in));
-            default -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
+            case 3 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
+            default -> new Command.Configure(SiteSettings.read(in));
         };
     }
 

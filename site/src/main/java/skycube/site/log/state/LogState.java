@@ -28,6 +28,7 @@ public final class LogState {
     private Catalog catalog = Catalog.EMPTY;
     private LogHistory history = LogHistory.EMPTY;
     private long epochTerm;
+    private SiteSettings settings = SiteSettings.INITIAL;
     private long position;
     private long sealedBefore;
 
@@ -50,6 +51,7 @@ public final class LogState {
             case Command.Seal(long before, long keepFrom) -> seal(before, keepFrom);
             case Command.Remember(List<Catalog.Entry> entries) -> catalog = catalog.with(entries);
             case Command.BeginEpoch epoch -> begin(epoch);
+            case Command.Configure(SiteSettings changes) -> settings = settings.with(changes);
         }
         return Optional.empty();
     }
@@ -77,28 +79,28 @@ public final class LogState {
         return epochTerm;
     }
 
+    public SiteSettings settings() {
+        return settings;
+    }
+
     /** Writes all but the archive. */
     public void write(ByteWriter out) {
         out.varint(position).varint(sealedBefore);
+        settings.write(out);
         producers.write(out);
         Catalog.write(catalog.entries(), out);
         history.write(out.varint(epochTerm));
     }
 
     public static LogState read(ByteReader in, Archive archive) {
-        LogState state = readWithoutHistory(in, archive);
-        state.epochTerm = in.varint();
-        state.history = LogHistory.read(in);
-        return state;
-    }
-
-    /** Checkpoints of version 1 have no epochs. */
-    public static LogState readWithoutHistory(ByteReader in, Archive archive) {
         var state = new LogState(archive);
         state.position = in.varint();
         state.sealedBefore = in.varint();
+        state.settings = state.settings.with(SiteSettings.read(in));
         state.producers.read(in);
         state.catalog = Catalog.EMPTY.with(Catalog.read(in));
+        state.epochTerm = in.varint();
+        state.history = LogHistory.read(in);
         return state;
     }
 
@@ -157,7 +159,7 @@ public final class LogState {
         }
         sealedBefore = before;
         producers.forgetSilent(before);
-        archive.seal(++position, before, Math.max(archive.keptFrom(), Math.min(keepFrom, before)));
+        archive.seal(++position, before, archive.horizon().afterSeal(before, keepFrom, settings.retention()));
         if (listener != null) {
             listener.onSeal(position, before);
         }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import skycube.cube.Booked;
 import skycube.cube.Span;
+import skycube.site.Horizon;
 
 /** An archive on the heap, for simulations and as the plain model of the one on disk. */
 public final class MemoryRecords implements Archive {
@@ -16,6 +17,7 @@ public final class MemoryRecords implements Archive {
 
     public synchronized void add(Booked batch) {
         batches.add(new Kept(batch, Footprint.of(batch)));
+        seals.countLate(batches.getLast().footprint().late());
     }
 
     @Override
@@ -24,11 +26,12 @@ public final class MemoryRecords implements Archive {
     }
 
     @Override
-    public synchronized void seal(long position, long sealedBefore, long keptFrom) {
-        if (keptFrom > seals.keptFrom()) {
+    public synchronized void seal(long position, long sealedBefore, Horizon horizon) {
+        long keptFrom = horizon.recordsFrom();
+        if (keptFrom > keptFrom()) {
             batches.removeIf(kept -> !kept.footprint().touches(new Span(keptFrom, Long.MAX_VALUE)));
         }
-        seals.add(position, sealedBefore, keptFrom);
+        seals.add(position, sealedBefore, horizon);
     }
 
     @Override
@@ -42,11 +45,13 @@ public final class MemoryRecords implements Archive {
     }
 
     @Override
-    public long late(Span span, long throughPosition) {
-        return touching(span, throughPosition).stream()
-                .filter(kept -> span.contains(kept.booked().sealedBefore()))
-                .mapToLong(kept -> kept.footprint().late())
-                .sum();
+    public synchronized long late(Span span, long throughPosition) {
+        Span unexpired = seals.keptPartOf(span);
+        return seals.expiredLate(span)
+                + touching(unexpired, throughPosition).stream()
+                        .filter(kept -> unexpired.contains(kept.booked().sealedBefore()))
+                        .mapToLong(kept -> kept.footprint().late())
+                        .sum();
     }
 
     @Override
@@ -60,8 +65,8 @@ public final class MemoryRecords implements Archive {
     }
 
     @Override
-    public synchronized long keptFrom() {
-        return seals.keptFrom();
+    public synchronized Horizon horizon() {
+        return seals.horizon();
     }
 
     private synchronized List<Kept> touching(Span span, long throughPosition) {

@@ -43,9 +43,9 @@ public final class SealPolicy {
 
     private record Hold(long untilElapsed, long limit) {}
 
-    private final long latenessMillis;
     private final Map<String, Progress> producers = new LinkedHashMap<>();
     private final List<Hold> holds = new ArrayList<>();
+    private long latenessMillis;
     private long quorumSince;
     private long quorumSeenAt;
     private int reachableBefore;
@@ -68,6 +68,10 @@ public final class SealPolicy {
      */
     public static boolean isSliceFallingDue(long latenessMillis, Now now) {
         return Math.floorMod(now.wall() - latenessMillis - MARGIN_MILLIS, Span.SLICE_MILLIS) < MARGIN_MILLIS;
+    }
+
+    public void setLateness(long millis) {
+        latenessMillis = millis;
     }
 
     /** Each request that reached any node longer ago than this is known to have its outcome. */

@@ -2,52 +2,115 @@ package skycube.site.log.state;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Span;
+import skycube.site.Horizon;
+import skycube.site.Records;
 
-/** The seals since the oldest time that is kept. Not safe for several threads. */
+/**
+ * The seals that an answer may still name: all since the oldest record, one for each minute and hour of the roll-up, and
+ * the site's first. By default those are at most 17,280 + 10,080 + 9,600. Each notes how many late records came before
+ * it, so a span's late count outlives its records too. Not safe for several threads.
+ *
+ * <pre>
+ * horizon:5 late count (time position lateBefore)*     each number of a seal less that of the seal before
+ * </pre>
+ */
 public final class Seals {
     private final LongArrayList times = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
-    private long keptFrom;
+    private final LongArrayList lateBefore = new LongArrayList();
+    private Horizon horizon = Horizon.NONE;
+    private long late;
 
-    public void add(long position, long sealedBefore, long newKeptFrom) {
+    /** Counts a batch's late records, which are booked at the time of the newest seal. */
+    public void countLate(int records) {
+        late += records;
+    }
+
+    public void add(long position, long sealedBefore, Horizon newHorizon) {
         times.add(sealedBefore);
         positions.add(position);
-        keptFrom = newKeptFrom;
-        int expired = firstAtOrBeyond(Math.min(keptFrom, sealedBefore));
-        times.removeElements(0, expired);
-        positions.removeElements(0, expired);
+        lateBefore.add(late);
+        horizon = newHorizon;
+        dropExpired();
     }
 
-    /** See {@link Records#sealPosition}. For a time that has expired it is the oldest seal that is kept. */
+    /** See {@link Records#sealPosition}. */
     public long position(long millis) {
-        int index = firstAtOrBeyond(millis);
-        if (index == times.size()) {
-            throw new IllegalStateException(millis + " is not sealed yet");
-        }
-        return positions.getLong(index);
+        return positions.getLong(sealOf(millis));
     }
 
-    public long keptFrom() {
-        return keptFrom;
+    /** How many late records were booked in the part of the span whose records have expired. */
+    public long expiredLate(Span span) {
+        long end = keptPartOf(span).start();
+        return end == span.start() ? 0 : lateBefore.getLong(sealOf(end)) - lateBefore.getLong(sealOf(span.start()));
+    }
+
+    /** The part of the span whose records have not expired, which may be empty. */
+    public Span keptPartOf(Span span) {
+        return new Span(Math.max(span.start(), Math.min(horizon.recordsFrom(), span.end())), span.end());
+    }
+
+    public Horizon horizon() {
+        return horizon;
     }
 
     public void write(ByteWriter out) {
-        out.varint(keptFrom).varint(times.size());
-        for (int i = 0; i < times.size(); i++) {
-            out.varint(times.getLong(i)).varint(positions.getLong(i));
+        out.varint(horizon.begunAt()).varint(horizon.recordsFrom()).varint(horizon.minutesFrom());
+        out.varint(horizon.hoursFrom()).varint(horizon.rollUpBefore());
+        out.varint(late).varint(times.size());
+        for (int seal = 0; seal < times.size(); seal++) {
+            for (LongArrayList column : columns()) {
+                out.varint(column.getLong(seal) - before(seal, column));
+            }
         }
     }
 
     public static Seals read(ByteReader in) {
         var seals = new Seals();
-        seals.keptFrom = in.varint();
-        for (long left = in.varint(); left > 0; left--) {
-            seals.times.add(in.varint());
-            seals.positions.add(in.varint());
+        seals.horizon = new Horizon(in.varint(), in.varint(), in.varint(), in.varint(), in.varint());
+        seals.late = in.varint();
+        for (int left = in.count(); left > 0; left--) {
+            for (LongArrayList column : seals.columns()) {
+                column.add(before(column.size(), column) + in.varint());
+            }
         }
         return seals;
+    }
+
+    /** A seal stands for the times after the seal before it, up to its own. */
+    private void dropExpired() {
+        int unexpired = firstAtOrBeyond(horizon.recordsFrom());
+        int kept = 0;
+        for (int seal = 0; seal < unexpired; seal++) {
+            if (horizon.knowsAnyTime(before(kept, times), times.getLong(seal))) {
+                times.set(kept, times.getLong(seal));
+                positions.set(kept, positions.getLong(seal));
+                lateBefore.set(kept++, lateBefore.getLong(seal));
+            }
+        }
+        for (LongArrayList column : columns()) {
+            column.removeElements(kept, unexpired);
+        }
+    }
+
+    private List<LongArrayList> columns() {
+        return List.of(times, positions, lateBefore);
+    }
+
+    private static long before(int seal, LongArrayList column) {
+        return seal == 0 ? 0 : column.getLong(seal - 1);
+    }
+
+    private int sealOf(long millis) {
+        int index = firstAtOrBeyond(millis);
+        if (index == times.size()) {
+            throw new IllegalStateException(millis + " is not sealed yet");
+        }
+        return index;
     }
 
     private int firstAtOrBeyond(long millis) {

@@ -14,12 +14,12 @@ import skycube.site.log.state.LogState;
  * segments, so it is small however large the cube is.
  *
  * <pre>
- * "SKYCHK" 0 2 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
+ * "SKYCHK" 0 3 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
  * </pre>
  */
 public record Checkpoint(long term, long index, Index records, LogState state) {
     private static final byte[] HEAD = {'S', 'K', 'Y', 'C', 'H', 'K', 0};
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     /** The state before any entry. */
     public static Checkpoint origin(Archive archive) {
@@ -33,14 +33,10 @@ public record Checkpoint(long term, long index, Index records, LogState state) {
         }
         var in = new ByteReader(bytes);
         int version = Arrays.equals(in.raw(HEAD.length), HEAD) ? in.oneByte() : 0;
-        if (version < 1 || version > VERSION) {
-            throw new CorruptException("expected a checkpoint of version 1 to " + VERSION + ", found " + version);
+        if (version != VERSION) {
+            throw new CorruptException("expected a checkpoint of version " + VERSION + ", found " + version);
         }
-        return new Checkpoint(
-                in.varint(),
-                in.varint(),
-                Index.read(in),
-                version == 1 ? LogState.readWithoutHistory(in, archive) : LogState.read(in, archive));
+        return new Checkpoint(in.varint(), in.varint(), Index.read(in), LogState.read(in, archive));
     }
 
     static ByteWriter begin(long term, long index) {

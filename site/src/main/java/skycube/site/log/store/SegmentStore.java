@@ -14,6 +14,7 @@ import skycube.cube.Booked;
 import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
 import skycube.cube.Span;
+import skycube.site.Horizon;
 import skycube.site.log.state.Archive;
 import skycube.site.log.state.Footprint;
 import skycube.site.log.store.Segment.Stretch;
@@ -70,17 +71,18 @@ public final class SegmentStore implements Archive {
         }
         synchronized (this) {
             segment.add(frame, footprint);
+            index.seals.countLate(frame.late());
             index.segments.put(before.name(), segment);
             index.position = booked.position();
         }
     }
 
     @Override
-    public synchronized void seal(long position, long sealedBefore, long keptFrom) {
-        index.seals.add(position, sealedBefore, keptFrom);
+    public synchronized void seal(long position, long sealedBefore, Horizon horizon) {
+        index.seals.add(position, sealedBefore, horizon);
         index.position = position;
         while (!index.segments.isEmpty()
-                && index.segments.firstEntry().getValue().endsBefore(keptFrom)) {
+                && index.segments.firstEntry().getValue().endsBefore(horizon.recordsFrom())) {
             index.segments.pollFirstEntry();
         }
     }
@@ -105,15 +107,22 @@ public final class SegmentStore implements Archive {
 
     @Override
     public long late(Span span, long throughPosition) {
-        long late = 0;
-        for (Part part : parts(span, throughPosition)) {
+        long late;
+        Span kept;
+        List<Part> parts;
+        synchronized (this) {
+            late = index.seals.expiredLate(span);
+            kept = index.seals.keptPartOf(span);
+            parts = parts(kept, throughPosition);
+        }
+        for (Part part : parts) {
             if (part.stretch().lastLatePosition() <= throughPosition) {
                 late += part.stretch().late();
                 continue;
             }
             var frames = new StretchReader(folder, part.name(), part.stretch(), throughPosition);
             for (Found found; (found = frames.next(_ -> false)) != null; ) {
-                late += span.contains(found.frame().sealedBefore())
+                late += kept.contains(found.frame().sealedBefore())
                         ? found.frame().late()
                         : 0;
             }
@@ -136,8 +145,8 @@ public final class SegmentStore implements Archive {
     }
 
     @Override
-    public synchronized long keptFrom() {
-        return index.seals.keptFrom();
+    public synchronized Horizon horizon() {
+        return index.seals.horizon();
     }
 
     public synchronized long bytes() {

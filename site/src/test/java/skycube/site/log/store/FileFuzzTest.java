@@ -26,10 +26,10 @@ import skycube.site.log.state.MemoryRecords;
  * get past them. A plain build replays the seeds; {@code JAZZER_FUZZ=1} searches for more.
  */
 class FileFuzzTest {
-    /** Version 1 as it was released: a seal, and a named producer's batch of one record. */
+    /** A checkpoint of version 3 and a segment of version 1: a seal, and a named producer's batch of one record. */
     private static final String CHECKPOINT =
-            "U0tZQ0hLAAEBAwABgKDxwrE0AQIBAoCg8cKxNH4g+0N5hA4Q9wGAoPHCsTQIfgAAAoCg8cKxNAEBcAEAAAAAAAAAAoCg8cKx"
-                    + "NAwAAgEAgKDxwrE0AAABAAAAAAAAAAEBcQhTRUxFQ1QgMQABAIgnAAAAALNes1w=";
+            "U0tZQ0hLAAMBA4Cg8cKxNAAAAIDEpK6xNAABgKDxwrE0AQACAQKAoPHCsTR+IPtDeYQOEPcBgKDxwrE0CH4AAAKAoPHCsTQE"
+                    + "AIC4mSkBgIiyoAICgIC/34ABA9APAQFwAQAAAAAAAAACgKDxwrE0DAACAQCAoPHCsTQAAAEAAAAAAAAAAAEBcQhTRUxFQ1QgMQABAIgnAAAAAAAAAAAAAAAAAAAAAHr5JQQ=";
 
     private static final String SEGMENT =
             "U0tZUkVDAAEAAAAAAAAAAgAAAaMYXFAAAAABoxhcUAAAAAGjGFxQAAAAAAAAAABG2bFz4RfBzDa3AQEFgMDiheNoAAEBFgAA"
@@ -43,7 +43,7 @@ class FileFuzzTest {
     }
 
     @Test
-    void filesOfVersionOneAreRead() throws IOException {
+    void sampleFilesAreRead() throws IOException {
         var segments = new SegmentFolder(folder.resolve("records"));
         var store = new SegmentStore(segments, Schema.CDN);
         Files.write(folder.resolve("checkpoint"), Base64.getDecoder().decode(CHECKPOINT));

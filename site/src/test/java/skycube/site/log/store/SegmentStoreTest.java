@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ import skycube.site.Records;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
+import skycube.site.log.state.SiteSettings;
 
 /** Holds the files to a plain list of what was applied. */
 class SegmentStoreTest {
@@ -170,13 +172,14 @@ class SegmentStoreTest {
         var node = new Node("a").catchUp().checkpoint();
         Path oldest = node.file(0);
         long keepFrom = Span.sliceOf((START + sealed) / 2);
+        history.add(new Command.Configure(new SiteSettings(Map.of(SiteSettings.Key.RECORDS, 5_000L))));
         history.add(new Command.Seal(sealed += 5_000, keepFrom));
 
         assertThat(node.catchUp().store.keptFrom()).isEqualTo(keepFrom);
         assertThat(oldest).as("the last checkpoint still names it").exists();
         node.checkpoint();
         assertThat(oldest).doesNotExist();
-        assertAnswers(new Node("a").store, new Span(keepFrom, Long.MAX_VALUE), history.size());
+        assertAnswers(new Node("a").store, new Span(keepFrom, Long.MAX_VALUE), node.store.sealPosition(sealed));
     }
 
     private void extendHistory(SplittableRandom random, int count) {

@@ -1,0 +1,66 @@
+package skycube.site;
+
+import skycube.cube.Span;
+
+/**
+ * What a site keeps of its past. It is part of the replicated state, so all three nodes keep and delete the same. Each
+ * seal moves it forward and nothing moves it back, so a longer retention never claims what has already expired.
+ *
+ * @param begunAt the time of the site's first seal, before which no record is booked
+ * @param recordsFrom records booked before this may have been deleted
+ * @param minutesFrom the roll-up's minutes before this have expired
+ * @param hoursFrom the roll-up's hours before this have expired
+ * @param rollUpBefore the minutes and hours that end by this time belong in the roll-up
+ */
+public record Horizon(long begunAt, long recordsFrom, long minutesFrom, long hoursFrom, long rollUpBefore) {
+    public static final long MINUTE_MILLIS = 60_000;
+    public static final long HOUR_MILLIS = 3_600_000;
+
+    /** The horizon before the first seal. */
+    public static final Horizon NONE = new Horizon(0, 0, 0, 0, 0);
+
+    /**
+     * Returns the horizon after a seal. A minute joins the roll-up when half of the records' retention has passed.
+     * However short their own retention, minutes stay until the records of their whole hour have expired, because only
+     * that shows that the hour has been made.
+     *
+     * @param neededFrom records from this time on stay, whatever the retention
+     */
+    public Horizon afterSeal(long sealedBefore, long neededFrom, Retention retention) {
+        long records =
+                Math.max(recordsFrom, Span.sliceOf(Math.min(neededFrom, sealedBefore - retention.recordsMillis())));
+        long expiredHours = floor(records, HOUR_MILLIS);
+        long minutes = floor(sealedBefore - retention.minutesMillis(), MINUTE_MILLIS);
+        long hours = floor(sealedBefore - retention.hoursMillis(), HOUR_MILLIS);
+        return new Horizon(
+                begunAt == 0 ? sealedBefore : begunAt,
+                records,
+                Math.max(minutesFrom, Math.min(minutes, expiredHours)),
+                Math.max(hoursFrom, Math.min(hours, expiredHours)),
+                Math.max(rollUpBefore, floor(sealedBefore - retention.recordsMillis() / 2, MINUTE_MILLIS)));
+    }
+
+    /** Whether the log still knows the seal's position and the count of late records at both ends of the span. */
+    public boolean knowsEndsOf(Span span) {
+        return knowsAnyTime(span.start() - 1, span.start()) && knowsAnyTime(span.end() - 1, span.end());
+    }
+
+    /** Whether a span that can be answered may begin or end after the one time, and no later than the other. */
+    public boolean knowsAnyTime(long after, long through) {
+        long minute = floor(through, MINUTE_MILLIS);
+        long hour = floor(through, HOUR_MILLIS);
+        return after < begunAt
+                || through >= recordsFrom
+                || (minute > after && minute >= minutesFrom)
+                || (hour > after && hour >= hoursFrom);
+    }
+
+    /** The roll-up begins with the hour in which the site began. */
+    public long rollUpFrom() {
+        return floor(begunAt, HOUR_MILLIS);
+    }
+
+    private static long floor(long time, long step) {
+        return Math.floorDiv(time, step) * step;
+    }
+}

@@ -1,0 +1,118 @@
+package skycube.site.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Disk;
+import skycube.cube.Now;
+import skycube.site.log.state.SiteSettings;
+
+/**
+ * Asks the site for the settings in which this node's topology differs from the one that the node last ran with. So an
+ * unchanged file asks for nothing, and neither does any file on an emptied folder. A request that the site has not
+ * committed when the node stops is made again at its next start. One thread polls.
+ *
+ * <pre>
+ * version:1 SiteSettings checksum:4     the file of the last run's settings; version 1, and CRC-32C of all before it
+ * </pre>
+ */
+final class SettingsRequest {
+    private static final Logger LOG = LoggerFactory.getLogger(SettingsRequest.class);
+    private static final int VERSION = 1;
+    private static final long RETRY_MILLIS = 500;
+
+    private final Path file;
+    private final SiteSettings own;
+    private final SiteSettings wanted;
+    private final Function<SiteSettings, CompletableFuture<?>> propose;
+    private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
+    private long proposedAt = Now.LONG_AGO;
+    private long notedAt = Now.LONG_AGO;
+    private boolean isGranted;
+    private boolean isNoted;
+    private Optional<SiteSettings> reported = Optional.empty();
+
+    /** @param own the settings in this node's topology */
+    SettingsRequest(Path file, SiteSettings own, Function<SiteSettings, CompletableFuture<?>> propose) {
+        this.file = file;
+        this.own = own;
+        this.propose = propose;
+        Optional<SiteSettings> lastRun = read(file);
+        wanted = own.differingFrom(lastRun.orElse(own));
+        isNoted = lastRun.isEmpty() ? tryToNote() : wanted.isEmpty();
+        if (!wanted.isEmpty()) {
+            LOG.info("The topology has changed since this node last ran, so it asks the site for {}", wanted);
+        }
+    }
+
+    /** Call it only while the node has caught up with the log. */
+    void poll(SiteSettings inForce, Now now) {
+        isGranted |= wanted.differingFrom(inForce).isEmpty();
+        if (!isGranted && proposal.isDone() && now.since(proposedAt) >= RETRY_MILLIS) {
+            proposal = propose.apply(wanted);
+            proposedAt = now.elapsed();
+        } else if (isGranted && !isNoted && now.since(notedAt) >= RETRY_MILLIS) {
+            notedAt = now.elapsed();
+            isNoted = tryToNote();
+        }
+        if (isGranted && !reported.equals(Optional.of(inForce))) {
+            reported = Optional.of(inForce);
+            report(inForce);
+        }
+    }
+
+    private void report(SiteSettings inForce) {
+        LOG.info("The site's settings are {}", inForce);
+        if (!own.equals(inForce)) {
+            LOG.warn(
+                    "This node's topology differs from the site's settings: it has {}, and the site goes on with {}. A"
+                            + " file asks only for what has changed in it since the node last ran. To get its values,"
+                            + " restart the node once with the site's, and then with the new ones",
+                    own.differingFrom(inForce),
+                    inForce.differingFrom(own));
+        }
+    }
+
+    /** A full disk must not stop the node here, since a shorter retention is what makes room. */
+    private boolean tryToNote() {
+        byte[] body = own.write(new ByteWriter().oneByte(VERSION)).toArray();
+        try {
+            Disk.replace(
+                    file,
+                    ByteBuffer.allocate(body.length + 4)
+                            .put(body)
+                            .putInt(Disk.checksum(body, 0, body.length))
+                            .array());
+            return true;
+        } catch (IOException e) {
+            LOG.debug("Cannot write {} yet: {}", file, e.toString());
+            return false;
+        }
+    }
+
+    private static Optional<SiteSettings> read(Path file) {
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            int end = bytes.length - 4;
+            if (end < 1 || bytes[0] != VERSION || ByteBuffer.wrap(bytes).getInt(end) != Disk.checksum(bytes, 0, end)) {
+                throw new IOException("expected version " + VERSION + " and a checksum that fits");
+            }
+            return Optional.of(SiteSettings.read(new ByteReader(Arrays.copyOfRange(bytes, 1, end))));
+        } catch (IOException e) {
+            LOG.warn("Cannot read {}, so this node's topology asks for no change: {}", file, e.toString());
+            return Optional.empty();
+        }
+    }
+}

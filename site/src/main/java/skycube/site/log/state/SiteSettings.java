@@ -1,0 +1,114 @@
+package skycube.site.log.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.site.Retention;
+
+/**
+ * Values of the settings that a site's three nodes must agree on: all of them, or only those that are to change.
+ *
+ * <pre>
+ * count (key millis)*     a key is its place in {@link Key}
+ * </pre>
+ */
+public record SiteSettings(Map<Key, Long> millis) {
+    public enum Key {
+        RECORDS("retention.records"),
+        MINUTES("retention.minutes"),
+        HOURS("retention.hours"),
+        LATENESS("lateness");
+
+        private final String inTopology;
+
+        Key(String inTopology) {
+            this.inTopology = inTopology;
+        }
+    }
+
+    /** These hold in a new log, until its first leader has committed its own. */
+    public static final SiteSettings INITIAL = of(
+            new Retention(
+                    Duration.ofHours(24).toMillis(),
+                    Duration.ofDays(7).toMillis(),
+                    Duration.ofDays(400).toMillis()),
+            2_000);
+
+    public SiteSettings {
+        var sorted = new EnumMap<Key, Long>(Key.class);
+        sorted.putAll(millis);
+        millis = Collections.unmodifiableMap(sorted);
+    }
+
+    public static SiteSettings of(Retention retention, long latenessMillis) {
+        return new SiteSettings(Map.of(
+                Key.RECORDS, retention.recordsMillis(),
+                Key.MINUTES, retention.minutesMillis(),
+                Key.HOURS, retention.hoursMillis(),
+                Key.LATENESS, latenessMillis));
+    }
+
+    public Retention retention() {
+        return new Retention(get(Key.RECORDS), get(Key.MINUTES), get(Key.HOURS));
+    }
+
+    /** How long after its own time a record may be sent without turning late. */
+    public long latenessMillis() {
+        return get(Key.LATENESS);
+    }
+
+    public boolean isEmpty() {
+        return millis.isEmpty();
+    }
+
+    public SiteSettings with(SiteSettings changes) {
+        var changed = new EnumMap<Key, Long>(Key.class);
+        changed.putAll(millis);
+        changed.putAll(changes.millis);
+        return new SiteSettings(changed);
+    }
+
+    /** Returns those of these values that the other settings do not share. */
+    public SiteSettings differingFrom(SiteSettings other) {
+        return new SiteSettings(millis.entrySet().stream()
+                .filter(entry -> !entry.getValue().equals(other.millis.get(entry.getKey())))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    }
+
+    public ByteWriter write(ByteWriter out) {
+        out.varint(millis.size());
+        millis.forEach((key, value) -> out.varint(key.ordinal()).varint(value));
+        return out;
+    }
+
+    public static SiteSettings read(ByteReader in) {
+        var millis = new EnumMap<Key, Long>(Key.class);
+        for (int left = in.count(); left > 0; left--) {
+            millis.put(Key.values()[in.below(Key.values().length)], in.varint());
+        }
+        return new SiteSettings(millis);
+    }
+
+    @Override
+    public String toString() {
+        return millis.entrySet().stream()
+                .map(entry -> entry.getKey().inTopology + " " + format(entry.getValue()))
+                .collect(Collectors.joining(", "));
+    }
+
+    private long get(Key key) {
+        return requireNonNull(millis.get(key), key.inTopology);
+    }
+
+    private static String format(long millis) {
+        return millis % 3_600_000 == 0
+                ? millis / 3_600_000 + "h"
+                : millis % 1_000 == 0 ? millis / 1_000 + "s" : millis + "ms";
+    }
+}

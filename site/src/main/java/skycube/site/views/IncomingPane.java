@@ -1,0 +1,59 @@
+package skycube.site.views;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import skycube.cube.CorruptException;
+import skycube.cube.Span;
+
+/**
+ * A pane file that is being copied from another node. A failure of this node's disk is an {@link UncheckedIOException},
+ * so that the caller can tell it from a failure of that node.
+ */
+final class IncomingPane implements AutoCloseable {
+    private final PaneStore.Draft draft;
+    private long bytes;
+
+    IncomingPane(PaneStore store, String name) {
+        try {
+            draft = store.create(name);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    void append(byte[] chunk) {
+        try {
+            draft.append(chunk);
+            bytes += chunk.length;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** @throws CorruptException if the file is damaged, lacks the view, or was made from another log */
+    void publishIfSound(BoundView view, Span span, long sealPosition) {
+        try {
+            PaneFormat.Directory directory = PaneFormat.readDirectory(draft::read, bytes, span, sealPosition);
+            PaneFormat.verify(draft::read, directory.requireRowsOf(view.id()));
+            draft.publish(true);
+        } catch (EOFException _) {
+            throw new CorruptException("a file of " + bytes + " bytes is cut short");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            draft.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package skycube.site.views;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Span;
+import skycube.site.Horizon;
+import skycube.site.Records;
+
+/**
+ * Brings this node's roll-up files into line with the log's {@link Horizon}. It deletes those that have expired, finds
+ * those that are damaged, and gets those that are lacking. The leader makes each new file and the followers copy it.
+ * One thread at a time calls {@link #tend}; any may call the other methods.
+ */
+final class RollUpKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(RollUpKeeper.class);
+
+    /** A follower makes files itself once the leader has given it none while this much time was sealed. */
+    static final long PATIENCE_MILLIS = 60_000;
+
+    /** Files that were given up are asked for again this often, since an operator may restore them. */
+    static final long ASK_AGAIN_MILLIS = 600_000;
+
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    /**
+     * @param heldBefore records before this time are in this node's files, apart from the missing and the given-up ones
+     * @param missing files whose records have expired, and that a node out of reach may have
+     */
+    private record Holdings(long heldBefore, int missing) {}
+
+    private final RollUpFiles files;
+    private final RollUpScrubber scrubber;
+    private final Supplier<Records> records;
+    private final BooleanSupplier isFollower;
+    private volatile Holdings holdings = new Holdings(0, 0);
+    private volatile boolean isBehind;
+    private long waitingSince = NOT_WAITING;
+    private long askedAgainAt;
+    private boolean hasFailed;
+
+    RollUpKeeper(RollUpFiles files, Supplier<Records> records, BooleanSupplier isFollower) {
+        this.files = files;
+        this.scrubber = new RollUpScrubber(files);
+        this.records = records;
+        this.isFollower = isFollower;
+    }
+
+    /** Records from this time on are not in this node's roll-up yet. */
+    long heldBefore() {
+        return holdings.heldBefore;
+    }
+
+    /** Whether the last round left a file to be got. */
+    boolean isBehind() {
+        return isBehind;
+    }
+
+    /** Says why the site could not yet rely on this node's copy, if it could not. */
+    Optional<String> obstacle() {
+        Holdings now = holdings;
+        Horizon horizon = records.get().horizon();
+        if (Math.max(now.heldBefore, horizon.rollUpFrom()) < horizon.recordsFrom()) {
+            return Optional.of("checking the long-term roll-up, and copying it from the other nodes if need be");
+        }
+        return now.missing == 0
+                ? Optional.empty()
+                : Optional.of("checking the long-term roll-up: this node lacks " + now.missing
+                        + " of its files, and waits for a node that is out of reach and may have them");
+    }
+
+    void tend(Snapshot snapshot) {
+        Horizon horizon = records.get().horizon();
+        files.panes().deleteIf(pane -> hasExpired(pane.span(), horizon));
+        files.givenUp().removeIf(span -> hasExpired(span, horizon));
+        try {
+            scrubber.step(snapshot.sealedBefore());
+            getLacking(horizon, snapshot);
+            hasFailed = false;
+        } catch (UncheckedIOException | LostPaneException | ExpiredException e) {
+            isBehind = true;
+            if (!hasFailed) {
+                LOG.warn("This node cannot add to its roll-up for now, and keeps trying: {}", e.toString());
+            }
+            hasFailed = true;
+        }
+    }
+
+    private void getLacking(Horizon horizon, Snapshot snapshot) {
+        List<Span> lacking = RollUpFiles.expected(horizon, new Span(0, snapshot.sealedBefore())).stream()
+                .filter(span -> !files.panes().hasFile(span))
+                .toList();
+        files.givenUp().retainAll(Set.copyOf(lacking));
+        boolean asksAgain = snapshot.sealedBefore() - askedAgainAt >= ASK_AGAIN_MILLIS;
+        askedAgainAt = asksAgain ? snapshot.sealedBefore() : askedAgainAt;
+        var lost = new ArrayList<Span>();
+        int missing = 0;
+        try {
+            for (Span span : lacking) {
+                if (files.givenUp().contains(span)) {
+                    askAgainIf(asksAgain, span, snapshot);
+                    continue;
+                }
+                holdings = new Holdings(span.end() - Grain.MINUTE.millis, missing);
+                RollUpFiles.Copy outcome = get(span, snapshot);
+                if (outcome == RollUpFiles.Copy.NOWHERE) {
+                    lost.add(span);
+                } else if (outcome == RollUpFiles.Copy.UNKNOWN && span.end() <= horizon.recordsFrom()) {
+                    missing++;
+                } else if (outcome == RollUpFiles.Copy.UNKNOWN) {
+                    isBehind = true;
+                    return;
+                }
+            }
+        } finally {
+            giveUp(lost);
+        }
+        long due = Math.min(
+                horizon.rollUpBefore(),
+                Grain.MINUTE.around(snapshot.sealedBefore()).start());
+        holdings = new Holdings(Math.max(due, horizon.rollUpFrom()), missing);
+        isBehind = missing > 0;
+        waitingSince = NOT_WAITING;
+    }
+
+    private void askAgainIf(boolean isTime, Span span, Snapshot snapshot) {
+        if (isTime && get(span, snapshot) == RollUpFiles.Copy.HERE) {
+            files.givenUp().remove(span);
+        }
+    }
+
+    /** Copies the file or makes it. The outcome is also {@code UNKNOWN} while this node waits for the leader to make it. */
+    private RollUpFiles.Copy get(Span span, Snapshot snapshot) {
+        RollUpFiles.Copy copy = files.copy(span);
+        if (copy == RollUpFiles.Copy.HERE) {
+            waitingSince = NOT_WAITING;
+            return copy;
+        }
+        Optional<Runnable> maker = files.maker(span, snapshot);
+        if (maker.isEmpty()) {
+            // An hour whose records are kept lacks only a minute that the next round will make again.
+            return span.start() < records.get().keptFrom() ? copy : RollUpFiles.Copy.UNKNOWN;
+        }
+        if (isFollower.getAsBoolean() && span.end() > records.get().keptFrom()) {
+            waitingSince = Math.min(waitingSince, snapshot.sealedBefore());
+            if (snapshot.sealedBefore() - waitingSince < PATIENCE_MILLIS) {
+                return RollUpFiles.Copy.UNKNOWN;
+            }
+        }
+        maker.get().run();
+        return RollUpFiles.Copy.HERE;
+    }
+
+    private void giveUp(List<Span> lost) {
+        lost.removeIf(span -> hasExpired(span, records.get().horizon()));
+        if (!lost.isEmpty()) {
+            files.givenUp().addAll(lost);
+            LOG.error(
+                    "No node has {} files of the long-term roll-up, between {} and {}, and their records have expired."
+                            + " Questions that need them get 410. If you have a backup, stop one node and put its"
+                            + " standing- files into the panes folder",
+                    lost.size(),
+                    lost.getFirst().start(),
+                    lost.getLast().end());
+        }
+    }
+
+    private static boolean hasExpired(Span span, Horizon horizon) {
+        return span.start() < (Grain.of(span) == Grain.HOUR ? horizon.hoursFrom() : horizon.minutesFrom());
+    }
+}

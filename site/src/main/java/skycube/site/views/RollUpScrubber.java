@@ -1,0 +1,53 @@
+package skycube.site.views;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Finds the roll-up files that have vanished or are damaged, and drops them, so that {@link RollUpKeeper} gets them
+ * again. It reads every file's directory at the start, lists the folder every minute, and reads all bytes once a day,
+ * newest first. One thread at a time calls it.
+ */
+final class RollUpScrubber {
+    /** With a seal every 5 s this reads 13 MB/s, so 110 GB take under three hours. */
+    private static final long BYTES_PER_SEAL = 64 << 20;
+
+    private static final long INTERVAL_MILLIS = 24 * Grain.HOUR.millis;
+
+    private final RollUpFiles files;
+    private final Deque<Panes.Pane> toRead = new ArrayDeque<>();
+    private long steppedAt;
+    private long nextRoundAt;
+
+    RollUpScrubber(RollUpFiles files) {
+        this.files = files;
+    }
+
+    void step(long sealedBefore) {
+        if (sealedBefore == steppedAt) {
+            return;
+        }
+        if (steppedAt == 0) {
+            sealedPanes(sealedBefore).forEach(files::checkDirectory);
+        } else if (!Grain.MINUTE.around(steppedAt).contains(sealedBefore)) {
+            files.panes().dropVanished();
+        }
+        steppedAt = sealedBefore;
+        if (toRead.isEmpty() && sealedBefore >= nextRoundAt) {
+            toRead.addAll(sealedPanes(sealedBefore));
+            nextRoundAt = sealedBefore + INTERVAL_MILLIS;
+        }
+        for (long bytes = 0; bytes < BYTES_PER_SEAL && !toRead.isEmpty(); ) {
+            Panes.Pane pane = toRead.removeLast();
+            files.checkWhole(pane);
+            bytes += pane.bytes();
+        }
+    }
+
+    private List<Panes.Pane> sealedPanes(long sealedBefore) {
+        return files.panes().all().stream()
+                .filter(pane -> pane.span().end() <= sealedBefore)
+                .toList();
+    }
+}

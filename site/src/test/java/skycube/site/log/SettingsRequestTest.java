@@ -1,0 +1,96 @@
+package skycube.site.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.cube.Now;
+import skycube.site.log.state.SiteSettings;
+import skycube.site.log.state.SiteSettings.Key;
+
+class SettingsRequestTest {
+    private static final SiteSettings USUAL = SiteSettings.INITIAL;
+    private static final SiteSettings SHORT = USUAL.with(new SiteSettings(Map.of(Key.RECORDS, 20_000L)));
+    private static final SiteSettings LENIENT = USUAL.with(new SiteSettings(Map.of(Key.LATENESS, 30_000L)));
+
+    @TempDir
+    Path folder;
+
+    private SiteSettings inForce = USUAL;
+    private boolean hasLeader = true;
+
+    @Test
+    void aFileAsksOnlyForWhatChangedInIt() {
+        run(USUAL);
+        inForce = LENIENT;
+        run(SHORT);
+
+        assertThat(inForce.millis()).containsEntry(Key.RECORDS, 20_000L).containsEntry(Key.LATENESS, 30_000L);
+    }
+
+    @Test
+    void anUnchangedFileDoesNotUndoAnotherNodesChange() {
+        run(USUAL);
+        run(SHORT);
+        inForce = USUAL;
+        run(SHORT);
+
+        assertThat(inForce).isEqualTo(USUAL);
+    }
+
+    @Test
+    void anEmptiedFolderAsksForNothingNowOrAtTheNextStart() {
+        run(SHORT);
+        run(SHORT);
+
+        assertThat(inForce).isEqualTo(USUAL);
+    }
+
+    @Test
+    void aRequestThatWasNotCommittedIsMadeAgainAtTheNextStart() {
+        run(USUAL);
+        hasLeader = false;
+        run(SHORT);
+        hasLeader = true;
+        run(SHORT);
+
+        assertThat(inForce).isEqualTo(SHORT);
+    }
+
+    @Test
+    void aGrantedRequestIsNotRepeatedWhenTheSiteChangesAgain() {
+        run(USUAL);
+        SettingsRequest running = run(SHORT);
+        inForce = USUAL;
+        running.poll(inForce, new Now(60_000, 0));
+
+        assertThat(inForce).isEqualTo(USUAL);
+    }
+
+    @Test
+    void aDamagedRecordOfTheLastRunAsksForNothing() throws IOException {
+        run(USUAL);
+        byte[] bytes = Files.readAllBytes(folder.resolve("settings"));
+        bytes[4] ^= 1;
+        Files.write(folder.resolve("settings"), bytes);
+        run(SHORT);
+
+        assertThat(inForce).isEqualTo(USUAL);
+    }
+
+    private SettingsRequest run(SiteSettings topology) {
+        var request = new SettingsRequest(folder.resolve("settings"), topology, changes -> {
+            inForce = hasLeader ? inForce.with(changes) : inForce;
+            return CompletableFuture.completedFuture(null);
+        });
+        for (long millis = 0; millis < 300; millis += 100) {
+            request.poll(inForce, new Now(millis, 0));
+        }
+        return request;
+    }
+}
