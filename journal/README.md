@@ -8,7 +8,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [prior-art](prior-art.md): why raw records cannot cross, what others have sent in their place, and why this design.
 
 **Into a site**
-- [shipper](shipper.md): exactly once from log files that are renamed, truncated and deleted.
+- [shipper](shipper.md): exactly once from log files that are renamed, copied, compressed and moved.
 - [parser](parser.md): a parser of our own for lines, held to Jackson's verdicts.
 - [batch-format](batch-format.md): the bytes of a batch in the log and on disk, and why they are not Parquet.
 - [site-log](site-log.md): the pace and size of Raft entries, writes to disk, seals and checkpoints.

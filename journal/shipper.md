@@ -3,33 +3,83 @@
 ## The problem
 
 A site saves a named producer's batch once, if a retry has the same number and the same bytes. A shipper that crashes must
-therefore be able to send the same bytes again, though the log may meanwhile have been renamed, truncated or deleted. These
-choices were made by argument and checked by tests; none rests on a measurement.
+therefore be able to send the same bytes again, though the log may meanwhile have been renamed, truncated or deleted.
 
 ## Store the batch, not its offsets
 
 Offsets would be smaller, but after `copytruncate`, or compression, the bytes behind them may be gone. The shipper could then
 neither repeat the batch nor learn whether it was saved. So the compressed batch itself goes into the checkpoint, with the
-cursors that follow it, in one atomic write before the first attempt. It costs a few fsyncs for each batch, five batches a
+progress that follows it, in one atomic write before the first attempt. It costs a few fsyncs for each batch, five batches a
 second.
 
-The log file is fsynced as well before its lines are sent. Otherwise a power cut could leave the file shorter than the cursor,
-which looks just like a truncation, and the whole file would be sent again.
+The log file is fsynced as well before its lines are sent. Otherwise a power cut could leave the file shorter than what was read of
+it, which looks just like an older copy.
 
-## Know a file by its inode and its first kilobyte
+## Know a file by a sample of its lines
 
-- *By name* fails at the first rotation.
-- *By inode* misses a file that was truncated and has outgrown its old offset, and confuses a new file with a deleted one.
-- *By content* cannot tell a log from its copy while `copytruncate` is copying, and would read both.
+The first design knew a file by its inode and its first kilobyte, with one list of cursors for each path. Somebody who
+followed the documents lost a file that began with the same header as another, and doubled lines with `gunzip`, `cp -a`, a
+link to the folder, and `access.log*`. Each case would have needed an exception, so the rule was replaced.
 
-With both, a cursor stays with its inode while the head still matches. When it no longer does, the cursor moves to a
-neighbour with that head: the copy. A neighbour that begins like a file being read is a copy in the making, and is left
-alone. A cursor that fits nothing is kept for a while, since listing a folder in mid-rotation can miss a file.
+The trackers of other shippers show what users do, and where each simple identity fails:
+
+| identity | fails when | seen in |
+| --- | --- | --- |
+| inode | a new file gets a deleted one's inode, or a file is truncated | elastic/beats 1341 and 40197, vectordotdev/vector 2701 |
+| hash of the first N bytes | a file is shorter than N, or files share a header | vector 2701, 643 and 5833, beats 44749 |
+| either, of the bytes on disk | a rotated file is compressed | vector 7990 and 13193 |
+
+Two exact designs were rejected by arithmetic, and not built. A hash of every line read takes 48 GB for a week of 10,000
+lines a second. A hash of all the text read makes each start read every file again, while new lines turn late.
+
+So the shipper keeps one table for all logs, of the texts that it has read, each with the places and hashes of a few
+lines: every line up to the first record, one at each power of two of the offset, and the last. A file is compared with
+them by a few dozen short reads. Since the header is sampled line by line, the place at which two files part is known
+exactly there. After the first record it is not, and there files have no ordinary reason to part, so the shipper refuses.
+Compressed files are compared by their text, at most 32 MiB of it between two batches, and once finished are remembered
+by a fingerprint. The inode remains only to notice a log that repeats a file which still exists, and to keep two equal
+files apart once an operator has said that they are two.
+
+## A batch belongs to a site
+
+Only the site that saved a batch can recognise it. URLs do not tell sites apart, since a site's addresses change and
+`--to` can mix two sites by a slip. So the checkpoint names the batch's site, and a node of another replies 421.
+
+## Two shippers
+
+Two shippers with one state were always refused. With two states they doubled every line. A lock on the log could block a
+server that locks its log, and the shipper may have no right to make a file beside it. So it takes a shared lock on one
+byte of the log's folder, and asks the kernel whether anybody else holds it.
+
+## What a lost state costs
+
+Tried against a real site. Of 307 lines, 280 were saved, 50 of them in the current file. The current file had 20 unsent
+lines, and the rotated one 7.
+
+| the state was | exit | saved twice | lost |
+| --- | --- | --- | --- |
+| deleted | 0 | 50 | 7 |
+| deleted, with `--from-end` | 0 | 0 | 27 |
+
+In two more runs a state that was one batch old was refused with 1, and a damaged one with 2. Neither saved a line twice.
+
+A producer for each file, named by its first record and numbered by offset, would let the site remember everything. It was
+rejected because a site holds its seal for a producer that falls silent, so each rotation would delay finals.
 
 ## How it is checked
 
-`ShipperTest` lets the shipper look, or crash before or after the site saves, between all the steps of both kinds of
-rotation. `RealSourcesTest` runs a real nginx under load, with a second log that is never rotated as the truth. Final answers
-at a hub must equal it window by window through three rotations, and in total across five SIGKILLs and ten more.
+`RandomOperationsTest` draws 50 operations for each seed: both rotations, copies, hard links, four compressions and their
+undoing, files that leave and return, moved and copied folders and states, a second shipper, another site, and other
+arguments. The shipper may look, or crash, between any two steps. Any refusal but that for a changed site fails the test.
+The build runs 30 seeds; 5,000 passed. It found two needless refusals in the new design:
 
-Compressed rotations are not read. That is the one way left to lose lines without a word, and `docs/ingest.md` says so.
+- The inode of a *copy* was noted as the original's, if the copy happened to be read first.
+- After a folder was copied, a copy seemed to be the original, apparently because it had been given the original's old
+  inode. The time of a file's creation is now compared too.
+
+With a mend taken out, these many of the 30 seeds fail: parting within a header, 30; the lock, 28; a moved log is not new,
+14; the batch's site, 2. Seeds cannot put a rotation between two reads of one look, so `FileIdentityTest` also rotates from
+another thread. Without the second comparison after each read, it failed in 4 runs of 20; with it, in none of 20.
+
+Real processes: 1,217,601 lines were written in 60 s, through 50 rotations of both kinds with gzip, 30 SIGKILLs of the
+shipper and one of each site node. None was lost or saved twice. `RealSourcesTest` does the like with a real nginx.

@@ -3,6 +3,7 @@ package skycube.app.ship;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.Failure;
@@ -47,6 +48,9 @@ final class Courier {
         }
     }
 
+    /** A node turned the batch away, unread, because it belongs to this site and the batch does not. */
+    record OtherSite(String name, boolean wasFirstAttempt) {}
+
     private final List<Destination> nodes;
     private final Sleeper sleeper;
     private int node;
@@ -58,10 +62,16 @@ final class Courier {
         this.sleeper = sleeper;
     }
 
-    /** @throws Failure if the site refuses for a reason that only an operator can mend */
-    void deliver(ShipperCheckpoint batch) throws InterruptedException {
+    /**
+     * Returns nothing once the batch's site has judged it.
+     *
+     * @throws Failure if the site refuses for a reason that only an operator can mend
+     */
+    Optional<OtherSite> deliver(ShipperCheckpoint batch) throws InterruptedException {
         Reply reply = nodes.get(node).post(batch);
-        for (int failures = 1; reply.mayPass(); failures++) {
+        int failures = 0;
+        while (reply.mayPass()) {
+            failures++;
             if (Integer.bitCount(failures) == 1) {
                 LOG.warn(
                         "Batch {} has failed {} times, and will be sent again: {}",
@@ -73,7 +83,11 @@ final class Courier {
             node = (node + 1) % nodes.size();
             reply = nodes.get(node).post(batch);
         }
+        if (reply.status() == 421 && reply.json().has("site")) {
+            return Optional.of(new OtherSite(reply.json().path("site").asText(), failures == 0));
+        }
         conclude(reply);
+        return Optional.empty();
     }
 
     /** One node's absence is no reason to keep the others waiting. Overload and a full disk are the whole site's. */
@@ -90,7 +104,8 @@ final class Courier {
             throw new Failure(
                     Failure.REFUSED,
                     "the site has later batches from this shipper, so its --state is an old copy, or another shipper's."
-                            + " Empty it, and start with --from-end to send no line twice");
+                            + " Put the newest state back. Failing that, empty it and start with --from-end,"
+                            + " which sends no line twice, but skips those that were not sent yet");
         }
         if ((reply.status() != 200 && reply.status() != 400) || !receipt.has("rejected_count")) {
             throw new Failure(Failure.REFUSED, "the site refused a batch with " + reply.detail());

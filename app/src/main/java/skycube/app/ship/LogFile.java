@@ -1,118 +1,125 @@
 package skycube.app.ship;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.Closeable;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
 
-/**
- * One open file of a log, which stays readable when it is renamed or deleted. Its size and head are as last looked at.
- */
+/** One open file of a log, which stays readable when it is renamed or deleted. */
 final class LogFile implements Closeable {
-    /** Several lines, with their times, so that two files hardly ever share them unless one is a copy. */
-    static final int HEAD_BYTES = 1_024;
+    private static final int FINGERPRINT_BYTES = 4 << 10;
 
-    private static final int LAST_LINE_BYTES = 64 << 10;
-
-    private final long inode;
     private final FileChannel channel;
-    private byte[] head = new byte[0];
-    private long size;
+    private ListedFile listed;
+    private boolean hasName = true;
+    private Content content = this::readRaw;
+    private long fingerprint;
 
-    private LogFile(long inode, FileChannel channel) {
-        this.inode = inode;
+    LogFile(FileChannel channel, ListedFile listed) {
         this.channel = channel;
+        this.listed = listed;
     }
 
-    static long inodeOf(Path path) throws IOException {
-        return (Long) Files.getAttribute(path, "unix:ino");
+    /** The file as it was last found in its folder. */
+    ListedFile listed() {
+        return listed;
     }
 
-    /** @throws NoSuchFileException if the name no longer leads to that inode */
-    static LogFile open(Path path, long inode) throws IOException {
-        var channel = FileChannel.open(path);
-        try {
-            if (inodeOf(path) != inode) {
-                throw new NoSuchFileException(path.toString());
-            }
-            return new LogFile(inode, channel);
-        } catch (IOException e) {
-            channel.close();
-            throw e;
-        }
+    void foundAs(ListedFile now) {
+        listed = now;
+        hasName = true;
+    }
+
+    void notFound() {
+        hasName = false;
+    }
+
+    boolean hasName() {
+        return hasName;
     }
 
     long inode() {
-        return inode;
+        return listed.id().inode();
     }
 
-    long size() {
-        return size;
+    /** Whether a server is expected to write to it: it has the name of a log, and not that of a rotated file. */
+    boolean isLive() {
+        return hasName && listed.role() == ListedFile.Role.LIVE && !isCompressed();
     }
 
-    byte[] head() {
-        return head;
+    boolean isCompressed() {
+        return content instanceof CompressedContent;
     }
 
-    void look() throws IOException {
-        head = read(0, HEAD_BYTES);
-        size = channel.size();
+    Content content() {
+        return content;
     }
 
-    /** Whether one of the two heads is the start of the other. An empty file is like no other. */
-    boolean beginsLike(byte[] otherHead) {
-        int common = Math.min(head.length, otherHead.length);
-        return common > 0 && Arrays.equals(head, 0, common, otherHead, 0, common);
+    /** The size on disk, which for a compressed file is not that of its content. */
+    long size() throws IOException {
+        return channel.size();
     }
 
-    /** Where its last whole line ends. */
-    long endOfLines() throws IOException {
-        long from = Math.max(0, size - LAST_LINE_BYTES);
-        return from + endOfLines(read(from, (int) (size - from)));
+    /** A hash of the file's size and of both its ends, as of the last {@link #refresh}. */
+    long fingerprint() {
+        return fingerprint;
     }
 
-    /**
-     * Whole lines from there on, which a power cut can no longer take back; none if the file was truncated since the
-     * look.
-     *
-     * @param mayCut whether a line that is longer than the limit is cut there, so that it cannot block the rest forever
-     */
-    byte[] linesAt(long offset, int limit, boolean mayCut) throws IOException {
-        byte[] bytes = read(offset, Math.clamp(size - offset, 0, limit));
-        int end = endOfLines(bytes);
-        if (end == 0 && mayCut && bytes.length == limit) {
-            end = limit;
+    void refresh() throws IOException {
+        long size = channel.size();
+        byte[] head = readRaw(0, FINGERPRINT_BYTES);
+        byte[] tail = readRaw(Math.max(0, size - FINGERPRINT_BYTES), FINGERPRINT_BYTES);
+        long now = Hashing.xxh3_64()
+                .hashStream()
+                .putLong(size)
+                .putByteArray(head)
+                .putByteArray(tail)
+                .getAsLong();
+        if (now != fingerprint) {
+            fingerprint = now;
+            content.close();
+            Optional<Compression> compression = Compression.of(head);
+            content = compression.isEmpty() ? this::readRaw : new CompressedContent(compression.get(), this::rawStream);
         }
-        if (end == 0 || head.length == 0 || !Arrays.equals(head, read(0, head.length))) {
-            return new byte[0];
-        }
+    }
+
+    /** After this, a loss of power cannot take back the lines that were read. */
+    void sync() throws IOException {
         channel.force(false);
-        return Arrays.copyOf(bytes, end);
+    }
+
+    /** Why a compressed file could not be read to its proper end, if it could not. */
+    Optional<String> damage() {
+        return content instanceof CompressedContent compressed ? compressed.damage() : Optional.empty();
     }
 
     @Override
     public void close() throws IOException {
+        content.close();
         channel.close();
     }
 
-    private static int endOfLines(byte[] bytes) {
-        int end = bytes.length;
-        while (end > 0 && bytes[end - 1] != '\n') {
-            end--;
-        }
-        return end;
+    private InputStream rawStream() throws IOException {
+        return new FilterInputStream(Channels.newInputStream(channel.position(0))) {
+            @Override
+            public void close() {
+                // The channel outlives each of its streams.
+            }
+        };
     }
 
-    private byte[] read(long offset, int limit) throws IOException {
-        var buffer = ByteBuffer.allocate(limit);
+    private byte[] readRaw(long offset, int length) throws IOException {
+        var buffer = ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, length));
         int count = 0;
         while (count >= 0 && buffer.hasRemaining()) {
             count = channel.read(buffer, offset + buffer.position());
         }
-        return Arrays.copyOf(buffer.array(), buffer.position());
+        return buffer.hasRemaining() ? Arrays.copyOf(buffer.array(), buffer.position()) : buffer.array();
     }
 }

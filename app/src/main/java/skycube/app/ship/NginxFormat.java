@@ -22,7 +22,7 @@ import skycube.app.Failure;
 import skycube.app.http.Json;
 
 /** Turns the lines of an nginx access log into records of the default schema. */
-final class NginxFormat {
+final class NginxFormat implements LineFormat {
     /** nginx's {@code combined}, and the two things that it lacks. */
     static final String DEFAULT = "$remote_addr - $remote_user [$time_local] \"$request\" $status $body_bytes_sent"
             + " \"$http_referer\" \"$http_user_agent\" $host $request_time";
@@ -49,7 +49,8 @@ final class NginxFormat {
     }
 
     /** A line that does not fit the format is passed on as it is, so that the site counts it and keeps a sample. */
-    byte[] toJsonLines(byte[] lines) {
+    @Override
+    public byte[] toJsonLines(byte[] lines) {
         var json = new ByteArrayOutputStream(lines.length);
         for (String line : new String(lines, ISO_8859_1).split("\r?\n")) {
             json.writeBytes(template.match(line).flatMap(this::toJson).orElseGet(() -> line.getBytes(ISO_8859_1)));

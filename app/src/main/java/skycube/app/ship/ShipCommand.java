@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ import skycube.app.security.Secrets;
         description = "Follow log files, and send each line to a site exactly once.")
 public final class ShipCommand implements Subcommand, Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(ShipCommand.class);
+    private static final int STOP_SECONDS = 5;
 
     enum Format {
         JSON,
@@ -75,25 +77,49 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--once", description = "Stop when every line is saved, instead of waiting for more.")
     private boolean once;
 
+    @Option(
+            names = "--when-unsure",
+            paramLabel = "WHAT",
+            description = "For lines that may be saved already: refuse (the default), send or skip.")
+    private WhenUnsure whenUnsure = WhenUnsure.REFUSE;
+
     @Override
     public Integer call() throws InterruptedException {
-        UnaryOperator<byte[]> toJson = converter();
+        LineFormat lineFormat = lineFormat();
+        String token = Secrets.read(tokenFile);
         Collections.shuffle(nodes); // so that shippers spread over them
-        var courier = new Courier(SiteClient.connect(nodes, Secrets.read(tokenFile), authority), Thread::sleep);
+        var courier = new Courier(SiteClient.connect(nodes, token, authority), Thread::sleep);
         DataFolder folder = DataFolder.lock(state, "shipper");
-        try (var shipper = new Shipper(files, folder.path(), fromEnd, toJson, courier)) {
+        var options = new Shipper.Options(files, folder.path(), token, lineFormat, fromEnd, whenUnsure);
+        var ended = new CountDownLatch(1);
+        try (var shipper = new Shipper(options, courier)) {
             files.stream().filter(Files::notExists).forEach(file -> LOG.warn("{} does not exist yet", file));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(shipper, ended)));
             shipper.run(once);
             return 0;
         } catch (IOException e) {
             throw new Failure(Failure.BROKEN, "cannot go on shipping: " + e);
+        } finally {
+            ended.countDown();
         }
     }
 
-    private UnaryOperator<byte[]> converter() {
-        if (format == Format.JSON && logFormat == null && fields.isEmpty()) {
-            return UnaryOperator.identity();
+    /** A shipper that stops with no batch under way is free to start again at another site. */
+    private static void stop(Shipper shipper, CountDownLatch ended) {
+        shipper.stop();
+        try {
+            if (!ended.await(STOP_SECONDS, TimeUnit.SECONDS)) {
+                LOG.warn("Stopping before the site has answered. The next start sends the last batch again");
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
-        return new NginxFormat(Objects.requireNonNullElse(logFormat, NginxFormat.DEFAULT), fields)::toJsonLines;
+    }
+
+    private LineFormat lineFormat() {
+        if (format == Format.JSON && logFormat == null && fields.isEmpty()) {
+            return LineFormat.JSON;
+        }
+        return new NginxFormat(Objects.requireNonNullElse(logFormat, NginxFormat.DEFAULT), fields);
     }
 }

@@ -1,93 +1,159 @@
 package skycube.app.ship;
 
 import com.github.luben.zstd.Zstd;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads, notes down, sends, and begins again. One batch is under way at a time, so the log files are the only queue.
  */
 final class Shipper implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
     /** Well inside the 2 s after which a record is late. */
     private static final long BATCH_MILLIS = 200;
-    /** Escaping can make a line six times as long, and a site takes 16 MiB. */
-    private static final int BATCH_BYTES = 2 << 20;
+    /** A listing can miss a file in the midst of a rotation, so its absence is reported only if it lasts. */
+    private static final long VANISHED_MILLIS = 5_000;
 
     private static final int ZSTD_LEVEL = 1;
 
-    private final List<FollowedLog> logs = new ArrayList<>();
-    private final Path stateFolder;
-    private final UnaryOperator<byte[]> toJson;
-    private final Courier courier;
-    private ShipperCheckpoint checkpoint;
+    /**
+     * @param cluster any text that all shippers to one cluster share
+     * @param fromEnd whether to skip what the logs hold if there is no state yet
+     */
+    record Options(
+            List<Path> logs, Path state, String cluster, LineFormat format, boolean fromEnd, WhenUnsure whenUnsure) {}
 
-    /** @param fromEnd whether to skip what a log holds when it is followed for the first time */
-    Shipper(List<Path> files, Path stateFolder, boolean fromEnd, UnaryOperator<byte[]> toJson, Courier courier)
-            throws IOException {
-        this.stateFolder = stateFolder;
-        this.toJson = toJson;
+    private final Options options;
+    private final Courier courier;
+    private final LogLocks locks;
+    private final OpenFiles files;
+    private final LogReader reader;
+    private final FormatCheck formatCheck;
+    private ShipperCheckpoint checkpoint;
+    private volatile boolean isStopping;
+
+    Shipper(Options options, Courier courier) throws IOException {
+        this.options = options;
         this.courier = courier;
-        checkpoint = ShipperCheckpoint.load(stateFolder).orElseGet(ShipperCheckpoint::first);
-        for (Path path : files.stream()
-                .map(file -> file.toAbsolutePath().normalize())
-                .distinct()
-                .toList()) {
-            List<FileCursor> cursors = checkpoint.cursors().get(path.toString());
-            logs.add(cursors != null ? new FollowedLog(path, cursors) : FollowedLog.begin(path, fromEnd));
+        List<Path> logs =
+                options.logs().stream().map(LogFinder::checked).distinct().toList();
+        Optional<ShipperCheckpoint> stored = ShipperCheckpoint.load(options.state());
+        checkpoint = stored.orElseGet(ShipperCheckpoint::first);
+        Set<Path> newLogs = NewLogs.among(logs, checkpoint.logs().keySet(), checkpoint.progress());
+        checkpoint.logs().keySet().retainAll(logs);
+        locks = new LogLocks(options.cluster());
+        files = new OpenFiles(new LogFinder(logs, checkpoint.logs(), locks));
+        var unsent = new UnsentLines(checkpoint.progress(), options.format(), options.whenUnsure());
+        reader = new LogReader(files, checkpoint.progress(), unsent);
+        formatCheck = new FormatCheck(options.format(), options.whenUnsure());
+        try {
+            begin(stored.isEmpty(), newLogs, unsent);
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
         }
-        save(checkpoint.sequence(), checkpoint.body());
     }
 
     /** @param once whether to return as soon as nothing is left */
     void run(boolean once) throws IOException, InterruptedException {
-        deliver();
-        for (int read = shipBatch(); read > 0 || !once; read = shipBatch()) {
-            if (read < BATCH_BYTES / 2 && !once) {
-                Thread.sleep(BATCH_MILLIS);
-            }
+        if (checkpoint.hasBatch()) {
+            deliver(false);
+            save(checkpoint.withoutBatch());
         }
+        checkpoint = checkpoint.boundTo(ShipperCheckpoint.NO_SITE); // The arguments may name another site now.
+        boolean isDone = false;
+        while (!isDone && !isStopping) {
+            isDone = shipBatch(once);
+        }
+        save(checkpoint.withoutBatch());
+    }
+
+    /** Makes {@link #run} return once the batch under way is saved. Any thread may call it. */
+    void stop() {
+        isStopping = true;
     }
 
     @Override
     public void close() throws IOException {
-        for (FollowedLog log : logs) {
-            log.close();
+        locks.close();
+        files.close();
+    }
+
+    private void begin(boolean isFirstStart, Set<Path> newLogs, UnsentLines unsent) throws IOException {
+        List<LogFile> found = files.look();
+        if (isFirstStart && options.fromEnd()) {
+            for (LogFile file : found) {
+                unsent.skip(file);
+            }
+        } else {
+            if (isFirstStart) {
+                LOG.info("{} holds no state, so each log is sent from its start", options.state());
+            }
+            NewLogs.skipRotated(newLogs, found, checkpoint.progress(), unsent, options.format());
+        }
+        save(checkpoint);
+    }
+
+    /** Returns whether the run is over. */
+    private boolean shipBatch(boolean once) throws IOException, InterruptedException {
+        ProgressTable progress = checkpoint.progress();
+        progress.advance(1);
+        LogReader.Batch batch = reader.read();
+        if (batch.isCaughtUp()) {
+            progress.reportVanished(once ? 1 : VANISHED_MILLIS);
+            progress.forgetUnseen();
+        }
+        if (batch.lines().length > 0) {
+            formatCheck.check(batch.lines());
+            save(checkpoint.withNextBatch(Zstd.compress(options.format().toJsonLines(batch.lines()), ZSTD_LEVEL)));
+            deliver(true);
+        } else if (checkpoint.hasBatch()) {
+            save(checkpoint.withoutBatch()); // The site forgets a producer that is idle for a week.
+        }
+        if (!once && batch.lines().length < UnsentLines.BATCH_BYTES / 2) {
+            Thread.sleep(BATCH_MILLIS);
+            progress.advance(BATCH_MILLIS);
+        }
+        return once && batch.isCaughtUp() && batch.lines().length == 0;
+    }
+
+    /**
+     * Only the site that may have saved a batch can recognise it, so a batch goes to another site only if it is unsent.
+     *
+     * @param isUnsent whether no site can have the batch yet
+     */
+    private void deliver(boolean isUnsent) throws IOException, InterruptedException {
+        Optional<Courier.OtherSite> other = courier.deliver(checkpoint);
+        if (other.isEmpty()) {
+            return;
+        }
+        boolean isFree = checkpoint.site().equals(ShipperCheckpoint.NO_SITE)
+                || (isUnsent && other.get().wasFirstAttempt());
+        if (isFree || decideToMove(other.get().name())) {
+            save(checkpoint.boundTo(other.get().name()));
+            deliver(true);
         }
     }
 
-    /** Returns how many bytes of the logs it took. */
-    private int shipBatch() throws IOException, InterruptedException {
-        var lines = new ByteArrayOutputStream();
-        Collections.rotate(logs, 1); // A busy log must not starve the others.
-        for (FollowedLog log : logs) {
-            log.readInto(lines, BATCH_BYTES);
-        }
-        if (lines.size() > 0) {
-            save(checkpoint.sequence() + 1, Zstd.compress(toJson.apply(lines.toByteArray()), ZSTD_LEVEL));
-            deliver();
-        } else if (checkpoint.body().length > 0) {
-            save(checkpoint.sequence(), new byte[0]); // The site forgets a producer that is idle for a week.
-        }
-        return lines.size();
+    private boolean decideToMove(String otherSite) {
+        return options.whenUnsure()
+                .decide(
+                        "--to names a node of the site %s, but the last batch went to %s, which may have saved it"
+                                .formatted(otherSite, checkpoint.site()),
+                        ("Run once more with --once and only the nodes of %s. If that site is gone, start once with"
+                                        + " --when-unsure=send, which may save the batch twice, or --when-unsure=skip,"
+                                        + " which may lose it")
+                                .formatted(checkpoint.site()));
     }
 
-    private void deliver() throws InterruptedException {
-        if (checkpoint.body().length > 0) {
-            courier.deliver(checkpoint);
-        }
-    }
-
-    private void save(long sequence, byte[] body) throws IOException {
-        var cursors = new TreeMap<>(checkpoint.cursors());
-        logs.forEach(log -> cursors.put(log.path().toString(), log.cursors()));
-        checkpoint = new ShipperCheckpoint(checkpoint.producer(), sequence, body, cursors);
-        checkpoint.save(stateFolder);
+    private void save(ShipperCheckpoint next) throws IOException {
+        checkpoint = next;
+        checkpoint.save(options.state());
     }
 }

@@ -6,10 +6,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import skycube.app.Failure;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -20,22 +21,49 @@ import skycube.cube.Disk;
  * All that a shipper remembers, in one file that is replaced whole.
  *
  * <pre>
- * magic, version  "SKYSHIP" 01
+ * magic, version  "SKYSHIP" 02
  * checksum        CRC-32C of what follows, in eight bytes
- * producer, sequence, body, and for each log its path and cursors, as {@link ByteWriter} writes them
+ * producer, sequence, site, body, progress, and each log with its link's targets, as {@link ByteWriter} writes them
  * </pre>
  *
+ * @param site the only site that may save the body
  * @param body the batch of that sequence, compressed, which the site may or may not have; empty once it surely has
- * @param cursors by the log's path, as they stand after that batch
+ * @param progress as it stands after that batch
+ * @param logs the logs that are followed, each with the files to which it has been a symbolic link
  */
-record ShipperCheckpoint(String producer, long sequence, byte[] body, SortedMap<String, List<FileCursor>> cursors) {
-    private static final long MAGIC_AND_VERSION = 0x534b_5953_4849_5001L;
+record ShipperCheckpoint(
+        String producer,
+        long sequence,
+        String site,
+        byte[] body,
+        ProgressTable progress,
+        SortedMap<Path, SortedSet<Path>> logs) {
+    /** No site has this name, so the node that is sent it saves nothing, and tells its own site's. */
+    static final String NO_SITE = "?";
+
+    private static final long MAGIC_AND_VERSION = 0x534b_5953_4849_5002L;
     private static final String FILE = "checkpoint";
 
     /** The name is new, so that it cannot clash with another shipper's, nor with this one's before it lost its disk. */
     static ShipperCheckpoint first() {
         String producer = "ship-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-        return new ShipperCheckpoint(producer, 0, new byte[0], new TreeMap<>());
+        return new ShipperCheckpoint(producer, 0, NO_SITE, new byte[0], new ProgressTable(), new TreeMap<>());
+    }
+
+    boolean hasBatch() {
+        return body.length > 0;
+    }
+
+    ShipperCheckpoint withNextBatch(byte[] next) {
+        return new ShipperCheckpoint(producer, sequence + 1, site, next, progress, logs);
+    }
+
+    ShipperCheckpoint withoutBatch() {
+        return new ShipperCheckpoint(producer, sequence, site, new byte[0], progress, logs);
+    }
+
+    ShipperCheckpoint boundTo(String otherSite) {
+        return new ShipperCheckpoint(producer, sequence, otherSite, body, progress, logs);
     }
 
     static Optional<ShipperCheckpoint> load(Path folder) throws IOException {
@@ -44,8 +72,9 @@ record ShipperCheckpoint(String producer, long sequence, byte[] body, SortedMap<
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (CorruptException e) {
-            throw new Failure("%s is damaged (%s). Delete it, and start with --from-end to send no line twice"
-                    .formatted(folder.resolve(FILE), e.getMessage()));
+            throw new Failure(
+                    "%s is damaged, or of another version (%s). Delete it, and start with --from-end to send no line twice"
+                            .formatted(folder.resolve(FILE), e.getMessage()));
         }
     }
 
@@ -54,8 +83,11 @@ record ShipperCheckpoint(String producer, long sequence, byte[] body, SortedMap<
     }
 
     private byte[] encode() {
-        var out = new ByteWriter().text(producer).varint(sequence).bytes(body);
-        out.list(cursors.entrySet(), log -> out.text(log.getKey()).list(log.getValue(), cursor -> cursor.write(out)));
+        var out = new ByteWriter().text(producer).varint(sequence).text(site).bytes(body);
+        progress.write(out);
+        out.list(
+                logs.entrySet(),
+                log -> out.text(log.getKey().toString()).list(log.getValue(), target -> out.text(target.toString())));
         byte[] content = out.toArray();
         return new ByteWriter()
                 .fixed(MAGIC_AND_VERSION)
@@ -66,7 +98,7 @@ record ShipperCheckpoint(String producer, long sequence, byte[] body, SortedMap<
 
     private static ShipperCheckpoint decode(ByteReader file) {
         if (file.fixed() != MAGIC_AND_VERSION) {
-            throw new CorruptException("it is no checkpoint of version 1");
+            throw new CorruptException("it is no checkpoint of version 2");
         }
         long expected = file.fixed();
         byte[] content = file.raw(file.remaining());
@@ -74,9 +106,10 @@ record ShipperCheckpoint(String producer, long sequence, byte[] body, SortedMap<
             throw new CorruptException("expected checksum " + expected + ", found " + checksum(content));
         }
         var in = new ByteReader(content);
-        var checkpoint = new ShipperCheckpoint(in.text(), in.varint(), in.bytes(), new TreeMap<>());
+        var checkpoint = new ShipperCheckpoint(
+                in.text(), in.varint(), in.text(), in.bytes(), ProgressTable.read(in), new TreeMap<>());
         for (int logs = in.count(); logs > 0; logs--) {
-            checkpoint.cursors.put(in.text(), in.list(() -> FileCursor.read(in)));
+            checkpoint.logs.put(Path.of(in.text()), new TreeSet<>(in.list(() -> Path.of(in.text()))));
         }
         return checkpoint;
     }

@@ -38,6 +38,7 @@ record SiteClient(HttpClient http, URI url, String token) implements Courier.Des
                 .header("Content-Encoding", "zstd")
                 .header("Skycube-Producer", batch.producer())
                 .header("Skycube-Sequence", Long.toString(batch.sequence()))
+                .header("Skycube-Site", batch.site())
                 .POST(HttpRequest.BodyPublishers.ofByteArray(batch.body()));
         var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
         try {

@@ -28,11 +28,13 @@ final class RecordsApi {
     /** A client that is still sending cannot hear a refusal, so this much more of its body is read and dropped. */
     private static final long MAX_DRAINED_BYTES = 64 << 20;
 
+    private final String site;
     private final Intake intake;
     private final Runnable requireServing;
     private final Supplier<SiteLog.Expected> expect;
 
-    RecordsApi(Intake intake, Runnable requireServing, Supplier<SiteLog.Expected> expect) {
+    RecordsApi(String site, Intake intake, Runnable requireServing, Supplier<SiteLog.Expected> expect) {
+        this.site = site;
         this.intake = intake;
         this.requireServing = requireServing;
         this.expect = expect;
@@ -75,6 +77,7 @@ final class RecordsApi {
     Receipt take(Call call, Function<String, Format> formats) throws IOException {
         InputStream body = call.bodyStream();
         try (var _ = expect.get()) {
+            requireThisSite(call.header("Skycube-Site"));
             var request = new Intake.Request(
                     body, formats.apply(mediaType(call)), encodingOf(call), sequenceOf(call), call.peer());
             requireServing.run(); // Until it serves, a node does not know the site's time, by which lines are judged.
@@ -83,6 +86,14 @@ final class RecordsApi {
             throw afterDraining(body, new Problem(statusOf(e.reason()), String.valueOf(e.getMessage())));
         } catch (Problem problem) {
             throw afterDraining(body, problem);
+        }
+    }
+
+    /** Another site would not recognise a batch that this one has saved, so a producer may say which site it means. */
+    private void requireThisSite(@Nullable String meant) {
+        if (meant != null && !meant.equals(site)) {
+            throw new Problem(421, "Skycube-Site: this node belongs to " + site + ", and has saved nothing")
+                    .with("site", site);
         }
     }
 

@@ -84,7 +84,7 @@ final class SiteNode {
     }
 
     Routes routes() {
-        var records = new RecordsApi(intake, this::role, log::expect);
+        var records = new RecordsApi(node.site().name(), intake, this::role, log::expect);
         var export = new ExportApi(schema, this::recordsIfServing, progress);
         var sql = new SqlApi(schema, () -> catalog.site(node.site().layout()), cube, this::role, pages);
         return new Routes()

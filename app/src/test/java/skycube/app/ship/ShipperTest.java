@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,8 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,46 +22,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.app.Failure;
+import skycube.app.ship.FakeSite.Crash;
 
 class ShipperTest {
     @TempDir
     private Path folder;
 
     private final List<String> written = new ArrayList<>();
-    private final FakeSite site = new FakeSite();
+    private final FakeSite site = new FakeSite("fra");
     private Path log;
     private Path state;
-
-    private static final class Crash extends RuntimeException {}
-
-    /** Keeps the contract's rule of sequences, and can end the shipper just before or just after it saves a batch. */
-    private static final class FakeSite implements Courier.Destination {
-        final List<String> saved = new ArrayList<>();
-        BooleanSupplier crashes = () -> false;
-        private long newest;
-        private byte[] newestBody = {};
-
-        @Override
-        public Courier.Reply post(ShipperCheckpoint batch) {
-            maybeCrash();
-            if (batch.sequence() > newest) {
-                newest = batch.sequence();
-                newestBody = batch.body();
-                saved.addAll(
-                        new String(Zstd.decompress(newestBody), UTF_8).lines().toList());
-            } else if (batch.sequence() < newest || !Arrays.equals(batch.body(), newestBody)) {
-                return new Courier.Reply(409, "{}", 0);
-            }
-            maybeCrash();
-            return new Courier.Reply(200, "{\"rejected_count\": 0}", 0);
-        }
-
-        private void maybeCrash() {
-            if (crashes.getAsBoolean()) {
-                throw new Crash();
-            }
-        }
-    }
 
     @BeforeEach
     void makeFolders() throws IOException {
@@ -229,7 +196,8 @@ class ShipperTest {
     }
 
     private Shipper start(boolean fromEnd) throws IOException {
-        return new Shipper(List.of(log), state, fromEnd, UnaryOperator.identity(), new Courier(List.of(site), _ -> {}));
+        var options = new Shipper.Options(List.of(log), state, "cluster", LineFormat.JSON, fromEnd, WhenUnsure.REFUSE);
+        return new Shipper(options, new Courier(List.of(site), _ -> {}));
     }
 
     private void shipOnce() throws IOException, InterruptedException {

@@ -96,6 +96,16 @@ class SiteApiTest {
     }
 
     @Test
+    void aBatchThatIsMeantForAnotherSiteIsNotSaved() throws Exception {
+        Reply refused = post(0, bytes(line(now(), "/misdirected")), named("moved", 1, "Skycube-Site", "elsewhere"));
+        assertProblem(421, "belongs to", refused);
+
+        String site = refused.body().path("site").asText();
+        Reply anotherBody = post(0, bytes(line(now(), "/directed")), named("moved", 1, "Skycube-Site", site));
+        assertThat(anotherBody.status()).isEqualTo(200);
+    }
+
+    @Test
     void eachKindOfBadRequestGetsItsStatusAndAReason() throws Exception {
         byte[] good = bytes(line(now(), "/refused"));
 

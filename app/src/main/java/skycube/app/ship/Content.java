@@ -1,0 +1,23 @@
+package skycube.app.ship;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/** The text of a log file, whether or not the file is compressed. */
+interface Content extends Closeable {
+    /** Reads up to that many bytes: fewer only at the end of the text. */
+    byte[] read(long offset, int length) throws IOException;
+
+    default SampledLine.Found find(SampledLine line) throws IOException {
+        return line.compareWith(read(line.offset(), line.length()));
+    }
+
+    /** A hash of how the first line begins, under which to look up what is known of the file. */
+    default long key() throws IOException {
+        return FileProgress.keyOf(read(0, FileProgress.KEY_BYTES));
+    }
+
+    /** Frees memory. The content can still be read afterwards. */
+    @Override
+    default void close() throws IOException {}
+}

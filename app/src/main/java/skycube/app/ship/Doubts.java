@@ -1,0 +1,94 @@
+package skycube.app.ship;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import skycube.app.ship.Match.Kind;
+
+/** Finds the cases in which a file's lines may be saved already, though its match says that they are new. */
+final class Doubts {
+    private final ProgressTable table;
+    private final LineFormat format;
+
+    Doubts(ProgressTable table, LineFormat format) {
+        this.table = table;
+        this.format = format;
+    }
+
+    /**
+     * Says what is doubtful about the file, if anything is.
+     *
+     * @param hasMoreLines whether the file has lines after the part that matches
+     * @param all every file of the logs
+     */
+    Optional<String> about(LogFile file, Match match, boolean hasMoreLines, List<LogFile> all) throws IOException {
+        String path = file.listed().path().toString();
+        if (hasMoreLines && !isExact(match)) {
+            return Optional.of(
+                    path + " begins like a file of which " + match.progress().end() + " bytes were read,"
+                            + " but is not known to be the same after byte " + match.sameUntil()
+                            + ". It may be an older copy, or have been edited");
+        }
+        if (hasMoreLines && !match.sharesRecord() && holdsEndOfPredecessor(file)) {
+            return Optional.of(path + " begins differently than it did, but still holds the last line that was read."
+                    + " Its start may have been cut off or edited");
+        }
+        return originalOf(file, match, all)
+                .map(original -> path + " begins with the same records as "
+                        + original.listed().path() + ". It may be a copy, or another log with equal lines");
+    }
+
+    /** Files part ways after a common header all the time, but not after a common record. */
+    private static boolean isExact(Match match) {
+        return switch (match.kind()) {
+            case COMPLETE -> !match.progress().skipsTheRest();
+            case BRANCHES -> !match.sharesRecord();
+            case DIFFERS, SHORTER -> false;
+        };
+    }
+
+    /** Rotation never copies to a live file, so one that repeats the records of a file that still exists is suspect. */
+    private static Optional<LogFile> originalOf(LogFile file, Match match, List<LogFile> all) throws IOException {
+        FileProgress progress = match.progress();
+        if (file.isLive() && match.sharesRecord() && progress.inode() != file.inode()) {
+            for (LogFile other : all) {
+                if (progress.wasWrittenIn(other)
+                        && other.hasName()
+                        && !other.isCompressed()
+                        && progress.compareWith(other.content()).kind() == Kind.COMPLETE) {
+                    return Optional.of(other);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The predecessor is a text that was at this path, and has not turned up as a rotated file. */
+    private boolean holdsEndOfPredecessor(LogFile file) throws IOException {
+        for (FileProgress predecessor : table.lastLiveAt(file.listed().path())) {
+            if (file.isLive()
+                    && predecessor.hasRecordBefore(predecessor.end())
+                    && holdsRecord(file.content(), predecessor.lastLine())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean holdsRecord(Content content, SampledLine wanted) throws IOException {
+        long offset = 0;
+        byte[] bytes;
+        do {
+            bytes = content.read(offset, UnsentLines.BATCH_BYTES);
+            for (int at = 0; at < bytes.length; at = Lines.end(bytes, at)) {
+                byte[] line = Arrays.copyOfRange(bytes, at, Lines.end(bytes, at));
+                if (wanted.compareWith(line) == SampledLine.Found.SAME && format.hasRecord(line)) {
+                    return true;
+                }
+            }
+            offset += Lines.wholeLength(bytes) > 0 ? Lines.wholeLength(bytes) : bytes.length;
+        } while (bytes.length == UnsentLines.BATCH_BYTES);
+        return false;
+    }
+}

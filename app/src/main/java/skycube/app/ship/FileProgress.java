@@ -1,0 +1,202 @@
+package skycube.app.ship;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import skycube.app.ship.Match.Kind;
+import skycube.app.ship.SampledLine.Found;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+
+/**
+ * How far one text has been read, with a sample of its lines by which any file that holds the text is recognised.
+ *
+ * <p>The sample has every line up to the first record, because headers are the same in many files and a record, with
+ * its time, is not. From there it has the line at each power of two of the offset, and the last line read.
+ */
+final class FileProgress {
+    static final int KEY_BYTES = 256;
+    static final int MAX_HEADER_LINES = 256;
+
+    private static final long NO_RECORD = Long.MAX_VALUE;
+
+    private final long key;
+    private final List<SampledLine> sample;
+    /** How many lines at the start of the sample were taken while looking for the first record. */
+    private int headerLines;
+
+    private long firstRecordEnd = NO_RECORD;
+    /** Whether all the text after the sample counts as read too. That spares decompressing a file only to skip it. */
+    private boolean skipsTheRest;
+    /** The file in which the text was written. It only decides between files whose samples cannot. */
+    private long inode;
+    /** When that file was made, since a later file may be given its inode. */
+    private long createdMicros;
+    /** The path of the live file that held the text when it was last seen, or empty if it had been rotated. */
+    private String livePath = "";
+    /** The fingerprint of a compressed file with nothing left to read, which so need not be decompressed again. */
+    private long finishedArchive;
+
+    private long lastSeenMillis;
+
+    FileProgress(long key, List<SampledLine> header, long inode) {
+        this.key = key;
+        this.sample = new ArrayList<>(header);
+        this.headerLines = header.size();
+        this.inode = inode;
+    }
+
+    static long keyOf(byte[] head) {
+        return SampledLine.hash(head, 0, Math.min(KEY_BYTES, Lines.end(head, 0)));
+    }
+
+    long key() {
+        return key;
+    }
+
+    long end() {
+        return sample.isEmpty() ? 0 : sample.getLast().end();
+    }
+
+    SampledLine lastLine() {
+        return sample.getLast();
+    }
+
+    boolean hasRecordBefore(long offset) {
+        return firstRecordEnd <= offset;
+    }
+
+    List<SampledLine> linesBefore(long offset) {
+        return sample.stream().filter(line -> line.end() <= offset).toList();
+    }
+
+    boolean skipsTheRest() {
+        return skipsTheRest;
+    }
+
+    void skipTheRest() {
+        skipsTheRest = true;
+    }
+
+    long inode() {
+        return inode;
+    }
+
+    String livePath() {
+        return livePath;
+    }
+
+    void forgetLivePath() {
+        livePath = "";
+    }
+
+    /** Notes a file that holds all the text that was read. */
+    void heldBy(LogFile file) {
+        if (file.hasName()) {
+            livePath = file.isLive() ? file.listed().path().toString() : "";
+        }
+        if (file.isLive()) {
+            inode = file.inode();
+            createdMicros = file.listed().createdMicros();
+        }
+    }
+
+    boolean wasWrittenIn(LogFile file) {
+        return inode == file.inode() && createdMicros == file.listed().createdMicros();
+    }
+
+    long finishedArchive() {
+        return finishedArchive;
+    }
+
+    void finishArchive(long fingerprint) {
+        finishedArchive = fingerprint;
+    }
+
+    long lastSeenMillis() {
+        return lastSeenMillis;
+    }
+
+    void seenAt(long millis) {
+        lastSeenMillis = millis;
+    }
+
+    Match compareWith(Content content) throws IOException {
+        long same = 0;
+        for (SampledLine line : sample) {
+            Found found = content.find(line);
+            if (found != Found.SAME) {
+                boolean isExact = line.offset() == same;
+                Kind kind = isExact ? Kind.BRANCHES : found == Found.OTHER ? Kind.DIFFERS : Kind.SHORTER;
+                return new Match(this, kind, same);
+            }
+            same = line.end();
+        }
+        return new Match(this, Kind.COMPLETE, same);
+    }
+
+    boolean sharesFirstRecordWith(Content content) throws IOException {
+        for (SampledLine line : sample.subList(0, headerLines)) {
+            if (content.find(line) != Found.SAME) {
+                return false;
+            }
+        }
+        return firstRecordEnd != NO_RECORD;
+    }
+
+    /** Takes in lines that were read at that offset, which is not before {@link #end}. */
+    void add(long offset, byte[] lines, Predicate<byte[]> isRecord) {
+        if (sample.size() > headerLines && !holdsPowerOfTwo(sample.getLast())) {
+            sample.removeLast();
+        }
+        for (int at = 0; at < lines.length && isInHeader(offset + at); at = Lines.end(lines, at)) {
+            addLineAt(at, offset, lines);
+            headerLines++;
+            if (isRecord.test(Arrays.copyOfRange(lines, at, Lines.end(lines, at)))) {
+                firstRecordEnd = end();
+            }
+        }
+        for (long power = 1; power < offset + lines.length; power *= 2) {
+            if (power >= offset) {
+                addLineAt((int) (power - offset), offset, lines);
+            }
+        }
+        addLineAt(lines.length - 1, offset, lines);
+    }
+
+    void write(ByteWriter out) {
+        out.fixed(key).list(sample, line -> line.write(out)).fixed(inode);
+        out.varint(headerLines).varint(firstRecordEnd).flag(skipsTheRest);
+        out.text(livePath).fixed(createdMicros).fixed(finishedArchive).varint(lastSeenMillis);
+    }
+
+    static FileProgress read(ByteReader in) {
+        var progress = new FileProgress(in.fixed(), in.list(() -> SampledLine.read(in)), in.fixed());
+        progress.headerLines = in.below(progress.sample.size() + 1);
+        progress.firstRecordEnd = in.varint();
+        progress.skipsTheRest = in.flag();
+        progress.livePath = in.text();
+        progress.createdMicros = in.fixed();
+        progress.finishedArchive = in.fixed();
+        progress.lastSeenMillis = in.varint();
+        return progress;
+    }
+
+    private boolean isInHeader(long offset) {
+        return firstRecordEnd == NO_RECORD && sample.size() < MAX_HEADER_LINES && offset == end();
+    }
+
+    private void addLineAt(int index, long offset, byte[] lines) {
+        if (offset + index >= end()) {
+            int from = Lines.start(lines, index);
+            int to = Lines.end(lines, index);
+            sample.add(new SampledLine(offset + from, to - from, SampledLine.hash(lines, from, to)));
+        }
+    }
+
+    private static boolean holdsPowerOfTwo(SampledLine line) {
+        return Long.highestOneBit(line.end() - 1) >= line.offset();
+    }
+}

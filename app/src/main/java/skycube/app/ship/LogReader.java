@@ -1,0 +1,102 @@
+package skycube.app.ship;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.app.ship.UnsentLines.AtEnd;
+import skycube.app.ship.UnsentLines.Outcome;
+import skycube.app.ship.UnsentLines.Pause;
+
+/** Gathers batches from all the files of the logs, and passes over those that have not changed since they were read. */
+final class LogReader {
+    private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
+
+    private final OpenFiles files;
+    private final ProgressTable table;
+    private final UnsentLines reader;
+    private final Map<LogFile, Finished> finished = new HashMap<>();
+    private int turn;
+
+    /** @param isCaughtUp whether every file was read to its end */
+    record Batch(byte[] lines, boolean isCaughtUp) {}
+
+    /** A file had nothing more to give when it looked like this. */
+    private record Finished(long fingerprint, boolean wasLive, FileProgress progress) {
+        boolean holdsFor(LogFile file) {
+            return fingerprint == file.fingerprint() && wasLive == file.isLive();
+        }
+    }
+
+    LogReader(OpenFiles files, ProgressTable table, UnsentLines reader) {
+        this.files = files;
+        this.table = table;
+        this.reader = reader;
+    }
+
+    Batch read() throws IOException {
+        List<LogFile> all = files.look();
+        finished.keySet().retainAll(new HashSet<>(all));
+        var lines = new ByteArrayOutputStream();
+        boolean isCaughtUp = true;
+        boolean isFull = false;
+        for (LogFile file : inTurn(all)) {
+            if (!isFinished(file)) {
+                files.keepOpen(file);
+                // One decompressor at a time bounds both the memory and the delay of new lines.
+                boolean mustWait = isFull || (!isCaughtUp && file.isCompressed());
+                Outcome outcome = mustWait ? Pause.LATER : read(file, all, lines);
+                isFull |= outcome == Pause.BATCH_FULL;
+                isCaughtUp &= outcome instanceof AtEnd;
+            }
+        }
+        return new Batch(lines.toByteArray(), isCaughtUp);
+    }
+
+    private Outcome read(LogFile file, List<LogFile> all, ByteArrayOutputStream lines) throws IOException {
+        Outcome outcome = reader.readInto(lines, file, all);
+        if (outcome instanceof AtEnd(FileProgress progress)) {
+            finished.put(file, new Finished(file.fingerprint(), file.isLive(), progress));
+            if (file.isCompressed() && file.damage().isEmpty()) {
+                progress.finishArchive(file.fingerprint());
+            }
+            file.damage()
+                    .ifPresent(why -> LOG.warn(
+                            "{} is damaged, or still being compressed. It was read up to this: {}",
+                            file.listed().path(),
+                            why));
+            file.content().close();
+        }
+        return outcome;
+    }
+
+    private boolean isFinished(LogFile file) {
+        if (file.isCompressed() && !finished.containsKey(file)) {
+            table.withFinishedArchive(file.fingerprint())
+                    .ifPresent(progress -> finished.put(file, new Finished(file.fingerprint(), false, progress)));
+        }
+        Finished state = finished.get(file);
+        if (state == null || !state.holdsFor(file)) {
+            return false;
+        }
+        table.markSeen(state.progress());
+        return true;
+    }
+
+    /** Each live file comes first in its turn, so that a busy log cannot starve the others. */
+    private List<LogFile> inTurn(List<LogFile> all) {
+        var ordered = new ArrayList<>(all);
+        int rotated = (int) all.stream().filter(file -> !file.isLive()).count();
+        List<LogFile> live = ordered.subList(rotated, ordered.size());
+        live.sort(Comparator.comparing(file -> file.listed().path()));
+        Collections.rotate(live, turn++);
+        return ordered;
+    }
+}

@@ -1,0 +1,30 @@
+package skycube.app.ship;
+
+import java.util.Comparator;
+
+/**
+ * How a file compares with a text that was read before.
+ *
+ * @param sameUntil the end of the last sampled line that the file has too
+ */
+record Match(FileProgress progress, Kind kind, long sameUntil) {
+    /** The greater match is the better one. */
+    static final Comparator<Match> QUALITY =
+            Comparator.comparingLong(Match::sameUntil).thenComparing(Match::kind);
+
+    enum Kind {
+        /** The line that was read at {@code sameUntil} is not in the file, so whatever the file has there is new. */
+        BRANCHES,
+        /** The file departs from the text somewhere between two sampled lines. */
+        DIFFERS,
+        /** The file ends between two sampled lines, as an earlier or unfinished copy does. */
+        SHORTER,
+        /** The file holds all that was read. */
+        COMPLETE
+    }
+
+    /** Whether the two have more in common than a header. */
+    boolean sharesRecord() {
+        return progress.hasRecordBefore(sameUntil);
+    }
+}

@@ -1,0 +1,39 @@
+package skycube.app.ship;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+
+/** The place and the hash of one line that was read. A file that has the same line there is probably the same log. */
+record SampledLine(long offset, int length, long hash) {
+    /** What a file holds in a line's place. */
+    enum Found {
+        SAME,
+        OTHER,
+        END_OF_FILE
+    }
+
+    /** The checkpoint stores these hashes, so another function needs another version of its format. */
+    static long hash(byte[] bytes, int from, int to) {
+        return Hashing.xxh3_64().hashBytesToLong(bytes, from, to - from);
+    }
+
+    long end() {
+        return offset + length;
+    }
+
+    Found compareWith(byte[] bytes) {
+        if (bytes.length < length) {
+            return Found.END_OF_FILE;
+        }
+        return hash(bytes, 0, length) == hash ? Found.SAME : Found.OTHER;
+    }
+
+    void write(ByteWriter out) {
+        out.varint(offset).varint(length).fixed(hash);
+    }
+
+    static SampledLine read(ByteReader in) {
+        return new SampledLine(in.varint(), in.below(Integer.MAX_VALUE), in.fixed());
+    }
+}

@@ -1,0 +1,168 @@
+package skycube.app.ship;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import skycube.app.ship.Match.Kind;
+
+/** Decides which lines of one file have not been read before, from this file or any other, and reads them. */
+final class UnsentLines {
+    /** Escaping can make a line six times as long, and a site takes 16 MiB. A longer line is cut into pieces. */
+    static final int BATCH_BYTES = 2 << 20;
+
+    private static final String CHOICES = "Move the file away, or start once with --when-unsure=send, which sends all"
+            + " of it and may save lines twice, or with --when-unsure=skip, which sends only what is added to it later";
+
+    sealed interface Outcome {}
+
+    /** The file has no further whole line. */
+    record AtEnd(FileProgress progress) implements Outcome {}
+
+    enum Pause implements Outcome {
+        BATCH_FULL,
+        /** The file changed while it was read, or more of it must be decompressed first. */
+        LATER
+    }
+
+    private final ProgressTable table;
+    private final LineFormat format;
+    private final WhenUnsure whenUnsure;
+    private final Doubts doubts;
+
+    UnsentLines(ProgressTable table, LineFormat format, WhenUnsure whenUnsure) {
+        this.table = table;
+        this.format = format;
+        this.whenUnsure = whenUnsure;
+        this.doubts = new Doubts(table, format);
+    }
+
+    /** @param all every file of the logs */
+    Outcome readInto(ByteArrayOutputStream batch, LogFile file, List<LogFile> all) throws IOException {
+        try {
+            Match match = table.match(file);
+            table.markSeen(match.progress());
+            if (!file.isLive() && isOnlyReadBefore(match)) {
+                match.progress().forgetLivePath();
+                return new AtEnd(match.progress());
+            }
+            return readFrom(match, batch, file, all);
+        } catch (CompressedContent.NotReached _) {
+            return Pause.LATER;
+        }
+    }
+
+    /** Counts all that the file holds as read. */
+    void skip(LogFile file) throws IOException {
+        while (true) {
+            try {
+                Match match = table.match(file);
+                if (match.kind() == Kind.COMPLETE || match.kind() == Kind.BRANCHES) {
+                    skipFrom(match, file);
+                }
+                file.content().close();
+                return;
+            } catch (CompressedContent.NotReached _) {
+                // No line is waiting to be sent yet, so decompressing can go on at once.
+            }
+        }
+    }
+
+    private static boolean isOnlyReadBefore(Match match) {
+        return match.kind() == Kind.SHORTER
+                || (match.kind() == Kind.COMPLETE && match.progress().skipsTheRest());
+    }
+
+    private Outcome readFrom(Match match, ByteArrayOutputStream batch, LogFile file, List<LogFile> all)
+            throws IOException {
+        int room = BATCH_BYTES - batch.size();
+        byte[] bytes = file.content().read(match.sameUntil(), room);
+        byte[] lines = wholeLines(bytes);
+        Optional<String> doubt = doubts.about(file, match, lines.length > 0, all);
+        if (!isUnchanged(file, match, lines)) {
+            return Pause.LATER;
+        }
+        if (lines.length == 0 && bytes.length >= room) {
+            return Pause.BATCH_FULL;
+        }
+        if (doubt.isPresent()) {
+            return resolve(doubt.get(), match, file, batch);
+        }
+        FileProgress progress = advance(match, file, lines);
+        batch.writeBytes(lines);
+        return bytes.length == room ? Pause.BATCH_FULL : new AtEnd(progress);
+    }
+
+    /** A file may be truncated and written anew between any two reads, and what they found then does not fit together. */
+    private boolean isUnchanged(LogFile file, Match match, byte[] lines) throws IOException {
+        if (file.isCompressed()) {
+            return true;
+        }
+        Match again = table.match(file);
+        return Compression.of(file.content().read(0, Compression.MAGIC_BYTES)).isEmpty()
+                && Match.QUALITY.compare(again, match) == 0
+                && again.progress().key() == match.progress().key()
+                && Arrays.equals(lines, file.content().read(match.sameUntil(), lines.length));
+    }
+
+    /** The file gets a progress of its own, which it keeps by its inode until its lines tell it from the other. */
+    private Outcome resolve(String doubt, Match match, LogFile file, ByteArrayOutputStream batch) throws IOException {
+        if (batch.size() > 0) {
+            return Pause.BATCH_FULL; // The lines that are not in doubt go first.
+        }
+        boolean sends = whenUnsure.decide(doubt, CHOICES);
+        var unread = new Match(new FileProgress(match.progress().key(), List.of(), file.inode()), Kind.COMPLETE, 0);
+        table.add(unread.progress());
+        if (sends) {
+            byte[] lines = wholeLines(file.content().read(0, BATCH_BYTES));
+            advance(unread, file, lines);
+            batch.writeBytes(lines);
+            return Pause.BATCH_FULL;
+        }
+        skipFrom(unread, file);
+        return Pause.LATER;
+    }
+
+    private void skipFrom(Match match, LogFile file) throws IOException {
+        byte[] first = file.content().read(match.sameUntil(), BATCH_BYTES);
+        FileProgress progress = advance(match, file, wholeLines(first));
+        if (first.length < BATCH_BYTES) {
+            return;
+        }
+        if (file.isCompressed()) {
+            progress.skipTheRest();
+            return;
+        }
+        long from = Math.max(progress.end(), file.size() - BATCH_BYTES);
+        byte[] last = wholeLines(file.content().read(from, BATCH_BYTES));
+        if (last.length > 0) {
+            progress.add(from, last, format::hasRecord);
+        }
+    }
+
+    /** Records that these lines, which follow the matching part of the file, have been read. */
+    private FileProgress advance(Match match, LogFile file, byte[] lines) throws IOException {
+        FileProgress progress = match.progress();
+        if (lines.length == 0 && match.kind() != Kind.COMPLETE) {
+            return progress;
+        }
+        if (match.kind() != Kind.COMPLETE) {
+            progress = new FileProgress(progress.key(), progress.linesBefore(match.sameUntil()), 0);
+            table.add(progress);
+        }
+        if (lines.length > 0) {
+            file.sync();
+            progress.add(match.sameUntil(), lines, format::hasRecord);
+        }
+        progress.heldBy(file);
+        table.markSeen(progress);
+        return progress;
+    }
+
+    /** A line that fills a whole batch is cut there, so that it cannot block the rest forever. */
+    private static byte[] wholeLines(byte[] bytes) {
+        int length = Lines.wholeLength(bytes);
+        return length == 0 && bytes.length == BATCH_BYTES ? bytes : Arrays.copyOf(bytes, length);
+    }
+}

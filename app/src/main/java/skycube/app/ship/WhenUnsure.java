@@ -1,0 +1,28 @@
+package skycube.app.ship;
+
+import org.slf4j.LoggerFactory;
+import skycube.app.Failure;
+
+/** What the operator wants done with lines of which the shipper cannot tell whether they are saved. */
+enum WhenUnsure {
+    REFUSE,
+    /** Loses no line, but may save some twice. */
+    SEND,
+    /** Saves no line twice, but may lose some. */
+    SKIP;
+
+    /**
+     * Returns whether to send the lines.
+     *
+     * @param doubt what was found
+     * @param choices what the operator can do about it
+     */
+    boolean decide(String doubt, String choices) {
+        if (this == REFUSE) {
+            throw new Failure(doubt + ". " + choices);
+        }
+        LoggerFactory.getLogger(WhenUnsure.class)
+                .warn("{}. {}, as --when-unsure says", doubt, this == SEND ? "Sending" : "Skipping");
+        return this == SEND;
+    }
+}

@@ -1,0 +1,55 @@
+package skycube.app.ship;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.Zstd;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** Keeps the contract's rule of sequences, and can end the shipper just before or just after it saves a batch. */
+final class FakeSite implements Courier.Destination {
+    static final class Crash extends RuntimeException {}
+
+    final List<String> saved = new ArrayList<>();
+    BooleanSupplier crashes = () -> false;
+
+    private final String name;
+    private final Map<String, ShipperCheckpoint> newestByProducer = new HashMap<>();
+
+    FakeSite(String name) {
+        this.name = name;
+    }
+
+    @Override
+    public Courier.Reply post(ShipperCheckpoint batch) {
+        maybeCrash();
+        if (!batch.site().equals(name)) {
+            return new Courier.Reply(421, "{\"site\": \"" + name + "\"}", 0);
+        }
+        ShipperCheckpoint newest = newestByProducer.get(batch.producer());
+        if (newest == null || batch.sequence() > newest.sequence()) {
+            newestByProducer.put(batch.producer(), batch);
+            saved.addAll(
+                    new String(Zstd.decompress(batch.body()), UTF_8).lines().toList());
+        } else if (batch.sequence() < newest.sequence() || !Arrays.equals(batch.body(), newest.body())) {
+            return new Courier.Reply(409, "{}", 0);
+        }
+        maybeCrash();
+        return new Courier.Reply(200, "{\"rejected_count\": 0}", 0);
+    }
+
+    /** The saved lines without headers and blank lines, which a real site does not save. */
+    List<String> records() {
+        return saved.stream().filter(line -> line.contains("\"ts\"")).toList();
+    }
+
+    private void maybeCrash() {
+        if (crashes.getAsBoolean()) {
+            throw new Crash();
+        }
+    }
+}
