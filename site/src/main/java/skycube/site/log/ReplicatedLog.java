@@ -140,9 +140,9 @@ public final class ReplicatedLog implements SiteLog {
         log.loops.start("log-recovery", TICK, () -> {
             log.engine.tend();
             log.recovery.poll();
+            log.pollSettings();
         });
         log.loops.start("log-ticker", TICK, log::tick);
-        log.loops.start("log-settings", TICK, log::pollSettings);
         log.loops.start("log-proposer", Duration.ZERO, log.proposer::turn);
         log.loops.start("log-checkpoints", TICK.multipliedBy(5), log.engine::checkpointIfDue);
         log.loops.start("log-deadlines", TICK.multipliedBy(2), log.deadlines::enforce);

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Finds the roll-up files that have vanished or are damaged, and drops them, so that {@link RollUpKeeper} gets them
- * again. It reads every file's directory at the start, lists the folder every minute, and reads all bytes once a day,
+ * again. It reads each file's directory at the start, or else as soon as the log has sealed its span, lists the folder every minute, and reads all bytes once a day,
  * newest first. One thread at a time calls it.
  */
 final class RollUpScrubber {
@@ -28,9 +28,10 @@ final class RollUpScrubber {
         if (sealedBefore == steppedAt) {
             return;
         }
-        if (steppedAt == 0) {
-            sealedPanes(sealedBefore).forEach(files::checkDirectory);
-        } else if (!Grain.MINUTE.around(steppedAt).contains(sealedBefore)) {
+        sealedPanes(sealedBefore).stream()
+                .filter(pane -> pane.span().end() > steppedAt)
+                .forEach(files::checkDirectory);
+        if (!Grain.MINUTE.around(steppedAt).contains(sealedBefore)) {
             files.panes().dropVanished();
         }
         steppedAt = sealedBefore;

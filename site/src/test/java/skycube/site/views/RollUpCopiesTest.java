@@ -156,6 +156,24 @@ class RollUpCopiesTest {
     }
 
     @Test
+    void aFileFromAnotherHistoryOfTheLogDoesNotPassForTheRollUp() throws IOException {
+        var fork = new ThreeCubes();
+        fork.save(
+                new BatchBuilder(Schema.CDN)
+                        .add(START, "a.example", "/", 200, 1, 1)
+                        .build(),
+                0);
+        fork.live(10 * MINUTE);
+        for (Node node : site.nodes) {
+            copy(fork.nodes.getFirst().disk, node.disk);
+            node.start();
+        }
+        site.live(10 * MINUTE);
+
+        site.assertAnswers(second, new Span(START, START + 2 * MINUTE));
+    }
+
+    @Test
     void aFileOfSeveralChunksIsCopiedWhole() {
         var random = new SplittableRandom(1);
         var batch = new BatchBuilder(Schema.CDN);
