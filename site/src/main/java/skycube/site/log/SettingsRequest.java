@@ -1,5 +1,7 @@
 package skycube.site.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -86,6 +88,7 @@ final class SettingsRequest {
     private boolean tryToNote() {
         byte[] body = own.write(new ByteWriter().oneByte(VERSION)).toArray();
         try {
+            Disk.makeFolder(requireNonNull(file.toAbsolutePath().getParent()));
             Disk.replace(
                     file,
                     ByteBuffer.allocate(body.length + 4)
