@@ -35,6 +35,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 
 **At a hub**
 - [sql](sql.md): the choice of parser, and evaluating a query over bounds.
+- [large-sums](large-sums.md): sums beyond 2^63 that cost ordinary sums nothing, and an `avg` with DuckDB's last bit.
 - [cursors](cursors.md): cursors that last 30 s in bounded memory, then on disk, and through a restart.
 - [hub-capacity](hub-capacity.md): a pace for backlogs, and listings that do not fit a hub's memory.
 - [hub-throughput](hub-throughput.md): what kept a hub from 300 sites, and why a restart hurt the other hub.

@@ -46,5 +46,5 @@ async function request(path, options) {
 /** A day's bytes can pass 2^53, beyond which a plain parse would show an exact sum with wrong digits. */
 function parse(text) {
   const keepDigits = (_, cell, context) => /^-?\d{16,}$/.test(context?.source) ? BigInt(context.source) : cell;
-  return JSON.parse(text, /:-?\d{16}|,\d{16}/.test(text) ? keepDigits : undefined);
+  return JSON.parse(text, /[:,[]-?\d{16}/.test(text) ? keepDigits : undefined);
 }

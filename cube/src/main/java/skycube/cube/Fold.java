@@ -7,7 +7,7 @@ public enum Fold {
     MIN(Long.MAX_VALUE),
     MAX(-1);
 
-    /** As an upper bound, no limit. A sum that would pass it stays at it, and then means "this or more". */
+    /** As an upper bound, no limit. The word of a {@linkplain Sums large sum} stays at it, and means "this or more". */
     public static final long UNBOUNDED = Long.MAX_VALUE;
 
     private final long identity;

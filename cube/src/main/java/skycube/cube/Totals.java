@@ -1,11 +1,28 @@
 package skycube.cube;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.math.BigInteger;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Rows of totals, one for each fold, addressed by number. A new row holds the totals of no records. */
+/**
+ * Rows of totals, one for each fold, addressed by number. A new row holds the totals of no records.
+ *
+ * <p>Each total is one word. A {@linkplain Sums large sum} is also kept in full, so merging is exact however far sums
+ * grow. It takes 2^23 records to make one, which bounds their number. A sum that is given as the word {@link
+ * Fold#UNBOUNDED} has no limit, and keeps none when it is merged.
+ */
 public sealed class Totals permits Cells {
+    /** In bytes, this varint stands in for a large sum, which follows it. No true sum is negative. */
+    private static final long LARGE_SUM_FOLLOWS = Long.MIN_VALUE;
+
+    private static final int LARGE_SUM_BYTES = 100;
+
     private final Fold[] folds;
     private Slab words = new Slab(64);
+    /** By the index of their words. Null until there is one. */
+    private @Nullable Long2ObjectOpenHashMap<BigInteger> largeSums;
+
     private int rows;
 
     public Totals(List<Fold> folds) {
@@ -21,32 +38,80 @@ public sealed class Totals permits Cells {
     }
 
     public long memoryBytes() {
-        return words.size();
+        return words.size() + (largeSums == null ? 0 : (long) LARGE_SUM_BYTES * largeSums.size());
     }
 
+    /** The word, which is not the whole of a large sum. */
     public final long get(int row, int measure) {
-        return words.word((long) row * folds.length + measure);
+        return words.word(index(row, measure));
     }
 
     public final void set(int row, int measure, long value) {
-        words.setWord((long) row * folds.length + measure, value);
+        words.setWord(index(row, measure), value);
+        if (largeSums != null) {
+            largeSums.remove(index(row, measure));
+        }
+    }
+
+    public final boolean hasLargeSums() {
+        return largeSums != null && !largeSums.isEmpty();
+    }
+
+    public final boolean isLargeSum(int row, int measure) {
+        return folds[measure] == Fold.SUM && get(row, measure) == Fold.UNBOUNDED;
+    }
+
+    /** A sum in full, or {@link Sums#NO_LIMIT}. */
+    public final BigInteger sum(int row, int measure) {
+        BigInteger large = largeSums == null ? null : largeSums.get(index(row, measure));
+        return large != null ? large : Sums.of(get(row, measure));
+    }
+
+    public final void setSum(int row, int measure, BigInteger sum) {
+        set(row, measure, Sums.wordOf(sum));
+        if (isLargeSum(row, measure) && Sums.isFinite(sum)) {
+            largeSums = largeSums != null ? largeSums : new Long2ObjectOpenHashMap<>();
+            largeSums.put(index(row, measure), sum);
+        }
+    }
+
+    public final void addToSum(int row, int measure, BigInteger more) {
+        setSum(row, measure, sum(row, measure).add(more));
     }
 
     public final void merge(int row, int measure, long value) {
-        set(row, measure, folds[measure].merge(get(row, measure), value));
+        merge(folds[measure], row, measure, value);
+    }
+
+    public final void merge(int row, int measure, Totals other, int otherRow, int otherMeasure) {
+        if (other.isLargeSum(otherRow, otherMeasure)) {
+            addToSum(row, measure, other.sum(otherRow, otherMeasure));
+        } else {
+            merge(row, measure, other.get(otherRow, otherMeasure));
+        }
     }
 
     public final void merge(int row, Totals other, int otherRow) {
         for (int measure = 0; measure < folds.length; measure++) {
-            merge(row, measure, other.get(otherRow, measure));
+            merge(row, measure, other, otherRow, measure);
         }
+    }
+
+    /** Of each total and the other row's, keeps the one that has moved further from the identity. */
+    public final void keepFurthest(int row, Totals other, int otherRow) {
+        keep(true, row, other, otherRow);
+    }
+
+    /** Of each total and the other row's, keeps the one that is nearer to the identity. */
+    public final void keepNearest(int row, Totals other, int otherRow) {
+        keep(false, row, other, otherRow);
     }
 
     /** Counts each of the first {@code count} records in its row. The rows are by record. */
     public final void countEach(int measure, int[] records, int count, int[] rows) {
         for (int i = 0; i < count; i++) {
-            int row = rows[records[i]];
-            set(row, measure, get(row, measure) + 1);
+            long index = index(rows[records[i]], measure);
+            words.setWord(index, words.word(index) + 1);
         }
     }
 
@@ -54,9 +119,38 @@ public sealed class Totals permits Cells {
     public final void mergeEach(int measure, int[] records, int count, int[] rows, long[] values) {
         Fold fold = folds[measure];
         for (int i = 0; i < count; i++) {
-            int row = rows[records[i]];
-            set(row, measure, fold.merge(get(row, measure), values[records[i]]));
+            merge(fold, rows[records[i]], measure, values[records[i]]);
         }
+    }
+
+    /** Writes one total as a varint, or else {@link #LARGE_SUM_FOLLOWS} and the sum as {@link Sums#write} has it. */
+    public final void write(int row, int measure, ByteWriter out) {
+        if (largeSums != null && largeSums.containsKey(index(row, measure))) {
+            Sums.write(sum(row, measure), out.varint(LARGE_SUM_FOLLOWS));
+        } else {
+            out.varint(get(row, measure));
+        }
+    }
+
+    /** Sets one total to what {@link #write} wrote. */
+    public final void read(int row, int measure, ByteReader in) {
+        long word = in.varint();
+        if (word == LARGE_SUM_FOLLOWS && folds[measure] == Fold.SUM) {
+            setSum(row, measure, Sums.read(in));
+        } else {
+            set(row, measure, word);
+        }
+    }
+
+    /** Merges in what {@link #write} wrote, and returns the word of that. */
+    public final long merge(int row, int measure, ByteReader in) {
+        long word = in.varint();
+        if (word == LARGE_SUM_FOLLOWS && folds[measure] == Fold.SUM) {
+            addToSum(row, measure, Sums.read(in));
+            return Fold.UNBOUNDED;
+        }
+        merge(row, measure, word);
+        return word;
     }
 
     public final void clear(int row) {
@@ -72,5 +166,34 @@ public sealed class Totals permits Cells {
             clear(row);
         }
         return row;
+    }
+
+    private void merge(Fold fold, int row, int measure, long value) {
+        long index = index(row, measure);
+        long merged = fold.merge(words.word(index), value);
+        if (merged == Fold.UNBOUNDED && fold == Fold.SUM) {
+            addToSum(row, measure, Sums.of(value));
+        } else {
+            words.setWord(index, merged);
+        }
+    }
+
+    private void keep(boolean furthest, int row, Totals other, int otherRow) {
+        for (int measure = 0; measure < folds.length; measure++) {
+            if (isLargeSum(row, measure) || other.isLargeSum(otherRow, measure)) {
+                BigInteger mine = sum(row, measure);
+                BigInteger theirs = other.sum(otherRow, measure);
+                setSum(row, measure, furthest ? mine.max(theirs) : mine.min(theirs));
+            } else {
+                long theirs = other.get(otherRow, measure);
+                if ((folds[measure].furthest(get(row, measure), theirs) == theirs) == furthest) {
+                    set(row, measure, theirs);
+                }
+            }
+        }
+    }
+
+    private long index(int row, int measure) {
+        return (long) row * folds.length + measure;
     }
 }

@@ -21,8 +21,8 @@ record AggregateBinder(QueryNames names, Slots slots) {
         Filter filter = NormalForm.of(new FilterBinder(names::requireColumn).bind(call.filter()));
         Quantity result = switch (call.function()) {
             case "count" -> count(call, filter);
-            case "sum" -> sum(call, filter);
-            case "avg" -> sum(call, filter).apply(Operator.DIVIDE, count(filter));
+            case "sum" -> Quantity.sum(sum(call, filter));
+            case "avg" -> Quantity.average(new Average(sum(call, filter), new Total.Count(slots.counter(filter))));
             case "min" -> extreme(Fold.MIN, call, filter);
             case "max" -> extreme(Fold.MAX, call, filter);
             case "percentile_disc" -> percentile(call, filter);
@@ -41,16 +41,12 @@ record AggregateBinder(QueryNames names, Slots slots) {
         if (call.argument() != null) {
             throw call.at().refuse("write count(*): no column is ever null");
         }
-        return count(filter);
-    }
-
-    private Quantity count(Filter filter) {
         return Quantity.integer(new Total.Count(slots.counter(filter)));
     }
 
-    private Quantity sum(Syntax.Call call, Filter filter) {
+    private Total.Sum sum(Syntax.Call call, Filter filter) {
         int slot = slots.of(new View.Measure(Fold.SUM, column(call, call.argument()), filter));
-        return Quantity.integer(new Total.Sum(slot, slots.counter(filter)));
+        return new Total.Sum(slot, slots.counter(filter));
     }
 
     private Quantity extreme(Fold fold, Syntax.Call call, Filter filter) {

@@ -1,5 +1,6 @@
 package skycube.sql;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +10,7 @@ import skycube.cube.Column;
 import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.Keys;
+import skycube.cube.Sums;
 import skycube.cube.View;
 
 /** Points at one group at a time, and holds the scratch space for computing on it. Each thread needs its own. */
@@ -64,9 +66,29 @@ final class Cursor implements PartialRecord {
         return high[slot][row];
     }
 
-    /** A sum that has stopped at {@link Fold#UNBOUNDED} is not exact, but a minimum of no records is. */
+    BigInteger lowSum(int slot) {
+        return groups.largeSum(slot, row) instanceof LargeSums.Ends ends ? ends.low() : BigInteger.valueOf(low(slot));
+    }
+
+    /** {@link Sums#NO_LIMIT} or more if there is none. */
+    BigInteger highSum(int slot) {
+        return groups.largeSum(slot, row) instanceof LargeSums.Ends ends ? ends.high() : Sums.of(high(slot));
+    }
+
+    double least(int slot) {
+        return groups.least(slot, row);
+    }
+
+    double most(int slot) {
+        return groups.most(slot, row);
+    }
+
+    /** {@link Fold#UNBOUNDED} is exact as the minimum of no records, but a large sum goes by its ends in full. */
     boolean isExact(int slot) {
-        return low(slot) == high(slot) && (low(slot) != Fold.UNBOUNDED || isMinimum(slot));
+        return low(slot) == high(slot)
+                && (low(slot) != Fold.UNBOUNDED
+                        || isMinimum(slot)
+                        || lowSum(slot).equals(highSum(slot)));
     }
 
     boolean isExact() {

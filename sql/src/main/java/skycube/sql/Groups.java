@@ -1,7 +1,9 @@
 package skycube.sql;
 
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Fold;
 import skycube.cube.Keys;
+import skycube.cube.Sums;
 
 /**
  * What is known of a query's groups. Each has a closed interval for each <em>slot</em>: the view's measures, then the
@@ -12,10 +14,40 @@ import skycube.cube.Keys;
  * @param low by slot, then by row of {@code keys}. A row whose {@code low[0]} is 0 is not known to have records: it is
  *     skipped, and {@code unseen} speaks for it.
  * @param high likewise; a slot that is exact in all rows may share its array with {@code low}
+ * @param large the ends in full of sums whose high end is {@link Fold#UNBOUNDED}. Such a sum that is not there has no
+ *     upper limit.
  * @param unseen bounds every group that has records but is no row here; null if there is none
  */
 public record Groups(
-        Keys keys, long[][] low, long[][] high, @Nullable Bounds unseen) {
+        Keys keys,
+        long[][] low,
+        long[][] high,
+        LargeSums large,
+        @Nullable Bounds unseen) {
+    /** For groups without large sums. */
+    public Groups(Keys keys, long[][] low, long[][] high, @Nullable Bounds unseen) {
+        this(keys, low, high, new LargeSums(), unseen);
+    }
+
+    /** The low end of a count or sum, rounded to the nearest double. */
+    public double least(int slot, int row) {
+        return largeSum(slot, row) instanceof LargeSums.Ends ends ? ends.low().doubleValue() : (double) low[slot][row];
+    }
+
+    /** The high end of a count or sum, rounded to the nearest double. It is infinite if there is no limit. */
+    public double most(int slot, int row) {
+        if (high[slot][row] != Fold.UNBOUNDED) {
+            return (double) high[slot][row];
+        }
+        return largeSum(slot, row) instanceof LargeSums.Ends ends && Sums.isFinite(ends.high())
+                ? ends.high().doubleValue()
+                : Interval.NO_LIMIT;
+    }
+
+    LargeSums.@Nullable Ends largeSum(int slot, int row) {
+        return high[slot][row] == Fold.UNBOUNDED && large.has(row) ? large.get(slot, row) : null;
+    }
+
     /** One group's intervals, by slot. */
     public record Bounds(long[] low, long[] high) {}
 }

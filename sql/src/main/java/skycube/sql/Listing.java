@@ -54,7 +54,9 @@ public final class Listing {
         int[] places = IntStream.range(0, kept.length).toArray();
         var doubtful = new BitSet();
         IntStream.of(places).filter(place -> maybe.get(kept[place])).forEach(doubtful::set);
-        return new Listing(plan, new Groups(keys, low, high, null), places, doubtful);
+        var large = new LargeSums();
+        IntStream.of(places).forEach(place -> large.copyRow(place, groups.large(), kept[place]));
+        return new Listing(plan, new Groups(keys, low, high, large, null), places, doubtful);
     }
 
     /** In this listing's order, which is the answer's only if it is {@link #sorted}. */
@@ -70,7 +72,10 @@ public final class Listing {
         long ends = IntStream.range(0, groups.low().length)
                 .map(slot -> hasOneEnd(slot) ? 1 : 2)
                 .sum();
-        return keys().memoryBytes() + Long.BYTES * ends * keys().size() + (long) Integer.BYTES * rows.length;
+        return keys().memoryBytes()
+                + groups.large().memoryBytes()
+                + Long.BYTES * ends * keys().size()
+                + (long) Integer.BYTES * rows.length;
     }
 
     Listing inOrderOf(int[] someRows) {

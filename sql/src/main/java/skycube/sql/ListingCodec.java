@@ -16,7 +16,8 @@ import skycube.cube.Schema;
  * <pre>
  * codec  the plan's text and fingerprint; the number of slots; which of them are exact, as bits
  * block  the number of places; for each, twice the step from the row before, plus one if it is in doubt;
- *        then slot after slot: for each place its low end, and unless the slot is exact, how far above that the high one is
+ *        then slot after slot: for each place its low end, and unless the slot is exact, how far above that the high one is;
+ *        then for each place that has large sums: how far into the block it is, and their slots and ends
  * </pre>
  */
 public final class ListingCodec {
@@ -65,6 +66,11 @@ public final class ListingCodec {
                 }
             }
         }
+        for (int place = from; place < to; place++) {
+            if (listing.groups.large().has(rows[place])) {
+                listing.groups.large().write(rows[place], out.varint(place - from));
+            }
+        }
         return out.toArray();
     }
 
@@ -102,6 +108,9 @@ public final class ListingCodec {
                     high[rows[place]] = low[rows[place]] + in.signed();
                 }
             }
+        }
+        while (in.remaining() > 0) {
+            listing.groups.large().read(rows[from + in.below(to - from)], in);
         }
         return to;
     }

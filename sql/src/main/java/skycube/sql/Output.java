@@ -1,8 +1,9 @@
 package skycube.sql;
 
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
-import skycube.cube.Fold;
+import skycube.cube.Sums;
 
 /** One value of SELECT. */
 record Output(String name, Expression value) {
@@ -36,9 +37,9 @@ record Output(String name, Expression value) {
         }
         if (term instanceof Total.Sum(int slot, var _)) {
             // Not through a double, or a large sum's lower bound could fall from what an exact row once showed.
-            long high = group.high(slot);
-            return new Row.Bounded(
-                    group.low(slot), group.low(slot), high == Fold.UNBOUNDED ? null : Long.valueOf(high));
+            Number low = quantity.shown(group.lowSum(slot));
+            BigInteger high = group.highSum(slot);
+            return new Row.Bounded(low, low, Sums.isFinite(high) ? quantity.shown(high) : null);
         }
         return bounded(quantity, interval);
     }

@@ -33,7 +33,9 @@ final class PlanResult implements Result {
         this.rowsAreCallers = !plan.groupBy().isEmpty() || (known.keys().size() > 0 && known.low()[0][0] > 0);
         this.groups = !rowsAreCallers
                 ? perhapsNoRecords(known.unseen())
-                : plan.groupBy().isEmpty() ? new Groups(known.keys(), known.low(), known.high(), null) : known;
+                : plan.groupBy().isEmpty()
+                        ? new Groups(known.keys(), known.low(), known.high(), known.large(), null)
+                        : known;
         this.cursor = new Cursor(plan, groups);
         this.contest = new Contest(plan, groups);
         this.listed = shortlist();

@@ -16,8 +16,22 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
     private static final int MAX_EXPONENT = 1_000;
     private static final int MAX_SCALE = 38;
 
+    /** Bounds are divided by a double. If that is exact, they also hold a decimal that is rounded only once. */
+    private static final int MAX_EXACT_POWER_OF_TEN = 22;
+
+    /** Fewer than 2^63 records of at most 2^40 each. */
+    private static final int SUM_BITS = 103;
+
     static Quantity integer(Term term) {
         return new Quantity(term, 0, Long.SIZE, 0);
+    }
+
+    static Quantity sum(Total.Sum term) {
+        return new Quantity(term, 0, SUM_BITS, 0);
+    }
+
+    static Quantity average(Average term) {
+        return new Quantity(term, FLOATING, Long.SIZE, Long.SIZE + Double.PRECISION);
     }
 
     static Quantity constant(BigDecimal value, boolean floating) {
@@ -73,6 +87,9 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
 
     /** A value of its term, as answers show it: a Long, a BigInteger or a Double. */
     Number shown(Number value) {
+        if (value instanceof BigInteger exact && scale > 0 && scale <= MAX_EXACT_POWER_OF_TEN) {
+            return new BigDecimal(exact, scale).doubleValue();
+        }
         if (scale != 0) {
             return (isFloating() ? value.doubleValue() : value.doubleValue() / Math.pow(10, scale)) + 0.0;
         }

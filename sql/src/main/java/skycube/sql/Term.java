@@ -8,7 +8,8 @@ import skycube.cube.Column;
 /**
  * A number computed from a group. It can be bounded quickly, or computed slowly and exactly if its totals are known.
  */
-sealed interface Term permits Total, Term.Constant, Term.KeyValue, Term.Floating, Term.Arithmetic, Term.Quotient {
+sealed interface Term
+        permits Total, Average, Term.Constant, Term.KeyValue, Term.Floating, Term.Arithmetic, Term.Quotient {
     /** Sets and returns the group's {@link Cursor#register} of that depth, and may use deeper ones. */
     Interval bound(Cursor group, int depth);
 
@@ -103,7 +104,9 @@ sealed interface Term permits Total, Term.Constant, Term.KeyValue, Term.Floating
 
         @Override
         public @Nullable Number exact(Cursor group) {
-            return whole.exact(group) instanceof Number value ? Double.valueOf(value.doubleValue() / divisor) : null;
+            return whole.exact(group) instanceof BigInteger value
+                    ? Double.valueOf(DuckDbRounding.toDouble(value) / divisor)
+                    : null;
         }
 
         @Override

@@ -39,10 +39,12 @@ sealed interface Total extends Term {
     record Sum(int slot, int counter) implements Total {
         @Override
         public Interval bound(Cursor group, int depth) {
-            long low = group.low(slot);
+            double low = group.least(slot);
             return group.high(counter) == 0
                     ? group.register(depth).setNull()
-                    : group.register(depth).setTotals(low, group.high(slot), low, mayBeEmpty(group));
+                    : group.register(depth)
+                            .set(low, group.most(slot), low, mayBeEmpty(group))
+                            .outward();
         }
 
         @Override
@@ -52,7 +54,7 @@ sealed interface Total extends Term {
 
         @Override
         public @Nullable Number exact(Cursor group) {
-            return group.high(counter) == 0 ? null : Total.super.exact(group);
+            return group.high(counter) == 0 ? null : group.lowSum(slot);
         }
 
         private boolean mayBeEmpty(Cursor group) {

@@ -180,7 +180,7 @@ public final class Plain {
         for (int row = 0; row < cells.size(); row++) {
             out.bytes(cells.keys().get(row));
             for (int measure = 0; measure < cells.width(); measure++) {
-                out.varint(cells.get(row, measure));
+                cells.write(row, measure, out);
             }
         }
     }
@@ -190,7 +190,7 @@ public final class Plain {
             byte[] key = in.bytes();
             int row = cells.row(key, 0, key.length);
             for (int measure = 0; measure < cells.width(); measure++) {
-                cells.set(row, measure, in.varint());
+                cells.read(row, measure, in);
             }
         }
         return cells;

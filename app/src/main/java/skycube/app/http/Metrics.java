@@ -71,6 +71,7 @@ public final class Metrics {
         if (Double.isInfinite(value)) {
             return value > 0 ? "+Inf" : "-Inf";
         }
-        return value == (long) value ? Long.toString((long) value) : Double.toString(value);
+        // A cast stops at the greatest long, which as a double equals 2^63.
+        return Math.abs(value) < 0x1p63 && value == (long) value ? Long.toString((long) value) : Double.toString(value);
     }
 }

@@ -21,6 +21,7 @@ import skycube.cube.Place;
 import skycube.cube.Range;
 import skycube.cube.Split;
 import skycube.sql.Groups;
+import skycube.sql.LargeSums;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 
@@ -68,7 +69,7 @@ final class SiteGroups {
 
     /** The result is void after the next {@link #narrow}. */
     Result evaluate() {
-        return plan.evaluate(new Groups(keys, low, high, null));
+        return plan.evaluate(new Groups(keys, low, high, LargeSums.between(cells, cells), null));
     }
 
     /** Empty once the result is exact. */

@@ -15,7 +15,8 @@ import skycube.cube.Partial;
  *
  * <pre>
  * totals  varint, the size when unpacked; then, packed by zstd if that is 256 or more, a table of the groups and one of
- *         each histogram. A table is a count of rows, each row's key with its length, then each column as varints.
+ *         each histogram. A table is a count of rows, each row's key with its length, then each column as
+ *         {@link Cells#write} has its totals.
  * values  for each distribution a count of cells, then each cell's key and its {@link Runs}, both with their lengths
  * </pre>
  */
@@ -75,7 +76,7 @@ public record Chunk(byte[] totals, byte[] values) {
         }
         for (int measure = 0; measure < cells.width(); measure++) {
             for (int row = 0; row < cells.size(); row++) {
-                out.varint(cells.get(row, measure));
+                cells.write(row, measure, out);
             }
         }
     }
@@ -97,7 +98,7 @@ public record Chunk(byte[] totals, byte[] values) {
         into.catchUp();
         for (int measure = 0; measure < into.width(); measure++) {
             for (int row : rows) {
-                into.merge(row, measure, in.varint());
+                into.merge(row, measure, in);
             }
         }
     }

@@ -1,5 +1,6 @@
 package skycube.cube.aggregate;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,8 @@ import skycube.cube.View.Measure;
  * measures as their fields, and go through the same {@link Aggregator} as any others.
  */
 public final class Derivation {
+    private static final int LOW_BITS = 62;
+
     private final View source;
     private final Shape shape;
     private final Schema cellSchema;
@@ -68,28 +71,55 @@ public final class Derivation {
     public Chunk apply(Chunk chunk) {
         Partial cells = Partial.empty(source.shape());
         Chunk.addTotals(chunk.totals(), cells);
-        var aggregator = new Aggregator(List.of(overCells), Span.SLICE_MILLIS);
-        aggregator.add(new Booked(0, 0, asRecords(cells.groups())), Aggregator.ALL_TIME);
         Partial derived = Partial.empty(shape);
-        for (Aggregator.Tallies tallies : aggregator.drain()) {
-            SliceTally tally = tallies.byView()[0];
-            if (tally != null) {
-                copyWithoutCountOfCells(tally.partial().groups(), derived.groups());
-            }
+        copyWithoutCountOfCells(total(cells.groups(), false), derived.groups());
+        if (cells.groups().hasLargeSums()) {
+            addHighParts(total(cells.groups(), true), derived.groups());
         }
         return Chunk.of(derived, List.of());
+    }
+
+    /** A record's field is a long, so the high parts of large sums are totalled in a pass of their own. */
+    private Cells total(Cells cells, boolean highParts) {
+        var aggregator = new Aggregator(List.of(overCells), Span.SLICE_MILLIS);
+        aggregator.add(new Booked(0, 0, asRecords(cells, highParts)), Aggregator.ALL_TIME);
+        for (Aggregator.Tallies tallies : aggregator.drain()) {
+            if (tallies.byView()[0] instanceof SliceTally tally) {
+                return tally.partial().groups();
+            }
+        }
+        return new Cells(overCells.shape().folds());
+    }
+
+    private static long partOf(Cells cells, int row, int measure, boolean high) {
+        if (!cells.hasLargeSums() || !cells.isLargeSum(row, measure)) {
+            return high ? 0 : cells.get(row, measure);
+        }
+        BigInteger sum = cells.sum(row, measure);
+        return high ? sum.shiftRight(LOW_BITS).longValueExact() : sum.longValue() & ((1L << LOW_BITS) - 1);
     }
 
     private static void copyWithoutCountOfCells(Cells from, Cells to) {
         for (int row = 0; row < from.size(); row++) {
             int target = to.row(from.keys(), row);
             for (int measure = 0; measure < to.width(); measure++) {
-                to.set(target, measure, from.get(row, measure + 1));
+                to.merge(target, measure, from, row, measure + 1);
             }
         }
     }
 
-    private Batch asRecords(Cells cells) {
+    private void addHighParts(Cells from, Cells to) {
+        for (int row = 0; row < from.size(); row++) {
+            int target = to.row(from.keys(), row);
+            for (int measure = 0; measure < to.width(); measure++) {
+                if (shape.folds().get(measure) == Fold.SUM) {
+                    to.addToSum(target, measure, from.sum(row, measure + 1).shiftLeft(LOW_BITS));
+                }
+            }
+        }
+    }
+
+    private Batch asRecords(Cells cells, boolean highParts) {
         var builder = new BatchBuilder(cellSchema);
         for (int row = 0; row < cells.size(); row++) {
             byte[] key = cells.keys().get(row);
@@ -107,7 +137,8 @@ public final class Derivation {
         Batch keys = builder.build();
         var columns = new ArrayList<>(keys.columns());
         IntStream.range(0, cells.width())
-                .mapToObj(measure -> IntStream.range(0, cells.size()).mapToLong(row -> cells.get(row, measure)))
+                .mapToObj(measure ->
+                        IntStream.range(0, cells.size()).mapToLong(row -> partOf(cells, row, measure, highParts)))
                 .forEach(totals -> columns.add(new Batch.Integers(totals.toArray())));
         return new Batch(keys.size(), keys.times(), columns);
     }

@@ -19,6 +19,7 @@ import skycube.hub.ledger.Ledger;
 import skycube.hub.ledger.SortedGroups;
 import skycube.hub.ledger.Witness;
 import skycube.sql.Groups;
+import skycube.sql.LargeSums;
 import skycube.sql.Result;
 
 /**
@@ -148,6 +149,6 @@ final class Assembler {
                 totals[measure][row] = cells.get(row, measure);
             }
         }
-        return new Groups(cells.keys(), totals, totals, null);
+        return new Groups(cells.keys(), totals, totals, LargeSums.between(cells, cells), null);
     }
 }

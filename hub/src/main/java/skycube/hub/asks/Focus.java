@@ -106,7 +106,7 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
         List<View.Measure> measures = plan.view().measures();
         return IntStream.range(0, measures.size())
                 .filter(slot -> measures.get(slot).fold().isAdditive())
-                .anyMatch(slot -> groups.high()[slot][row] > (1 + PROMISED_WIDTH) * groups.low()[slot][row]);
+                .anyMatch(slot -> groups.most(slot, row) > (1 + PROMISED_WIDTH) * groups.least(slot, row));
     }
 
     /**

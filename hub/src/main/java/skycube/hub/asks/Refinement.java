@@ -127,7 +127,7 @@ public final class Refinement {
         double all = panel.stream()
                 .mapToDouble(one -> Steering.totalOf(one, limit.measure()))
                 .sum();
-        return (long) (limit.total() * Steering.totalOf(witness, limit.measure()) / Math.max(1, all));
+        return (long) ((double) limit.total() * Steering.totalOf(witness, limit.measure()) / Math.max(1, all));
     }
 
     private static boolean isSpent(List<Witness> panel, Focus.Limit limit) {

@@ -136,8 +136,10 @@ public final class Steering {
     /** The sieve with which the sites' caps on that measure add up to that much. */
     private static Sieve shareOf(Plan plan, List<Witness> panel, int measure, long caps) {
         Fold fold = plan.view().measures().get(measure).fold();
-        long total =
-                panel.stream().mapToLong(witness -> totalOf(witness, measure)).reduce(0, fold::merge);
-        return new Sieve(measure, 0, Math.min(1, (float) caps / Math.max(1, total)));
+        // In doubles, since the sites' totals together may pass the greatest long.
+        double total = panel.stream()
+                .mapToDouble(witness -> totalOf(witness, measure))
+                .reduce(0, fold.isAdditive() ? Double::sum : Math::max);
+        return new Sieve(measure, 0, Math.min(1, (float) caps / (float) Math.max(1, total)));
     }
 }

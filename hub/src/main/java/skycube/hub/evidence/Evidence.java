@@ -1,5 +1,6 @@
 package skycube.hub.evidence;
 
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import skycube.hub.ledger.Sheet;
 import skycube.hub.ledger.Tally;
 import skycube.hub.ledger.Witness;
 import skycube.sql.Groups;
+import skycube.sql.LargeSums;
 import skycube.sql.Plan;
 
 /**
@@ -129,9 +131,29 @@ public final class Evidence {
         sheets.forEach(sheet -> add(sheet.groups(), shape, known));
         long[][] furthest =
                 sheets.stream().allMatch(sheet -> sheet.caps() == null) ? known : furthest(sheets, shape, known.length);
-        Intervals intervals = Intervals.between(place, shape, known, furthest);
+        Intervals intervals = Intervals.between(place, shape, known, furthest, largeSums(sheets, shape, furthest));
         Percentiles.bound(plan, sheets, boardKeys, intervals);
         return intervals;
+    }
+
+    /** Adds up again, in full, each sum whose high end has stopped at the greatest long. */
+    private static LargeSums largeSums(List<Sheet> sheets, Shape shape, long[][] furthest) {
+        var large = new LargeSums();
+        for (int measure = 0; measure < shape.width(); measure++) {
+            long[] column = furthest[measure];
+            for (int group = 0; shape.folds().get(measure) == Fold.SUM && group < column.length; group++) {
+                if (column[group] == Fold.UNBOUNDED) {
+                    BigInteger low = BigInteger.ZERO;
+                    BigInteger high = BigInteger.ZERO;
+                    for (Sheet sheet : sheets) {
+                        low = low.add(sheet.leastSum(group, measure));
+                        high = high.add(sheet.greatestSum(group, measure));
+                    }
+                    large.put(measure, group, low, high);
+                }
+            }
+        }
+        return large;
     }
 
     private long[][] furthest(List<Sheet> sheets, Shape shape, int slots) {

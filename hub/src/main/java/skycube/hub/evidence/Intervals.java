@@ -5,9 +5,10 @@ import java.util.BitSet;
 import skycube.cube.Fold;
 import skycube.cube.Place;
 import skycube.cube.Shape;
+import skycube.sql.LargeSums;
 
 /** Bounds by slot and row, for the sites that one group of locations stands for. */
-record Intervals(Place place, long[][] low, long[][] high) {
+record Intervals(Place place, long[][] low, long[][] high, LargeSums large) {
     /** For each measure, rows that hold the total of no records. */
     static long[][] empty(Shape shape, int slots, int rows) {
         long[][] totals = new long[slots][rows];
@@ -23,8 +24,8 @@ record Intervals(Place place, long[][] low, long[][] high) {
      * @param known the totals of the records that were delivered
      * @param furthest how far the rest could move them, which for a minimum is down
      */
-    static Intervals between(Place place, Shape shape, long[][] known, long[][] furthest) {
-        var intervals = new Intervals(place, known.clone(), furthest.clone());
+    static Intervals between(Place place, Shape shape, long[][] known, long[][] furthest, LargeSums large) {
+        var intervals = new Intervals(place, known.clone(), furthest.clone(), large);
         for (int measure = 0; measure < shape.width(); measure++) {
             if (shape.folds().get(measure) == Fold.MIN) {
                 intervals.low[measure] = furthest[measure];
@@ -34,17 +35,7 @@ record Intervals(Place place, long[][] low, long[][] high) {
         return intervals;
     }
 
-    static long[][] copy(long[][] totals) {
-        return Arrays.stream(totals).map(long[]::clone).toArray(long[][]::new);
-    }
-
-    /** Merges the caps into every row but the exempt ones. */
-    static void widen(long[][] totals, Shape shape, long[] caps, BitSet exempt) {
-        for (int measure = 0; measure < shape.width(); measure++) {
-            widen(totals[measure], shape.folds().get(measure), caps[measure], exempt);
-        }
-    }
-
+    /** Merges the cap into every row but the exempt ones. */
     static void widen(long[] column, Fold fold, long cap, BitSet exempt) {
         for (int row = exempt.nextClearBit(0); row < column.length; row = exempt.nextClearBit(row + 1)) {
             column[row] = fold.merge(column[row], cap);

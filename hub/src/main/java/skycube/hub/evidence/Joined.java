@@ -10,6 +10,7 @@ import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Place;
 import skycube.sql.Groups;
+import skycube.sql.LargeSums;
 
 /** The panels' intervals as one table, keyed as GROUP BY says. It remembers where each row came from. */
 record Joined(
@@ -24,9 +25,17 @@ record Joined(
             Groups.@Nullable Bounds unseen) {
         if (groupBy.equals(keyColumns) && panels.size() == 1) {
             return new Joined(
-                    new Groups(keys, panels.getFirst().low(), panels.getFirst().high(), unseen), null, null);
+                    new Groups(
+                            keys,
+                            panels.getFirst().low(),
+                            panels.getFirst().high(),
+                            panels.getFirst().large(),
+                            unseen),
+                    null,
+                    null);
         }
         var joinedKeys = new Keys();
+        var large = new LargeSums();
         var sourceRows = new IntArrayList();
         var panelOfRow = new IntArrayList();
         for (int panel = 0; panel < panels.size(); panel++) {
@@ -38,6 +47,7 @@ record Joined(
                             keyColumns,
                             keys.get(row),
                             panels.get(panel).place()));
+                    large.copyRow(sourceRows.size(), panels.get(panel).large(), row);
                     sourceRows.add(row);
                     panelOfRow.add(panel);
                 }
@@ -50,7 +60,7 @@ record Joined(
                         .toArray())
                 .toArray(long[][]::new);
         return new Joined(
-                new Groups(joinedKeys, gather.apply(Intervals::low), gather.apply(Intervals::high), unseen),
+                new Groups(joinedKeys, gather.apply(Intervals::low), gather.apply(Intervals::high), large, unseen),
                 sourceRows,
                 panelOfRow);
     }

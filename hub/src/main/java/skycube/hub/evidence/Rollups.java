@@ -1,13 +1,9 @@
 package skycube.hub.evidence;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import skycube.cube.Coarsener;
 import skycube.cube.Fold;
@@ -15,10 +11,12 @@ import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Schema;
 import skycube.cube.Shape;
+import skycube.cube.Totals;
 import skycube.hub.ledger.Sheet;
 import skycube.hub.ledger.Tally;
 import skycube.hub.ledger.Witness;
 import skycube.sql.Groups;
+import skycube.sql.LargeSums;
 import skycube.sql.Plan;
 import skycube.wire.Report.Coarse;
 import skycube.wire.Report.Withheld;
@@ -69,47 +67,59 @@ public final class Rollups {
     private Intervals merge(List<Witness> panel, int percentiles) {
         List<Sheet> sheets =
                 panel.stream().map(Witness::sheet).filter(Objects::nonNull).toList();
-        long[][] known = Intervals.empty(shape, shape.width() + percentiles, parents.size());
-        sheets.forEach(sheet -> add(sheet, known));
-        long[][] furthest = Intervals.copy(known);
+        Totals known = totalsOf(sheets);
+        var furthest = new Totals(shape.folds());
+        IntStream.range(0, known.size()).forEach(parent -> furthest.merge(furthest.ensure(parent), known, parent));
+        sheets.stream().map(Sheet::withheld).filter(Objects::nonNull).forEach(withheld -> widen(furthest, withheld));
+        long[][] high = columns(furthest, percentiles);
+        Arrays.stream(high, shape.width(), high.length).forEach(slot -> Arrays.fill(slot, Fold.UNBOUNDED));
+        return Intervals.between(
+                panel.getFirst().place(), shape, columns(known, percentiles), high, LargeSums.between(known, furthest));
+    }
+
+    /** By parent, what the sites have delivered and what they say that they withhold. */
+    private Totals totalsOf(List<Sheet> sheets) {
+        var totals = new Totals(shape.folds());
+        IntStream.range(0, parents.size()).forEach(totals::ensure);
         for (Sheet sheet : sheets) {
-            Withheld withheld = sheet.withheld();
-            if (withheld != null) {
-                Coarse coarse = withheld.coarse();
-                var listed = new BitSet();
-                for (int row = 0; coarse != null && row < coarse.cells().size(); row++) {
-                    int parent = parents.find(coarse.cells().keys().get(row));
-                    listed.set(parent == Keys.ABSENT ? parents.size() : parent);
-                }
-                Intervals.widen(furthest, shape, coarse == null ? withheld.totals() : coarse.caps(), listed);
+            Tally delivered = sheet.groups();
+            for (int row = 0; row < delivered.size(); row++) {
+                add(totals, parentOfGroup[(int) delivered.number(row)], delivered.own(), row);
+            }
+            Coarse coarse = sheet.withheld() instanceof Withheld withheld ? withheld.coarse() : null;
+            for (int row = 0; coarse != null && row < coarse.cells().size(); row++) {
+                add(totals, parents.find(coarse.cells().keys().get(row)), coarse.cells(), row);
             }
         }
-        Arrays.stream(furthest, shape.width(), furthest.length).forEach(slot -> Arrays.fill(slot, Fold.UNBOUNDED));
-        return Intervals.between(panel.getFirst().place(), shape, known, furthest);
+        return totals;
     }
 
-    private void add(Sheet sheet, long[][] known) {
-        Tally delivered = sheet.groups();
-        for (int row = 0; row < delivered.size(); row++) {
-            int at = row;
-            add(parentOfGroup[(int) delivered.number(row)], measure -> delivered.own(at, measure), known);
-        }
-        Coarse coarse = sheet.withheld() == null
-                ? null
-                : requireNonNull(sheet.withheld()).coarse();
-        for (int row = 0; coarse != null && row < coarse.cells().size(); row++) {
-            int at = row;
-            add(
-                    parents.find(coarse.cells().keys().get(row)),
-                    measure -> coarse.cells().get(at, measure),
-                    known);
+    private static void add(Totals totals, int parent, Totals more, int row) {
+        if (parent != Keys.ABSENT) {
+            totals.merge(parent, more, row);
         }
     }
 
-    private void add(int parent, IntToLongFunction totals, long[][] known) {
-        for (int measure = 0; parent != Keys.ABSENT && measure < shape.width(); measure++) {
-            known[measure][parent] =
-                    shape.folds().get(measure).merge(known[measure][parent], totals.applyAsLong(measure));
+    /** Merges a site's caps into every parent that it has not listed. */
+    private void widen(Totals furthest, Withheld withheld) {
+        Coarse coarse = withheld.coarse();
+        long[] caps = coarse == null ? withheld.totals() : coarse.caps();
+        for (int parent = 0; parent < parents.size(); parent++) {
+            if (coarse == null || coarse.cells().keys().find(parents.get(parent)) == Keys.ABSENT) {
+                for (int measure = 0; measure < caps.length; measure++) {
+                    furthest.merge(parent, measure, caps[measure]);
+                }
+            }
         }
+    }
+
+    private static long[][] columns(Totals totals, int percentiles) {
+        long[][] columns = new long[totals.width() + percentiles][totals.size()];
+        for (int measure = 0; measure < totals.width(); measure++) {
+            for (int row = 0; row < totals.size(); row++) {
+                columns[measure][row] = totals.get(row, measure);
+            }
+        }
+        return columns;
     }
 }

@@ -82,7 +82,7 @@ final class Posting {
                 out.varint(
                         table.isHistogram ? Sheet.cellOf(table.rows[cell], bucketOf(table, cell)) : table.rows[cell]);
                 for (int measure = 0; measure < table.cells.width(); measure++) {
-                    out.varint(table.cells.get(cell, measure));
+                    table.cells.write(cell, measure, out);
                 }
             }
         }

@@ -2,7 +2,6 @@ package skycube.hub.ledger;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -29,22 +28,25 @@ final class Run {
     private static final int GROUPS_IN_PIECE = 512;
 
     private final IntFunction<byte[]> pieces;
-    private final long[] totals;
+    /** Its one row is the present group's. */
+    private final Totals totals;
+
     private byte[] key = {};
     private ByteReader piece = new ByteReader(key);
     private int nextPiece;
     private boolean hasMorePieces = true;
 
     /** It stands before its first group. */
-    Run(IntFunction<byte[]> pieces, int width) {
+    Run(IntFunction<byte[]> pieces, Shape shape) {
         this.pieces = pieces;
-        totals = new long[width];
+        totals = new Totals(shape.folds());
+        totals.ensure(0);
     }
 
     /** The groups that have records, read from memory. */
-    static Run of(Keys keys, Totals totals) {
+    static Run of(Shape shape, Keys keys, Totals totals) {
         int[] rows = inOrder(keys, totals);
-        return new Run(piece -> piece(keys, totals, rows, piece), totals.width());
+        return new Run(piece -> piece(keys, totals, rows, piece), shape);
     }
 
     static byte[] key(BoardId board, String site, int run) {
@@ -83,7 +85,7 @@ final class Run {
         for (int place = piece * GROUPS_IN_PIECE; place < end; place++) {
             out.bytes(keys.get(rows[place]));
             for (int measure = 0; measure < totals.width(); measure++) {
-                out.varint(totals.get(rows[place], measure));
+                totals.write(rows[place], measure, out);
             }
         }
         return out.toArray();
@@ -93,8 +95,8 @@ final class Run {
         return key;
     }
 
-    long total(int measure) {
-        return totals[measure];
+    void mergeInto(Totals target, int row) {
+        target.merge(row, totals, 0);
     }
 
     /** Moves to the next group, if there is one. */
@@ -107,7 +109,9 @@ final class Run {
             return false;
         }
         key = piece.bytes();
-        Arrays.setAll(totals, _ -> piece.varint());
+        for (int measure = 0; measure < totals.width(); measure++) {
+            totals.read(0, measure, piece);
+        }
         return true;
     }
 }

@@ -1,5 +1,6 @@
 package skycube.hub.ledger;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,6 +20,7 @@ import skycube.cube.Range;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.Split;
+import skycube.cube.Sums;
 import skycube.cube.Totals;
 import skycube.wire.Chain;
 import skycube.wire.Plain;
@@ -99,8 +101,20 @@ public final class Sheet {
         if (caps == null || withheld == null || current.get(row)) {
             return groups.known(row, measure);
         }
-        long bound = shape.folds().get(measure).merge(groups.own(row, measure), withheld.caps()[measure]);
+        long bound = shape.folds().get(measure).merge(groups.own().get(row, measure), withheld.caps()[measure]);
         return ceilings == null || row >= ceilings.size() ? bound : nearer(measure, bound, ceilings.get(row, measure));
+    }
+
+    /** What is known of a group's sum, in full. The group need not be on this sheet. */
+    public BigInteger leastSum(int group, int measure) {
+        int row = groups.find(group);
+        return row == Keys.ABSENT ? BigInteger.ZERO : groups.knownSum(row, measure);
+    }
+
+    /** How large a group's sum can be, in full. The group need not be on this sheet. */
+    public BigInteger greatestSum(int group, int measure) {
+        int row = groups.find(group);
+        return row == Keys.ABSENT ? Sums.of(caps == null ? 0 : caps[measure]) : furthestSum(row, measure);
     }
 
     /** What the present chain last said that it withholds. */
@@ -201,8 +215,7 @@ public final class Sheet {
     void addGroup(int group, ByteReader totals) {
         int row = groups.row(group);
         for (int measure = 0; measure < delivered.length; measure++) {
-            long total = totals.varint();
-            groups.add(row, measure, total);
+            long total = groups.add(row, measure, totals);
             delivered[measure] = shape.folds().get(measure).merge(delivered[measure], total);
         }
         current.set(row);
@@ -256,7 +269,7 @@ public final class Sheet {
                 .forEach(out::varint);
         out.varint(ceilings == null ? 0 : ceilings.size());
         for (int cell = 0; ceilings != null && cell < ceilings.size() * shape.width(); cell++) {
-            out.varint(ceilings.get(cell / shape.width(), cell % shape.width()));
+            ceilings.write(cell / shape.width(), cell % shape.width(), out);
         }
         groups.write(out);
         histograms.forEach(histogram -> histogram.write(out));
@@ -273,7 +286,7 @@ public final class Sheet {
         caps = capped ? LongStream.generate(in::varint).limit(shape.width()).toArray() : null;
         ceilings = new Totals(shape.folds());
         for (int cell = 0, cells = in.count() * shape.width(); cell < cells; cell++) {
-            ceilings.set(ceilings.ensure(cell / shape.width()), cell % shape.width(), in.varint());
+            ceilings.read(ceilings.ensure(cell / shape.width()), cell % shape.width(), in);
         }
         groups.read(in);
         histograms.forEach(histogram -> histogram.read(in));
@@ -287,19 +300,21 @@ public final class Sheet {
     /** @param rows for each row of the other's groups, the same group's row here */
     private void narrowTo(Sheet other, int[] rows, Totals bounds) {
         var shared = new BitSet();
+        Totals theirBounds = other.presentCeilings();
         for (int theirs = 0; theirs < rows.length; theirs++) {
             int row = rows[theirs];
             shared.set(row);
             current.set(row, current.get(row) || other.current.get(theirs));
-            for (int measure = 0; measure < shape.width(); measure++) {
-                bounds.set(row, measure, nearer(measure, bounds.get(row, measure), other.furthest(theirs, measure)));
-            }
+            bounds.keepNearest(row, theirBounds, theirs);
         }
         for (int row = shared.nextClearBit(0);
                 other.caps != null && row < groups.size();
                 row = shared.nextClearBit(row + 1)) {
             for (int measure = 0; measure < shape.width(); measure++) {
-                bounds.set(row, measure, nearer(measure, bounds.get(row, measure), other.caps[measure]));
+                long bound = bounds.get(row, measure);
+                if (nearer(measure, bound, other.caps[measure]) != bound) {
+                    bounds.set(row, measure, other.caps[measure]);
+                }
             }
         }
         caps = tighter(caps, other.caps);
@@ -328,12 +343,25 @@ public final class Sheet {
         return shape.folds().get(measure).furthest(a, b) == a ? b : a;
     }
 
+    /** As {@link #furthest}, but of a sum in full. */
+    private BigInteger furthestSum(int row, int measure) {
+        Withheld withheld = withheld();
+        if (caps == null || withheld == null || current.get(row)) {
+            return groups.knownSum(row, measure);
+        }
+        BigInteger bound = groups.own().sum(row, measure).add(Sums.of(withheld.caps()[measure]));
+        return ceilings == null || row >= ceilings.size() ? bound : bound.min(ceilings.sum(row, measure));
+    }
+
     private Totals presentCeilings() {
         var totals = new Totals(shape.folds());
         for (int row = 0; row < groups.size(); row++) {
             totals.ensure(row);
             for (int measure = 0; measure < shape.width(); measure++) {
                 totals.set(row, measure, furthest(row, measure));
+                if (totals.isLargeSum(row, measure)) {
+                    totals.setSum(row, measure, furthestSum(row, measure));
+                }
             }
         }
         return totals;

@@ -69,9 +69,7 @@ public final class SortedGroups {
                 last = run.key();
                 cells.row(last, 0, last.length);
             }
-            for (int measure = 0; measure < shape.width(); measure++) {
-                cells.merge(cells.size() - 1, measure, run.total(measure));
-            }
+            run.mergeInto(cells, cells.size() - 1);
             if (run.advance()) {
                 runs.changed();
             } else {
@@ -83,13 +81,9 @@ public final class SortedGroups {
 
     /** A tail adds to what its own chain has delivered, and may repeat what an earlier one did. */
     private void add(Tally groups, boolean hasTail) {
+        Totals totals = hasTail ? groups.own() : groups.known();
         for (int row = 0; row < groups.size(); row++) {
-            for (int measure = 0; measure < shape.width(); measure++) {
-                onBoard.merge(
-                        (int) groups.number(row),
-                        measure,
-                        hasTail ? groups.own(row, measure) : groups.known(row, measure));
-            }
+            onBoard.merge((int) groups.number(row), totals, row);
         }
     }
 
@@ -97,12 +91,12 @@ public final class SortedGroups {
         return new Run(
                 piece -> Plain.decompress(
                         Optional.ofNullable(store.get(Run.key(run, piece))).orElseThrow()),
-                shape.width());
+                shape);
     }
 
     private void begin() {
         hasBegun = true;
-        Stream.concat(tails.stream(), Stream.of(Run.of(keys, onBoard)))
+        Stream.concat(tails.stream(), Stream.of(Run.of(shape, keys, onBoard)))
                 .filter(Run::advance)
                 .forEach(runs::enqueue);
     }

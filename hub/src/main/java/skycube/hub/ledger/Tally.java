@@ -1,5 +1,6 @@
 package skycube.hub.ledger;
 
+import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
@@ -44,16 +45,36 @@ public final class Tally {
                 : folds.get(measure).furthest(total, inherited.get(row, measure));
     }
 
-    /** What the present chain has delivered, to which its withheld totals add. */
-    public long own(int row, int measure) {
-        return own.get(row, measure);
+    /** As {@link #known(int, int)}, but of a sum in full. */
+    BigInteger knownSum(int row, int measure) {
+        BigInteger sum = own.sum(row, measure);
+        return inherited == null || row >= inherited.size() ? sum : sum.max(inherited.sum(row, measure));
+    }
+
+    /** All the rows of {@link #known(int, int)}, for reading before the tally next changes. */
+    Totals known() {
+        if (inherited == null) {
+            return own;
+        }
+        var known = new Totals(folds);
+        for (int row = 0; row < size(); row++) {
+            raise(known, known.ensure(row), row);
+        }
+        return known;
+    }
+
+    /** What the present chain has delivered, to which its withheld totals add. For reading. */
+    public Totals own() {
+        return own;
     }
 
     /** Whether an earlier chain delivered something that the present one has yet to match. */
     boolean owesToInheritance() {
         for (int row = 0; inherited != null && row < inherited.size(); row++) {
             for (int measure = 0; measure < folds.size(); measure++) {
-                if (known(row, measure) != own(row, measure)) {
+                if (own.isLargeSum(row, measure)
+                        ? !knownSum(row, measure).equals(own.sum(row, measure))
+                        : known(row, measure) != own.get(row, measure)) {
                     return true;
                 }
             }
@@ -73,39 +94,38 @@ public final class Tally {
         own.merge(row, measure, total);
     }
 
+    /** Adds a total that {@link Totals#write} wrote, and returns its word. */
+    long add(int row, int measure, ByteReader total) {
+        return own.merge(row, measure, total);
+    }
+
     /** Takes what a row of another hub's tally knows as a lower bound. */
     void inherit(int row, Tally other, int otherRow) {
         inherited = inherited == null ? new Totals(folds) : inherited;
         while (inherited.size() <= row) {
             inherited.ensure(inherited.size());
         }
-        for (int measure = 0; measure < folds.size(); measure++) {
-            inherited.set(
-                    row, measure, folds.get(measure).furthest(known(row, measure), other.known(otherRow, measure)));
-        }
+        inherited.keepFurthest(row, own, row);
+        other.raise(inherited, row, otherRow);
     }
 
     void startOver() {
-        var kept = new Totals(folds);
-        var empty = new Totals(folds);
-        for (int row = 0; row < size(); row++) {
-            kept.ensure(empty.ensure(row));
-            for (int measure = 0; measure < folds.size(); measure++) {
-                kept.set(row, measure, known(row, measure));
-            }
+        inherited = size() == 0 ? null : known();
+        own = new Totals(folds);
+        while (own.size() < size()) {
+            own.ensure(own.size());
         }
-        inherited = size() == 0 ? null : kept;
-        own = empty;
     }
 
     void write(ByteWriter out) {
         out.varint(size()).flag(inherited != null);
+        Totals known = known();
         for (int row = 0; row < size(); row++) {
             out.varint(number(row));
             for (int measure = 0; measure < folds.size(); measure++) {
-                out.varint(own(row, measure));
+                own.write(row, measure, out);
                 if (inherited != null) {
-                    out.varint(known(row, measure));
+                    known.write(row, measure, out);
                 }
             }
         }
@@ -117,11 +137,19 @@ public final class Tally {
         while (size() < size) {
             int row = row(in.varint());
             for (int measure = 0; measure < folds.size(); measure++) {
-                own.set(row, measure, in.varint());
+                own.read(row, measure, in);
                 if (inherited != null) {
-                    inherited.set(inherited.ensure(row), measure, in.varint());
+                    inherited.read(inherited.ensure(row), measure, in);
                 }
             }
+        }
+    }
+
+    /** Makes a row of the target know at least what this tally's row does. */
+    private void raise(Totals target, int targetRow, int row) {
+        target.keepFurthest(targetRow, own, row);
+        if (inherited != null && row < inherited.size()) {
+            target.keepFurthest(targetRow, inherited, row);
         }
     }
 }

@@ -66,6 +66,9 @@ final class Vetting {
             }
             int end = isHistogram ? skip(Column.Type.INTEGER, key, at, buffer.length()) : at;
             require(end == buffer.length() && cells.get(row, 0) >= 0, "a cell");
+            for (int measure = 1; measure < cells.width(); measure++) {
+                require(shape.folds().get(measure) != Fold.SUM || cells.get(row, measure) >= 0, "a negative sum");
+            }
             require(!isHistogram || Long.compareUnsigned(Key.integerAt(key, at), Buckets.COUNT) < 0, "a bucket");
         }
     }

@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summarizingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -89,6 +91,27 @@ final class AssemblerTest {
 
         assertThat(finished).containsExactly(question);
         assertAnswerIsOf(List.of(head, everyGroup, some, exactSite, otherHead, otherTail));
+    }
+
+    @Test
+    void largeSumsAreExactOnTheBoardInTailsAndAcrossSites() {
+        List<Hit> three = Collections.nCopies(3, new Hit("a", (1L << 62) + 1));
+        List<Hit> tail = Stream.concat(three.stream(), hits(600).stream()).toList();
+        send("fra", OLD, three, tail, three.subList(0, 1));
+        send("gru", OLD, three);
+        store.losePower();
+        start();
+
+        assemble("fra", "gru");
+
+        assertThat(finals.get(PLAN, WINDOW)
+                        .orElseThrow()
+                        .rows()
+                        .page(0, 1)
+                        .getFirst()
+                        .values()
+                        .get(2))
+                .isEqualTo(new Row.Exact(BigInteger.valueOf((1L << 62) + 1).multiply(BigInteger.TEN)));
     }
 
     @Test

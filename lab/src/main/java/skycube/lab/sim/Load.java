@@ -11,10 +11,24 @@ import skycube.lab.sim.judge.Hit;
  * @param skew 0 for flat data, about 1 for a CDN's
  * @param ties whether sizes and latencies take so few values that totals are often equal
  * @param floodNameBytes random bytes in a flood's names; long ones fill a link with few records
+ * @param hugeResponses whether sizes lie far beyond what a site admits, so that one record stands for millions
  */
-public record Load(int recordsPerSecond, int domains, double skew, boolean ties, int floodNameBytes) {
+public record Load(
+        int recordsPerSecond, int domains, double skew, boolean ties, int floodNameBytes, boolean hugeResponses) {
+    /** Whole multiples of this add up exactly in the oracle's doubles. */
+    private static final long HUGE_UNIT = 1L << 45;
+
     private static final String[] SECTIONS = {"/video", "/img", "/api"};
     private static final long[] STATUSES = {200, 200, 200, 200, 200, 200, 206, 304, 404, 500, 503};
+
+    public Load(int recordsPerSecond, int domains, double skew, boolean ties, int floodNameBytes) {
+        this(recordsPerSecond, domains, skew, ties, floodNameBytes, false);
+    }
+
+    /** Only for queries that neither filter by {@code bytes} nor take its percentiles. */
+    Load withHugeResponses() {
+        return new Load(recordsPerSecond, domains, skew, ties, floodNameBytes, true);
+    }
 
     Hit hit(long time, Place place, RandomGenerator random) {
         int rank = rank(domains, random);
@@ -48,7 +62,7 @@ public record Load(int recordsPerSecond, int domains, double skew, boolean ties,
                 section + "/" + rank(20, random),
                 section,
                 STATUSES[random.nextInt(STATUSES.length)],
-                bytes,
+                hugeResponses ? HUGE_UNIT * Math.min(bytes, Long.MAX_VALUE / HUGE_UNIT) : bytes,
                 latency);
     }
 

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
+import skycube.cube.Column;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.lab.sim.judge.History;
@@ -112,8 +113,12 @@ final class Producer {
 
     private static Batch batch(List<Hit> hits) {
         var builder = new BatchBuilder(Schema.CDN);
-        hits.forEach(
-                hit -> builder.add(hit.time(), hit.domain(), hit.path(), hit.status(), hit.bytes(), hit.latency()));
-        return builder.build();
+        hits.forEach(hit -> builder.add(hit.time(), hit.domain(), hit.path(), hit.status(), 0, hit.latency()));
+        Batch batch = builder.build();
+        // A builder would refuse the sizes of huge responses.
+        long[] bytes = batch.integers((Column.Field) Schema.CDN.column("bytes").orElseThrow());
+        IntStream.range(0, hits.size())
+                .forEach(record -> bytes[record] = hits.get(record).bytes());
+        return batch;
     }
 }

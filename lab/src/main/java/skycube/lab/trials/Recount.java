@@ -17,6 +17,7 @@ import skycube.cube.Partial;
 import skycube.cube.Place;
 import skycube.hub.Answer;
 import skycube.sql.Groups;
+import skycube.sql.LargeSums;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 import skycube.sql.Row;
@@ -133,7 +134,7 @@ final class Recount {
                 high[slot] = Arrays.stream(buckets).mapToLong(Buckets::high).toArray();
             }
         }
-        return new Groups(cells.keys(), low, high, null);
+        return new Groups(cells.keys(), low, high, LargeSums.between(cells, cells), null);
     }
 
     private static int bucket(Partial all, int row, Plan.Percentile percentile) {

@@ -1,5 +1,6 @@
 package skycube.wire.codec;
 
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -9,6 +10,7 @@ import skycube.cube.Column;
 import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.Keys;
+import skycube.cube.Sums;
 
 /**
  * A run of tables that resemble one another, such as the live blocks of one view, and what has been learned from them.
@@ -18,6 +20,7 @@ import skycube.cube.Keys;
  * the number of new keys, and if there are any: the new names, and the new keys
  * if the lane knows keys: the exposure, and which of them are listed, each followed by its values
  * the values of the new keys
+ * for each sum whose word has stopped: whether it is known in full, and if so its bits
  * </pre>
  *
  * Known keys take a bit each, listed or not. A table that is tiny against its lane gives gaps between slots instead.
@@ -93,6 +96,7 @@ final class Lane {
         introduce(coder, draft);
         codeCells(coder, listing, known, occasion);
         fill(coder, listing, isEncoding ? null : cells);
+        codeLargeSums(coder, listing, cells);
         lastFrame = memory.frames();
         peakCells = Math.max(listing.size(), peakCells * 0.98f);
         maybeTrim();
@@ -171,6 +175,32 @@ final class Lane {
                     cells.set(cell, measure, listing.value(cell, measure));
                 }
             }
+        }
+    }
+
+    /** Both ends know which words have stopped, so a table without {@linkplain Sums large sums} pays nothing. */
+    private void codeLargeSums(Coder coder, CellListing listing, Cells cells) {
+        for (int measure = 0; measure < width(); measure++) {
+            for (int cell = 0; folds.get(measure) == Fold.SUM && cell < listing.size(); cell++) {
+                if (listing.value(cell, measure) == Fold.UNBOUNDED) {
+                    Key key = roster.key(listing.slot(cell), memory.names, new Key());
+                    coder.spend(key.length());
+                    codeLargeSum(coder, cells, cells.keys().find(key.bytes(), 0, key.length()), measure);
+                }
+            }
+        }
+    }
+
+    private static void codeLargeSum(Coder coder, Cells cells, int row, int measure) {
+        BigInteger given = cells.sum(row, measure);
+        if (coder.bits(1, Sums.isFinite(given) ? 1 : 0) == 0) {
+            return;
+        }
+        int half = Sums.BITS / 2;
+        long high = coder.witness(coder.bits(half, given.shiftRight(half).longValue()));
+        long low = coder.witness(coder.bits(half, given.longValue()));
+        if (coder instanceof RangeDecoder) {
+            cells.setSum(row, measure, BigInteger.valueOf(high).shiftLeft(half).add(BigInteger.valueOf(low)));
         }
     }
 

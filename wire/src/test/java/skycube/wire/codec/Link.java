@@ -67,13 +67,15 @@ final class Link {
                 partial.histograms().stream().map(Link::describe).toList());
     }
 
-    private static Map<Name, List<Long>> describe(Cells cells) {
-        var byKey = new HashMap<Name, List<Long>>();
+    private static Map<Name, List<?>> describe(Cells cells) {
+        var byKey = new HashMap<Name, List<?>>();
         IntStream.range(0, cells.size())
                 .forEach(row -> byKey.put(
                         new Name(cells.keys().get(row)),
                         IntStream.range(0, cells.width())
-                                .mapToObj(measure -> cells.get(row, measure))
+                                .mapToObj(measure -> cells.isLargeSum(row, measure)
+                                        ? cells.sum(row, measure)
+                                        : (Object) cells.get(row, measure))
                                 .toList()));
         return byKey;
     }

@@ -2,8 +2,10 @@ package skycube.wire.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,6 +16,7 @@ import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.Shape;
 import skycube.wire.FrameCodec;
+import skycube.wire.PlainCodec;
 
 final class RoundTripTest {
     static IntStream seeds() {
@@ -46,9 +49,25 @@ final class RoundTripTest {
         }
     }
 
+    @Test
+    void largeSumsArriveInFull() {
+        var random = new Random(1);
+        for (FrameCodec codec : List.of(new LearningCodec(), new PlainCodec())) {
+            var link = new Link(codec);
+            for (int frame = 0; frame < 50; frame++) {
+                link.send(List.of(Tables.report(Tables.SUMS, cells -> {
+                    for (int left = 20; left > 0; left--) {
+                        Tables.add(cells, "d" + random.nextInt(40), 1);
+                        cells.addToSum(cells.size() - 1, 1, new BigInteger(random.nextInt(104), random));
+                    }
+                })));
+            }
+        }
+    }
+
     /** The last checksum stands for every byte of its chain. If this fails, the version in the magic must change. */
     @ParameterizedTest(name = "{0} bytes of memory")
-    @CsvSource({"20000, 6be7bab1", "41943040, be1f3139"})
+    @CsvSource({"20000, bf3a1152", "41943040, 1188d284"})
     void thisVersionWritesTheSameBytesOnEveryMachine(long memoryBytes, String checksum) {
         byte[] last = sendRandomFrames(new LearningCodec(memoryBytes), 1);
         assertThat(HexFormat.of().formatHex(last, last.length - 4, last.length)).isEqualTo(checksum);

@@ -1,5 +1,8 @@
 package skycube.lab.sim.judge;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
@@ -19,7 +22,7 @@ public enum Value {
     MARGIN(
             "count(*) - 3 * count(*) FILTER (WHERE status >= 500)",
             hits -> hits.size() - 3 * errors(hits).count()),
-    MEAN("avg(latency_us)", hits -> sum(latencies(hits.stream())) / hits.size()),
+    MEAN("avg(latency_us)", hits -> mean(latencies(hits.stream()).sum(), hits.size())),
     SLOWEST("max(latency_us)", hits -> percentile(100, latencies(hits.stream()))),
     FASTEST("min(latency_us)", hits -> percentile(0, latencies(hits.stream()))),
     FASTEST_ERROR("min(latency_us) FILTER (WHERE status >= 500)", hits -> percentile(0, latencies(errors(hits)))),
@@ -68,6 +71,17 @@ public enum Value {
 
     private static double sum(LongStream values) {
         return values.asDoubleStream().reduce(Double::sum).orElse(Double.NaN);
+    }
+
+    /** As in DuckDB, the quotient is rounded to 64 bits and then to a double. */
+    private static double mean(long sum, int count) {
+        if (count == 0) {
+            return Double.NaN;
+        }
+        int shift = Long.SIZE - 1 - Math.getExponent(sum == 0 ? 1 : (double) sum / count);
+        BigDecimal quotient = new BigDecimal(BigInteger.valueOf(sum).shiftLeft(shift))
+                .divide(BigDecimal.valueOf(count), 0, RoundingMode.HALF_EVEN);
+        return Math.scalb(quotient.toBigInteger().doubleValue(), -shift);
     }
 
     private static double percentile(int percent, LongStream values) {

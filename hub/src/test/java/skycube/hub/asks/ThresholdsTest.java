@@ -1,0 +1,104 @@
+package skycube.hub.asks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.hub.Crew;
+import skycube.hub.MemoryStore;
+import skycube.hub.evidence.Evidence;
+import skycube.hub.ledger.Board;
+import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.Witness;
+import skycube.sql.Plan;
+import skycube.sql.Result;
+import skycube.wire.Chain;
+import skycube.wire.Frame;
+import skycube.wire.Message.Progress;
+import skycube.wire.Report;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
+
+/** The sites' thresholds for a top list must add up to the hub's limit, however large the totals are. */
+final class ThresholdsTest {
+    private static final Plan PLAN = Plan.compile(
+            Schema.CDN, "SELECT domain, sum(bytes) AS total FROM requests GROUP BY domain ORDER BY total DESC LIMIT 1");
+    private static final BoardId ID = new BoardId(PLAN.view().id(), new Span(0, 60_000));
+    private static final int SITES = 4;
+    private static final long POSITION = 7;
+
+    private final Ledger ledger = new Ledger(new MemoryStore(), Crew.NONE, 64 << 20, new Now(0, 0));
+
+    @Test
+    void inASealedWindowOfTerabytes() {
+        Evidence evidence = evidence(POSITION, 1L << 36, 1L << 42);
+        Result result = PLAN.evaluate(evidence.groups());
+        Focus focus = Focus.of(PLAN, evidence.groups(), result, 100);
+
+        long thresholds = Refinement.of(ID, PLAN, evidence, result, focus).values().stream()
+                .mapToLong(ask -> ask.sieves().getFirst().floor())
+                .sum();
+
+        assertThat((double) thresholds / focus.limit().orElseThrow().total()).isBetween(0.99, 1.01);
+    }
+
+    @Test
+    void inAnOpenWindowWhoseTotalsPassALong() {
+        Evidence evidence = evidence(Status.OPEN, 1L << 56, Fold.UNBOUNDED);
+        Result result = PLAN.evaluate(evidence.groups());
+        Focus focus = Focus.of(PLAN, evidence.groups(), result, 100);
+
+        long thresholds = Steering.of(ID, PLAN, evidence, result, focus, Steering.Haste.NONE).values().stream()
+                .mapToLong(wish -> wish.sieves().getFirst().threshold(Fold.UNBOUNDED))
+                .sum();
+
+        assertThat((double) thresholds / focus.limit().orElseThrow().total()).isBetween(0.99, 1.01);
+    }
+
+    /** Each site has sent one group, and may withhold others that are twice as large. */
+    private Evidence evidence(long sealedAt, long sent, long withheld) {
+        Partial totals = Partial.empty(PLAN.view().shape());
+        totals.groups().set(totals.groups().row(new Key().text("a")), 0, 1);
+        totals.groups().set(0, 1, sent);
+        var bounds = new Withheld(new long[] {10, 2 * sent}, new long[] {1_000, withheld}, false, null);
+        var report = new Report(
+                ID.view(),
+                PLAN.view().shape(),
+                POSITION,
+                List.of(),
+                false,
+                List.of(new Block(List.of(ID.window()), totals)),
+                List.of(new Status(ID.window(), true, sealedAt, 0, bounds, List.of())));
+        var progress = new Progress(
+                POSITION, true, sealedAt == Status.OPEN ? 0 : ID.window().end(), 0, 0, 0);
+        ledger.commit(
+                IntStream.range(0, SITES)
+                        .mapToObj(site -> new Ledger.Arrival(
+                                "s" + site,
+                                new Chain(1, 0),
+                                0,
+                                progress,
+                                Optional.empty(),
+                                0,
+                                new Frame(List.of(report))))
+                        .toList(),
+                _ -> true);
+        Board board = ledger.board(ID);
+        List<Witness> witnesses = IntStream.range(0, SITES)
+                .mapToObj(site ->
+                        new Witness(new Place("s" + site, "europe"), POSITION, 0, false, board.sheet("s" + site)))
+                .toList();
+        return new Evidence(PLAN, board.keys(), witnesses);
+    }
+}

@@ -1,0 +1,62 @@
+package skycube.sql;
+
+import java.math.BigInteger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Fold;
+import skycube.cube.Sums;
+
+/** {@code avg}, which rounds as {@link DuckDbRounding#mean} does. That keeps order, so its ends need no slack. */
+record Average(Total.Sum sum, Total.Count count) implements Term {
+    @Override
+    public Interval bound(Cursor group, int depth) {
+        long fewest = group.low(count.slot());
+        long most = count.high(group);
+        if (most == 0) {
+            return group.register(depth).setNull();
+        }
+        double estimate = fewest == 0 ? Double.NaN : lowSumOver(fewest, group);
+        if (isSettled(group)) {
+            return group.register(depth).set(estimate);
+        }
+        double low = most == Fold.UNBOUNDED ? 0 : lowSumOver(most, group);
+        return group.register(depth).set(low, highSumOver(Math.max(1, fewest), group), estimate, fewest == 0);
+    }
+
+    @Override
+    public @Nullable Number exact(Cursor group) {
+        long records = group.low(count.slot());
+        return records == 0 ? null : Double.valueOf(lowSumOver(records, group));
+    }
+
+    @Override
+    public boolean isSettled(Cursor group) {
+        return sum.isSettled(group) && count.isSettled(group);
+    }
+
+    @Override
+    public List<Term> operands() {
+        return List.of(sum, count);
+    }
+
+    @Override
+    public String canonical() {
+        return "AVG(" + sum.canonical() + ", " + count.canonical() + ")";
+    }
+
+    private double lowSumOver(long records, Cursor group) {
+        long word = group.low(sum.slot());
+        return word == Fold.UNBOUNDED
+                ? DuckDbRounding.mean(group.lowSum(sum.slot()), records)
+                : DuckDbRounding.mean(word, records);
+    }
+
+    private double highSumOver(long records, Cursor group) {
+        long word = group.high(sum.slot());
+        if (word != Fold.UNBOUNDED) {
+            return DuckDbRounding.mean(word, records);
+        }
+        BigInteger high = group.highSum(sum.slot());
+        return Sums.isFinite(high) ? DuckDbRounding.mean(high, records) : Interval.NO_LIMIT;
+    }
+}
