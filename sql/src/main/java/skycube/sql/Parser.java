@@ -16,6 +16,9 @@ final class Parser {
     /** As many as DuckDB's widest decimal has. */
     private static final int MAX_DIGITS = 38;
 
+    /** A double tells all decimals of this many digits apart. */
+    private static final int DOUBLE_DIGITS = 15;
+
     private Parser() {}
 
     static Syntax.Select parse(String sql) {
@@ -24,7 +27,7 @@ final class Parser {
                 query.item().stream().map(Parser::item).toList(),
                 word(query.table),
                 query.where == null ? null : expression(query.where),
-                query.keys.stream().map(Parser::sum).toList(),
+                query.keys.stream().map(Parser::placeOrValue).toList(),
                 query.having == null ? null : expression(query.having),
                 query.sort().stream().map(Parser::sort).toList(),
                 query.limit == null ? null : numeral(query.limit));
@@ -39,7 +42,16 @@ final class Parser {
     }
 
     private static Syntax.Sort sort(DialectParser.SortContext sort) {
-        return new Syntax.Sort(sum(sort.sum()), sort.DESC() != null);
+        return new Syntax.Sort(placeOrValue(sort.sum()), sort.DESC() != null);
+    }
+
+    /** To DuckDB, {@code ORDER BY +2} is a constant rather than the second value of SELECT. */
+    private static Syntax placeOrValue(DialectParser.SumContext sum) {
+        Syntax term = sum(sum);
+        if (term instanceof Syntax.Numeral && sum.getText().contains("+")) {
+            throw term.at().refuse("write the place of a value in SELECT without a sign");
+        }
+        return term;
     }
 
     private static Syntax expression(DialectParser.ExpressionContext expression) {
@@ -77,6 +89,7 @@ final class Parser {
 
     private static Syntax test(Syntax subject, DialectParser.TestContext test) {
         List<Syntax> operands = test.sum().stream().map(Parser::sum).toList();
+        refuseRounding(operands);
         return switch (test.start.getType()) {
             case DialectParser.IN ->
                 junction(false, operands.stream().map(value -> compare(subject, Comparison.EQUAL, value)));
@@ -88,6 +101,22 @@ final class Parser {
                                 compare(subject, Comparison.AT_MOST, operands.getLast())));
             default -> new Syntax.Like(subject.at(), subject, operands.getFirst());
         };
+    }
+
+    /** DuckDB turns all operands of IN or BETWEEN into doubles if one is a double, whereas we compare with each apart. */
+    private static void refuseRounding(List<Syntax> operands) {
+        if (operands.stream().allMatch(operand -> operand instanceof Syntax.Numeral numeral && !numeral.floating())) {
+            return;
+        }
+        for (Syntax operand : operands) {
+            if (operand instanceof Syntax.Numeral(var at, var value, boolean floating)
+                    && !floating
+                    && value.precision() > DOUBLE_DIGITS) {
+                throw at.refuse(
+                        "a number of over " + DOUBLE_DIGITS
+                                + " digits may only be listed with other plain numbers, without an exponent; compare with it on its own");
+            }
+        }
     }
 
     private static Syntax compare(Syntax left, Comparison comparison, Syntax right) {

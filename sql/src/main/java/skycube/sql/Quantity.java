@@ -16,9 +16,6 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
     private static final int MAX_EXPONENT = 1_000;
     private static final int MAX_SCALE = 38;
 
-    /** Bounds are divided by a double. If that is exact, they also hold a decimal that is rounded only once. */
-    private static final int MAX_EXACT_POWER_OF_TEN = 22;
-
     /** Fewer than 2^63 records of at most 2^40 each. */
     private static final int SUM_BITS = 103;
 
@@ -87,11 +84,13 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
 
     /** A value of its term, as answers show it: a Long, a BigInteger or a Double. */
     Number shown(Number value) {
-        if (value instanceof BigInteger exact && scale > 0 && scale <= MAX_EXACT_POWER_OF_TEN) {
-            return new BigDecimal(exact, scale).doubleValue();
+        if (isFloating()) {
+            return value.doubleValue() + 0.0;
         }
         if (scale != 0) {
-            return (isFloating() ? value.doubleValue() : value.doubleValue() / Math.pow(10, scale)) + 0.0;
+            var unscaled =
+                    value instanceof BigInteger exact ? new BigDecimal(exact) : new BigDecimal(value.doubleValue());
+            return unscaled.scaleByPowerOfTen(-scale).doubleValue();
         }
         BigInteger whole =
                 value instanceof BigInteger exact ? exact : new BigDecimal(value.doubleValue()).toBigInteger();
@@ -122,7 +121,7 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
             return this;
         }
         return new Quantity(
-                new Term.Floating(term, Math.pow(10, scale)),
+                new Term.Floating(term, BigDecimal.TEN.pow(scale).doubleValue()),
                 FLOATING,
                 top,
                 scale == 0 ? 0 : 4 * scale + Double.PRECISION);

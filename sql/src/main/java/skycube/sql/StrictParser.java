@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CharStreams;
@@ -26,6 +27,7 @@ final class StrictParser extends DialectParser {
     private static final int MAX_OPERATORS = 256;
 
     private static final Set<String> OPERATORS = Set.of("+", "-", "*", "/");
+    private static final Pattern ODD_SPACE = Pattern.compile("[\\p{Zs}\\p{Cf}&&[^ ]]");
     private static final String FORM =
             "SELECT ... FROM ... [WHERE ...] [GROUP BY ...] [HAVING ...] [ORDER BY ...] [LIMIT n]";
 
@@ -45,11 +47,35 @@ final class StrictParser extends DialectParser {
         if (!UTF_8.newEncoder().canEncode(sql)) {
             throw new SqlException("the text holds half of a surrogate pair; send valid Unicode", 1, 1);
         }
+        if (sql.indexOf('\0') >= 0) {
+            throw new SqlException(
+                    "the text holds a NUL character, at which DuckDB would end it; match one with LIKE and _", 1, 1);
+        }
+        boolean hasOddSpace = ODD_SPACE.matcher(sql).find();
         var parser = new StrictParser(sql);
         try {
-            return parser.query();
+            QueryContext query = parser.query();
+            ((CommonTokenStream) parser.getTokenStream())
+                    .getTokens().stream()
+                            .filter(token -> token.getType() == COMMENT)
+                            .forEach(comment -> checkComment(comment, hasOddSpace));
+            return query;
         } catch (ParseCancellationException e) {
             throw parser.refuse(parser.fault());
+        }
+    }
+
+    /**
+     * In DuckDB, comments nest. DuckDB also replaces unusual spaces outside quotes, in a pass that takes a quote in such a
+     * comment for a real one, and so changes the literals after it.
+     */
+    private static void checkComment(Token comment, boolean hasOddSpace) {
+        if (comment.getText().indexOf("/*", 2) >= 0) {
+            throw Parser.at(comment).refuse("a comment may not hold /*; write -- before each line instead");
+        }
+        if (hasOddSpace) {
+            throw Parser.at(comment)
+                    .refuse("a text with spaces beyond ASCII may have no such comment; write -- instead");
         }
     }
 

@@ -2,6 +2,7 @@ package skycube.sql;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An expression as it was written, before its names mean anything. IN and BETWEEN are spelled out as comparisons. */
@@ -16,8 +17,12 @@ sealed interface Syntax {
     }
 
     record Word(Position at, String text) implements Syntax {
+        /** As in DuckDB, only ASCII letters have a case. */
         boolean is(String name) {
-            return text.equalsIgnoreCase(name);
+            return text.equalsIgnoreCase(name)
+                    && IntStream.range(0, text.length())
+                            .allMatch(
+                                    i -> text.charAt(i) == name.charAt(i) || (text.charAt(i) | name.charAt(i)) < 0x80);
         }
     }
 

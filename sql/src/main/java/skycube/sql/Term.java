@@ -99,13 +99,13 @@ sealed interface Term
         @Override
         public Interval bound(Cursor group, int depth) {
             Interval it = whole.bound(group, depth);
-            return divisor == 1 ? it : it.set(it.low / divisor, it.high / divisor, it.estimate / divisor, it.nullable);
+            return divisor == 1 ? it : DecimalCast.bound(it, divisor);
         }
 
         @Override
         public @Nullable Number exact(Cursor group) {
             return whole.exact(group) instanceof BigInteger value
-                    ? Double.valueOf(DuckDbRounding.toDouble(value) / divisor)
+                    ? Double.valueOf(DecimalCast.toDouble(value, divisor))
                     : null;
         }
 

@@ -49,7 +49,8 @@ MALFORMED   : [0-9] [a-z0-9_]* ;
 STRING      : '\'' (~'\'' | '\'\'')* '\'' ;
 QUOTED      : '"' (~'"' | '""')+ '"' ;
 WORD        : [a-z_] [a-z0-9_]* ;
-SPACE       : ([ \t\r\n\f]+ | '--' ~[\r\n]* | '/*' .*? '*/') -> skip ;
+SPACE       : ([ \t\r\n\f]+ | '--' ~[\r\n]*) -> skip ;
+COMMENT     : '/*' .*? '*/' -> channel(HIDDEN) ;
 STRAY       : . ;
 
 fragment DIGITS : [0-9]+ ('_' [0-9]+)* ;
