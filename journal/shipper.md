@@ -63,6 +63,11 @@ lines, and the rotated one 7.
 
 In two more runs a state that was one batch old was refused with 1, and a damaged one with 2. Neither saved a line twice.
 
+The first row is a slip as small as a mistyped `--state`, so we did not leave it at that. A shipper's name was random, which
+made a lost state look like a first start. It now comes from the machine and the log's path, and the site's 409 tells the
+two apart. The operator then chooses between the two rows. After that choice the name is random again: the old name may
+belong to a shipper that still runs, with other logs.
+
 A producer for each file, named by its first record and numbered by offset, would let the site remember everything. It was
 rejected because a site holds its seal for a producer that falls silent, so each rotation would delay finals.
 

@@ -51,6 +51,17 @@ final class Courier {
     /** A node turned the batch away, unread, because it belongs to this site and the batch does not. */
     record OtherSite(String name, boolean wasFirstAttempt) {}
 
+    /** The site has another batch with this number from this producer, or a later one. */
+    static final class SequenceConflict extends Failure {
+        SequenceConflict() {
+            super(
+                    Failure.REFUSED,
+                    "the site has later batches from this shipper, so its --state is an old copy, or another shipper's."
+                            + " Put the newest state back. Failing that, empty it and start with --from-end,"
+                            + " which sends no line twice, but skips those that were not sent yet");
+        }
+    }
+
     private final List<Destination> nodes;
     private final Sleeper sleeper;
     private int node;
@@ -101,11 +112,7 @@ final class Courier {
     private void conclude(Reply reply) {
         JsonNode receipt = reply.json();
         if (reply.status() == 409) {
-            throw new Failure(
-                    Failure.REFUSED,
-                    "the site has later batches from this shipper, so its --state is an old copy, or another shipper's."
-                            + " Put the newest state back. Failing that, empty it and start with --from-end,"
-                            + " which sends no line twice, but skips those that were not sent yet");
+            throw new SequenceConflict();
         }
         if ((reply.status() != 200 && reply.status() != 400) || !receipt.has("rejected_count")) {
             throw new Failure(Failure.REFUSED, "the site refused a batch with " + reply.detail());

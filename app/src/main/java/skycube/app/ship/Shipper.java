@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.app.Failure;
 
 /**
  * Reads, notes down, sends, and begins again. One batch is under way at a time, so the log files are the only queue.
@@ -44,7 +45,10 @@ final class Shipper implements Closeable {
         List<Path> logs =
                 options.logs().stream().map(LogFinder::checked).distinct().toList();
         Optional<ShipperCheckpoint> stored = ShipperCheckpoint.load(options.state());
-        checkpoint = stored.orElseGet(ShipperCheckpoint::first);
+        boolean startsAnew = options.fromEnd() || options.whenUnsure() == WhenUnsure.SEND;
+        checkpoint = stored.isPresent()
+                ? stored.get()
+                : ShipperCheckpoint.first(startsAnew ? ProducerNames.random() : ProducerNames.of(logs));
         Set<Path> newLogs = NewLogs.among(logs, checkpoint.logs().keySet(), checkpoint.progress());
         checkpoint.logs().keySet().retainAll(logs);
         locks = new LogLocks(options.cluster());
@@ -129,7 +133,7 @@ final class Shipper implements Closeable {
      * @param isUnsent whether no site can have the batch yet
      */
     private void deliver(boolean isUnsent) throws IOException, InterruptedException {
-        Optional<Courier.OtherSite> other = courier.deliver(checkpoint);
+        Optional<Courier.OtherSite> other = send();
         if (other.isEmpty()) {
             return;
         }
@@ -138,6 +142,22 @@ final class Shipper implements Closeable {
         if (isFree || decideToMove(other.get().name())) {
             save(checkpoint.boundTo(other.get().name()));
             deliver(true);
+        }
+    }
+
+    private Optional<Courier.OtherSite> send() throws IOException, InterruptedException {
+        try {
+            return courier.deliver(checkpoint);
+        } catch (Courier.SequenceConflict conflict) {
+            if (checkpoint.sequence() > 1) {
+                throw conflict;
+            }
+            ShipperCheckpoint.delete(options.state()); // Nothing was saved under it, and --from-end needs it empty.
+            throw new Failure(
+                    ("the site has lines of this log already, but %s does not say which. Check --state, or put the"
+                                    + " newest state back. If it is lost, start once with --from-end, which skips the lines that were not sent"
+                                    + " yet, or with --when-unsure=send, which sends the log again from its start")
+                            .formatted(options.state()));
         }
     }
 

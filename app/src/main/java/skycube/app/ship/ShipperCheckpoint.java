@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -44,9 +42,7 @@ record ShipperCheckpoint(
     private static final long MAGIC_AND_VERSION = 0x534b_5953_4849_5002L;
     private static final String FILE = "checkpoint";
 
-    /** The name is new, so that it cannot clash with another shipper's, nor with this one's before it lost its disk. */
-    static ShipperCheckpoint first() {
-        String producer = "ship-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    static ShipperCheckpoint first(String producer) {
         return new ShipperCheckpoint(producer, 0, NO_SITE, new byte[0], new ProgressTable(), new TreeMap<>());
     }
 
@@ -76,6 +72,11 @@ record ShipperCheckpoint(
                     "%s is damaged, or of another version (%s). Delete it, and start with --from-end to send no line twice"
                             .formatted(folder.resolve(FILE), e.getMessage()));
         }
+    }
+
+    static void delete(Path folder) throws IOException {
+        Files.delete(folder.resolve(FILE));
+        Disk.sync(folder);
     }
 
     void save(Path folder) throws IOException {

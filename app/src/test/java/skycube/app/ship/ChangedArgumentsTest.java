@@ -143,8 +143,13 @@ class ChangedArgumentsTest extends ShippingFixture {
     }
 
     @Test
-    void aLostStateRepeatsTheCurrentFileAndSkipsTheRotatedOnes() throws Exception {
+    void aLostStateIsRefusedUntilTheOperatorChooses() throws Exception {
         loseTheState();
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(this::ship).hasMessageContaining("the site has lines of this log already");
+        }
+        assertThat(site.records()).isEmpty();
+        whenUnsure = WhenUnsure.SEND;
 
         ship();
 

@@ -57,7 +57,7 @@ class CourierTest {
 
     private void deliver(Reply... script) throws InterruptedException {
         replies.addAll(List.of(script));
-        courier.deliver(ShipperCheckpoint.first());
+        courier.deliver(ShipperCheckpoint.first("ship-1"));
     }
 
     private Courier.Destination node(int number) {
