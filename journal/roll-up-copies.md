@@ -50,6 +50,14 @@ shortens the retention.
 - When an open window could not be loaded, the site dropped all windows of its view and began again, for ever if the cause
   was expiry. That series now begins after the window, and the view's other series go on.
 
-## Not tried
+## What was tried
+
+One run of real processes on one machine saved 974,985 records and let them expire. Then, under the same traffic, each
+node's folder was emptied in turn, and after that a bit was flipped in every roll-up file of each node in turn. Each node was
+healthy 2.3 to 3.9 s after its start, and gave the same rows, `through` and `late` as before.
+
+The first version read a file's directory only at the start, and only if its span was sealed by then. So a file from another
+history of the log could count as held until the daily check, and its records could expire. Each is now read when its span
+is sealed.
 
 No roll-up of full size (110 GB) has been copied. The tests move the log's clock through days, with small files.
