@@ -3,7 +3,6 @@ package skycube.hub;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.sql.Row;
@@ -42,13 +41,5 @@ public record Answer(
         public Coverage(String site, long through, boolean complete, long late, Set<Degradation> degradedBy) {
             this(site, through, complete, late, degradedBy, false);
         }
-    }
-
-    /** The sites whose part in earlier answers for the window no longer counts. */
-    public List<String> withdrawn() {
-        return Stream.concat(
-                        writtenOff.stream(),
-                        sites.stream().filter(Coverage::dataLoss).map(Coverage::site))
-                .toList();
     }
 }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Digest;
+import skycube.cube.Place;
 import skycube.cube.Schema;
 
 /**
@@ -98,6 +99,22 @@ public record Fleet(
 
     public Optional<String> otherHub(String name) {
         return hubNames().stream().filter(other -> !other.equals(name)).findFirst();
+    }
+
+    /** Says why a site node whose topology gives that schema and place must not run, if it must not. */
+    public Optional<String> conflictWith(Schema siteSchema, Place place) {
+        Place expected = site(place.site()).map(FleetSite::place).orElse(place);
+        if (schema.equals(siteSchema) && expected.equals(place)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                ("the topology puts this site in %s with the schema %s, but the cluster has it in %s with the schema"
+                                + " %s. Neither can change, since stored totals and answers rest on them: put the topology right")
+                        .formatted(
+                                place.region(),
+                                SchemaFormat.describe(siteSchema),
+                                expected.region(),
+                                SchemaFormat.describe(schema)));
     }
 
     public boolean supersedes(Fleet other) {

@@ -18,7 +18,6 @@ import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.FleetSite;
 import skycube.wire.Layout;
-import skycube.wire.SchemaFormat;
 import skycube.wire.TopologyRefusedException;
 
 /**
@@ -71,19 +70,10 @@ final class CompiledCatalog implements CatalogKeeper {
 
     /** Stops the node if its topology gives a column another meaning than the cluster does. */
     private void requireAgreement(Catalog committed) {
-        committed.fleet().ifPresent(fleet -> {
-            Place expected = fleet.site(place.site()).map(FleetSite::place).orElse(place);
-            if (!fleet.schema().equals(schema) || !expected.equals(place)) {
-                Halt.because(new TopologyRefusedException(
-                        ("the topology puts this site in %s with the schema %s, but the cluster has it in %s with"
-                                        + " the schema %s. Neither can change, since stored totals and answers rest on them: put the topology right")
-                                .formatted(
-                                        place.region(),
-                                        SchemaFormat.describe(schema),
-                                        expected.region(),
-                                        SchemaFormat.describe(fleet.schema()))));
-            }
-        });
+        committed
+                .fleet()
+                .flatMap(fleet -> fleet.conflictWith(schema, place))
+                .ifPresent(reason -> Halt.because(new TopologyRefusedException(reason)));
     }
 
     void refresh() {

@@ -111,7 +111,7 @@ final class Evaluation {
                 ? Rollups.of(schema, plan, question.topic().rolledUp(), keys, roll.witnesses)
                 : Optional.empty();
         coverage = roll.witnesses.stream().map(this::coverageOf).toList();
-        revision = Revision.of(question.window(), roll.witnesses);
+        revision = Revision.of(question.window(), roll.witnesses, question.topic()::newestLossAt);
         records = roll.witnesses.stream()
                 .mapToLong(witness -> Steering.totalOf(witness, 0))
                 .sum();

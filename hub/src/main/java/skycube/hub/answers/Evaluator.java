@@ -184,6 +184,9 @@ final class Evaluator {
 
     /** Acts on the results that the crew has handed back. */
     void act(Now now) {
+        if (concluded.stream().anyMatch(one -> one.conclusion.shown().answer().isFinal())) {
+            finals.sync();
+        }
         var open = new ArrayList<Concluded>();
         for (Concluded one : concluded) {
             if (one.conclusion.shown().answer().isFinal()) {

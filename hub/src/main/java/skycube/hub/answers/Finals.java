@@ -58,7 +58,7 @@ final class Finals {
         store.write(List.of(new Store.Put(key(plan, window, part), bytes)));
     }
 
-    /** Completes an answer that the ledger could not give again at once, and that must therefore outlast a crash. */
+    /** Completes an answer, and syncs it. */
     void putLastingHeading(long plan, Span window, byte[] heading) {
         putPart(plan, window, 0, heading);
         store.sync();
@@ -85,12 +85,12 @@ final class Finals {
             putPart(plan.fingerprint(), answer.window(), 1 + first / ROWS_IN_PART, partFrom(answer.rows(), first));
         }
         byte[] heading = heading(answer.rows().count(), fleetVersion, answer.sites(), answer.writtenOff());
-        if (answer.withdrawn().isEmpty()) {
-            putPart(plan.fingerprint(), answer.window(), 0, heading);
-        } else {
-            // After a crash it would wait for the other hub.
-            putLastingHeading(plan.fingerprint(), answer.window(), heading);
-        }
+        putPart(plan.fingerprint(), answer.window(), 0, heading);
+    }
+
+    /** Call it before an answer is shown. After a crash the fleet may change before the ledger has given it again. */
+    void sync() {
+        store.sync();
     }
 
     static byte[] heading(int rows, long fleetVersion, List<Coverage> sites, List<String> writtenOff) {

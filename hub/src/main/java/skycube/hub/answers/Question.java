@@ -234,7 +234,7 @@ final class Question {
     /** A reader waits for an answer that follows that revision. Notes the frames that it needs, once it is covered. */
     void await(Revision after, Now now) {
         if (shown != null && !shown.follows(after)) {
-            Revision owed = after.without(shown.answer().withdrawn());
+            Revision owed = shown.owedOf(after);
             if (shown.revision().covers(owed)) {
                 shown.revision().lacking(owed).forEach(lacks::putIfAbsent);
                 awaitedAt = now.elapsed();

@@ -6,6 +6,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
@@ -21,11 +22,12 @@ import skycube.hub.ledger.Witness;
  */
 record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites) {
     /**
+     * @param lossAt names the history of the site's log: when its newest loss of data was agreed, or 0
      * @param wholeAt the last position at which the site is known to have withheld nothing, or -1; not written, since
      *     only a hub's own revision needs it
      * @param outdone how many of the first sources no longer matter to the answer, and are not written either
      */
-    record Knowledge(long through, long wholeAt, List<Source> sources, int outdone) {
+    record Knowledge(long lossAt, long through, long wholeAt, List<Source> sources, int outdone) {
         boolean includes(Source other) {
             return sources.stream().anyMatch(source -> source.includes(other));
         }
@@ -35,13 +37,14 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
         }
     }
 
-    static Revision of(Span window, List<Witness> witnesses) {
+    static Revision of(Span window, List<Witness> witnesses, ToLongFunction<String> lossAt) {
         var sites = new TreeMap<String, Knowledge>();
         for (Witness witness : witnesses) {
             Sheet sheet = witness.sheet();
             sites.put(
                     witness.site(),
                     new Knowledge(
+                            lossAt.applyAsLong(witness.site()),
                             witness.through(),
                             witness.caps() == null ? witness.through() : -1,
                             sheet == null ? List.of() : sheet.sources(),
@@ -60,7 +63,8 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
             var in = new ByteReader(Base64.getUrlDecoder().decode(text));
             var revision = new Revision(in.signed() * Span.SLICE_MILLIS, in.flag(), new TreeMap<>());
             for (int left = in.count(); left > 0; left--) {
-                revision.sites.put(in.text(), new Knowledge(in.varint(), -1, in.list(() -> Source.read(in)), 0));
+                revision.sites.put(
+                        in.text(), new Knowledge(in.varint(), in.varint(), -1, in.list(() -> Source.read(in)), 0));
             }
             if (in.remaining() > 0) {
                 throw new CorruptException("it goes on after its end");
@@ -76,16 +80,19 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
         out.list(
                 sites.entrySet(),
                 site -> out.text(site.getKey())
+                        .varint(site.getValue().lossAt)
                         .varint(site.getValue().through)
                         .list(site.getValue().essential(), source -> source.write(out)));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
     }
 
-    /** No hub will catch up with what a site had delivered before it was written off or lost data. */
-    Revision without(List<String> lostSites) {
-        var rest = new TreeMap<>(sites);
-        lostSites.forEach(rest::remove);
-        return new Revision(start, isFinal, rest);
+    /** That revision without what no longer counts: the sites that are written off, and logs that have been replaced. */
+    Revision owedOf(Revision other, List<String> writtenOff) {
+        var owed = new TreeMap<>(other.sites);
+        writtenOff.forEach(owed::remove);
+        sites.forEach((site, mine) ->
+                owed.computeIfPresent(site, (_, theirs) -> theirs.lossAt < mine.lossAt ? null : theirs));
+        return new Revision(other.start, other.isFinal, owed);
     }
 
     /** Lower bounds never fall at one hub, so a site that was once whole there need not be whole still. */
@@ -93,14 +100,23 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
         var merged = new TreeMap<>(sites);
         earlier.sites.forEach((site, old) -> merged.computeIfPresent(
                 site,
-                (_, mine) ->
-                        new Knowledge(mine.through, Math.max(mine.wholeAt, old.wholeAt), mine.sources, mine.outdone)));
+                (_, mine) -> mine.lossAt != old.lossAt
+                        ? mine
+                        : new Knowledge(
+                                mine.lossAt,
+                                mine.through,
+                                Math.max(mine.wholeAt, old.wholeAt),
+                                mine.sources,
+                                mine.outdone)));
         return new Revision(start, isFinal, merged);
     }
 
     boolean covers(Revision other) {
         return !other.isFinal
-                && other.sites.entrySet().stream().allMatch(site -> through(site.getKey()) >= site.getValue().through);
+                && other.sites.entrySet().stream()
+                        .allMatch(site -> sites.get(site.getKey()) instanceof Knowledge mine
+                                && mine.lossAt == site.getValue().lossAt
+                                && mine.through >= site.getValue().through);
     }
 
     /**

@@ -19,7 +19,11 @@ record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSinc
         return new Shown(answer, revision.remembering(earlier.revision), rowsExact, staleSince);
     }
 
+    Revision owedOf(Revision after) {
+        return revision.owedOf(after, answer.writtenOff());
+    }
+
     boolean follows(@Nullable Revision after) {
-        return after == null || revision.follows(after.without(answer.withdrawn()), answer.exact(), rowsExact);
+        return after == null || revision.follows(owedOf(after), answer.exact(), rowsExact);
     }
 }

@@ -89,6 +89,13 @@ final class Topic {
         return sites.get(site) instanceof FleetSite found && found.hasLossIn(window);
     }
 
+    /** When the site's newest loss of data was agreed, or 0. */
+    long newestLossAt(String site) {
+        return sites.get(site) instanceof FleetSite found && !found.losses().isEmpty()
+                ? found.losses().getLast().agreedBy()
+                : 0;
+    }
+
     /** Whether some window that is not final has that site in it. */
     boolean waitsFor(FleetSite site) {
         Stream<Span> unopened = queries.stream().map(query -> query.windows().window(query.neededFrom()));

@@ -143,7 +143,9 @@ public final class FleetKeeper {
         Fleet fleet = active.get();
         Optional<String> removed = fleet.otherHub(self)
                 .filter(other -> request.changesHubs(fleet) && file.hub(other).isEmpty());
-        if (fleet.hubs().size() > 1 && removed.isEmpty() ? !links.hasPeersCatalog() : !hasHeardSites(isPatient, now)) {
+        // Without the other hub, only a site's seal can show that this hub's clock is behind.
+        boolean knowsTime = !isPatient || links.sealedTime(now) != Long.MIN_VALUE;
+        if (!links.hasPeersCatalog() && !(hasHeardSites(isPatient, now) && knowsTime)) {
             return;
         }
         if (removed.isPresent()) {

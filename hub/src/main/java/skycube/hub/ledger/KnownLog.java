@@ -24,7 +24,8 @@ public record KnownLog(LogHistory history, long position, long lossEpoch) {
     /**
      * A log that may lack records which a hub has counted.
      *
-     * @param from the records that were booked before this time are the same in both histories
+     * @param from the records that were booked before this time are the same in both histories; 0 if
+     *     they have nothing in common
      * @param isDeclared whether an operator has accepted the loss at the site
      */
     public record Fork(long from, LogHistory log, boolean isDeclared) {
@@ -82,7 +83,7 @@ public record KnownLog(LogHistory history, long position, long lossEpoch) {
     /** The sealed time at which the first epoch began that only one of the two histories has. */
     private long partedAt(LogHistory log) {
         if (log.epochs().stream().noneMatch(history.epochs()::contains)) {
-            return Math.min(history.createdMillis(), log.createdMillis());
+            return 0; // Even a window from before both logs has another `through` in each.
         }
         return Stream.concat(afterCommon(history, log), afterCommon(log, history))
                 .mapToLong(Epoch::sealedBefore)

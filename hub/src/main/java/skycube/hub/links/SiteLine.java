@@ -220,8 +220,10 @@ public final class SiteLine {
     }
 
     private String explain(KnownLog.Fork fork) {
-        String found = "its log is not the one that it reported from before, and may lack records from "
-                + Instant.ofEpochMilli(fork.from()) + " on. ";
+        String found = "its log is not the one that it reported from before, and may lack "
+                + (fork.from() == 0
+                        ? "all its records. "
+                        : "records from " + Instant.ofEpochMilli(fork.from()) + " on. ");
         return found
                 + (fork.isDeclared()
                         ? "The loss was accepted at the site, which counts again as soon as both hubs have agreed on that"

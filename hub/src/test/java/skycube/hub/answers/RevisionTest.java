@@ -38,10 +38,22 @@ final class RevisionTest {
         List<Source> both = List.of(new Source(MISSED, 0, 5), new Source(HEARD, 0, 10));
         Revision mine = revision(HEARD, 10, false, false);
 
-        assertThat(mine.follows(written(new Knowledge(10, -1, both, 0)), false, false))
+        assertThat(mine.follows(written(new Knowledge(0, 10, -1, both, 0)), false, false))
                 .isFalse();
-        assertThat(mine.follows(written(new Knowledge(10, -1, both, 1)), false, false))
+        assertThat(mine.follows(written(new Knowledge(0, 10, -1, both, 1)), false, false))
                 .isTrue();
+    }
+
+    @Test
+    void aRevisionBindsOnlyWithinOneHistoryOfASitesLog() {
+        Revision beforeLoss = written(new Knowledge(0, 90, -1, List.of(), 0));
+        Revision afterLoss = written(new Knowledge(7_000, 20, -1, List.of(), 0));
+        Revision later = written(new Knowledge(7_000, 30, -1, List.of(), 0));
+
+        assertThat(afterLoss.covers(afterLoss.owedOf(beforeLoss, List.of()))).isTrue();
+        assertThat(beforeLoss.covers(beforeLoss.owedOf(afterLoss, List.of()))).isFalse();
+        assertThat(afterLoss.covers(afterLoss.owedOf(later, List.of()))).isFalse();
+        assertThat(afterLoss.covers(afterLoss.owedOf(later, List.of("ams")))).isTrue();
     }
 
     private static Revision written(Knowledge ams) {
@@ -50,8 +62,8 @@ final class RevisionTest {
 
     private static Revision revision(Chain chain, long through, boolean amsIsWhole, boolean fraIsWhole) {
         List<Source> sources = List.of(new Source(chain, 0, through));
-        var ams = new Knowledge(through, amsIsWhole ? through : -1, sources, 0);
-        var fra = new Knowledge(through, fraIsWhole ? through : -1, sources, 0);
+        var ams = new Knowledge(0, through, amsIsWhole ? through : -1, sources, 0);
+        var fra = new Knowledge(0, through, fraIsWhole ? through : -1, sources, 0);
         return new Revision(0, false, new TreeMap<>(Map.of("ams", ams, "fra", fra)));
     }
 }

@@ -1,0 +1,51 @@
+package skycube.hub.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.wire.Fleet;
+import skycube.wire.Layout;
+import skycube.wire.TopologyRefusedException;
+
+class TopologyRequestTest {
+    private final Fleet nearlyFull = fileWith(0, Fleet.MAX_SITES - 1).founded(0);
+
+    @Test
+    void theLastSiteThatAClusterMayHaveIsAddedAndCanBeStored() {
+        Fleet full = new TopologyRequest(nearlyFull, fileWith(0, Fleet.MAX_SITES)).applyTo(nearlyFull);
+
+        var out = new ByteWriter();
+        full.write(out);
+        assertThat(full.sites()).hasSize(Fleet.MAX_SITES);
+        assertThat(Fleet.read(new ByteReader(out.toArray()))).isEqualTo(full);
+    }
+
+    @Test
+    void oneMoreIsRefusedAlsoIfTheFileHasDroppedOldSites() {
+        var request = new TopologyRequest(nearlyFull, fileWith(Fleet.MAX_SITES - 1, Fleet.MAX_SITES + 1));
+
+        assertThatThrownBy(() -> request.applyTo(nearlyFull))
+                .isInstanceOf(TopologyRefusedException.class)
+                .hasMessageContaining("2000 sites in its life");
+    }
+
+    @Test
+    void leavingOutASiteAsksForNothing() {
+        assertThat(new TopologyRequest(nearlyFull, fileWith(5, 10)).applyTo(nearlyFull))
+                .isEqualTo(nearlyFull);
+    }
+
+    private static Fleet fileWith(int firstSite, int endSite) {
+        List<Layout.Site> sites = IntStream.range(firstSite, endSite)
+                .mapToObj(i -> new Layout.Site(new Place("s" + i, "europe"), "east", 1_000, Long.MAX_VALUE))
+                .toList();
+        return Fleet.draft(new Layout(Schema.CDN, List.of("east", "west"), sites), 60_000);
+    }
+}

@@ -1,0 +1,41 @@
+package skycube.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import skycube.cube.Place;
+import skycube.cube.Span;
+
+/** Loss n spans the first half of minute n. */
+class FleetSiteTest {
+    private static final long MINUTE = 60_000;
+
+    @Test
+    void beyondTheBoundTheOldestLossesMergeAndNoWindowLosesItsMark() {
+        FleetSite site = withLosses(FleetSite.MAX_LOSSES + 2);
+
+        assertThat(site.losses()).hasSize(FleetSite.MAX_LOSSES);
+        for (int n = 1; n <= FleetSite.MAX_LOSSES + 2; n++) {
+            var window = new Span(n * MINUTE, n * MINUTE + 5_000);
+            assertThat(site.hasLossIn(window) && site.wasChangedAfter(window)).isTrue();
+        }
+        assertThat(site.hasLossIn(new Span(2 * MINUTE - 5_000, 2 * MINUTE))).isTrue();
+        assertThat(site.hasLossIn(new Span(4 * MINUTE - 5_000, 4 * MINUTE))).isFalse();
+    }
+
+    @Test
+    void aMergeIsNoNewLossSoTheHubsCanStillAgreeInTime() {
+        int newest = FleetSite.MAX_LOSSES + 1;
+
+        assertThat(withLosses(newest).deadlineAfter(withLosses(newest - 1))).isEqualTo(newest * MINUTE + MINUTE / 2);
+    }
+
+    private static FleetSite withLosses(int count) {
+        FleetSite site = FleetSite.of(new Layout.Site(new Place("fra", "europe"), "east"));
+        for (int n = 1; n <= count; n++) {
+            LogHistory log = LogHistory.EMPTY.with(new LogHistory.Epoch(n, 0, 0, 0, false));
+            site = site.with(new FleetSite.DataLoss(n * MINUTE, n * MINUTE + MINUTE / 2, log));
+        }
+        return site;
+    }
+}
