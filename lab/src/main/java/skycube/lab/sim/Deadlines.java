@@ -89,6 +89,6 @@ record Deadlines(Watched watched, int hub) {
     }
 
     private String name(int site) {
-        return watched.simulation().world().layout().sites().get(site).name();
+        return watched.simulation().histories().get(site).name();
     }
 }

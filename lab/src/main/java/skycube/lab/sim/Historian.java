@@ -61,7 +61,7 @@ final class Historian {
     private void check(Question question, Span span, Hub.Lookup lookup, long askedAt) {
         boolean isFinal = lookup instanceof Hub.Found(Answer answer)
                 && new Oracle(question, simulation.histories())
-                        .check(answer, false)
+                        .check(answer, false, world.timeline().now())
                         .answer()
                         .isFinal();
         boolean owed = span.end() <= askedAt - Excuses.GRACE_MILLIS

@@ -45,6 +45,25 @@ final class Lottery {
             Kind.WIPE_HUB,
             Kind.ROLL_BACK_HUB);
 
+    /** Each leaves no site in some windows: those before n0 is added, or after s1 has left. */
+    private static final List<Where> FEW_SITES = List.of(
+            Where.places("site = 'n0'", place -> place.site().equals("n0")),
+            Where.places("site = 's1'", place -> place.site().equals("s1")),
+            Where.places("region = 'r1'", place -> place.region().equals("r1")));
+
+    private static final List<Kind> AROUND_HUBS = List.of(
+            Kind.CUT_HUB_LINK,
+            Kind.CUT_HUB_LINK,
+            Kind.CUT_HUB_LINK_ONE_WAY,
+            Kind.KILL_HUB,
+            Kind.KILL_HUB,
+            Kind.PAUSE_HUB,
+            Kind.WIPE_HUB,
+            Kind.ROLL_BACK_HUB,
+            Kind.HUB_CLOCK,
+            Kind.CUT_FROM_HOME,
+            Kind.OUTAGE);
+
     private final long seed;
     private final SplittableRandom random;
     private final int sites;
@@ -100,6 +119,34 @@ final class Lottery {
             add(fault(kind, target(kind), start(), 200 + random.nextInt(one(3_000, 15_000))), faults);
         }
         return new Scenario(seed, sites, load, one(1 << 18, 64 << 20), queries, List.of(), faults);
+    }
+
+    /** An operator changes the fleet, rightly and wrongly, among faults that mostly strike the hubs and their links. */
+    Scenario operated() {
+        var load = new Load(one(1, 4, 10), one(3, 30, 300), one(0.0, 1.1), random.nextInt(4) == 0, 45);
+        var queries = new ArrayList<StandingQuery>();
+        queries.add(
+                standing(Question.by(one("parent_domain", "region parent_domain", "region site"), Value.HITS), true));
+        queries.add(standing(Question.by(one("", "site"), Value.HITS).where(one(FEW_SITES)), random.nextBoolean()));
+        if (random.nextBoolean()) {
+            queries.add(standing(question(plain()), false));
+        }
+        var faults = new ArrayList<Fault>();
+        for (int left = random.nextInt(one(3, 8, 14)); left > 0; left--) {
+            Kind kind = random.nextInt(3) == 0 ? one(Kind.values()) : one(AROUND_HUBS);
+            add(fault(kind, target(kind), start(), 200 + random.nextInt(one(3_000, 15_000, 40_000))), faults);
+        }
+        var actions = new ArrayList<Action>();
+        for (int left = random.nextInt(1, 7); left > 0; left--) {
+            // Half of them come during a fault, or just after it.
+            long at = faults.isEmpty() || random.nextBoolean()
+                    ? start()
+                    : one(faults).from() + random.nextInt(10_000);
+            actions.add(new Action(one(Action.Kind.values()), random.nextInt(1, sites), random.nextInt(2), at));
+        }
+        List<Question> lookBacks =
+                random.nextInt(4) == 0 ? List.of(queries.getFirst().question()) : List.of();
+        return new Scenario(seed, sites, load, one(1 << 18, 64 << 20), queries, lookBacks, faults, actions);
     }
 
     private Question plain() {

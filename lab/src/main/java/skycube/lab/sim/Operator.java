@@ -9,8 +9,10 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.lab.sim.judge.Oracle;
 import skycube.lab.sim.judge.Promise;
@@ -41,6 +43,7 @@ final class Operator {
     private final StandingQuery query;
     private final List<Reader> readers = new ArrayList<>();
     private @Nullable Definition definition;
+    private @Nullable Watched watched;
     private @Nullable Roamer roamer;
     private Stage stage = Stage.PUTTING;
     private long nextTryAt;
@@ -71,6 +74,16 @@ final class Operator {
             }
         }
         return readers.stream().flatMap(reader -> reader.unfinished().stream()).findFirst();
+    }
+
+    /** The query, from when it is acknowledged until it is deleted. */
+    Optional<Watched> watched() {
+        return Optional.ofNullable(watched);
+    }
+
+    /** The windows that some hub has not shown final. */
+    Stream<Span> openWindows() {
+        return readers.stream().flatMap(Reader::openWindows);
     }
 
     void onDiskLost() {
@@ -130,14 +143,15 @@ final class Operator {
             enter(Stage.STANDING);
             definition = registered.query().definition();
             requirePrompt(definition);
-            var watched = new Watched(
+            var standing = new Watched(
                     simulation,
                     query,
                     definition,
                     new Oracle(query.question(), simulation.histories()),
                     world.timeline().now());
-            IntStream.range(0, 2).forEach(hub -> readers.add(new Reader(watched, hub)));
-            roamer = new Roamer(watched);
+            IntStream.range(0, 2).forEach(hub -> readers.add(new Reader(standing, hub)));
+            roamer = new Roamer(standing);
+            watched = standing;
         } else if (reply == Hub.Deletion.DELETED) {
             enter(Stage.DELETED);
         } else if (reply == Hub.Deletion.UNKNOWN
@@ -164,5 +178,6 @@ final class Operator {
         readers.forEach(Reader::stop);
         readers.clear();
         roamer = null;
+        watched = null;
     }
 }

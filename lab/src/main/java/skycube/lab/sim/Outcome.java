@@ -2,6 +2,7 @@ package skycube.lab.sim;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.Timeline;
 
@@ -13,6 +14,7 @@ import skycube.lab.sim.world.Timeline;
  * @param backfillMillis from the mending of the last fault until every window that had ended by then was final at both
  *     hubs
  * @param uplinkBytes by site
+ * @param diary what the operator did and was told, each line with its time
  */
 public record Outcome(
         Scenario scenario,
@@ -22,10 +24,16 @@ public record Outcome(
         long answers,
         long degradedAnswers,
         long backfillMillis,
-        List<Long> uplinkBytes) {
+        List<Long> uplinkBytes,
+        List<String> diary) {
     /** The broken promise, with all that it takes to understand the run. */
     public Optional<String> report() {
-        return violation.map(broken -> "%s at %s: %s\n  %s"
-                .formatted(broken.promise(), Timeline.format(endedAt), broken.getMessage(), scenario));
+        return violation.map(broken -> "%s at %s: %s\n  %s%s"
+                .formatted(
+                        broken.promise(),
+                        Timeline.format(endedAt),
+                        broken.getMessage(),
+                        scenario,
+                        diary.stream().map(line -> "\n    " + line).collect(Collectors.joining())));
     }
 }

@@ -40,6 +40,8 @@ final class Producer {
     private SiteLog.@Nullable Receipt unheard;
 
     private int floodPerSecond;
+    /** Whether an operator has stopped its site, after which a backlog may be late. */
+    private boolean wasStopped;
 
     Producer(World world, SimulatedSite site, Load load) {
         this.timeline = world.timeline();
@@ -54,6 +56,17 @@ final class Producer {
 
     History history() {
         return history;
+    }
+
+    /** Its site may come back with another log, so a batch whose reply was lost gives way to a new one. */
+    void onSiteStopped() {
+        wasStopped = true;
+        if (unheard != null) {
+            unheard = null;
+            sequence++;
+            backlog.remove();
+            backlog.addFirst(List.of(load.hit(timeline.now(), place, random)));
+        }
     }
 
     void setFlood(int recordsPerSecond) {
@@ -108,7 +121,8 @@ final class Producer {
         }
         Promise.RECORDS_COUNT_ONCE.require(
                 receipt.equals(unheard), "%s gave %s, then %s", place.site(), unheard, receipt);
-        Promise.PUNCTUAL_RECORDS_ARE_NOT_LATE.require(receipt.late() == 0, "%s gave %s", place.site(), receipt);
+        Promise.PUNCTUAL_RECORDS_ARE_NOT_LATE.require(
+                receipt.late() == 0 || wasStopped, "%s gave %s", place.site(), receipt);
     }
 
     private static Batch batch(List<Hit> hits) {

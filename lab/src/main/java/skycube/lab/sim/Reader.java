@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
@@ -50,9 +51,12 @@ final class Reader {
         stopped = true;
     }
 
+    Stream<Span> openWindows() {
+        return watched.windows().filter(window -> !isFinal(window));
+    }
+
     Optional<Violation> unfinished() {
-        return watched.windows()
-                .filter(window -> !isFinal(window))
+        return openWindows()
                 .findFirst()
                 .map(window -> Promise.BACKFILL_ENDS.broken(
                         "%s is not final: %s",

@@ -79,6 +79,7 @@ final class Roamer {
         boolean overdue = seen != null
                 && askingSince < since
                 && excuses.hasRoom(since, now)
+                && (watched.sites().findAny().isPresent() || excuses.isCalm(since, now))
                 && watched.sites().allMatch(site -> excuses.mustReach(site, hub, since, now));
         Promise.AFTER_IS_ANSWERED.require(
                 !overdue, "%s has nothing after %s", watched.describe(asked, hub), Deadlines.summary(seen));

@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skycube.lab.sim.world.Bottleneck;
 import skycube.lab.sim.world.Disk;
@@ -18,8 +19,10 @@ final class Saboteur {
     private final Network network;
     private final List<Producer> producers;
     private final Runnable onDiskLost;
+    private final Predicate<SimulatedHub> sparesDisk;
 
-    Saboteur(World world, List<Producer> producers, Runnable onDiskLost) {
+    Saboteur(World world, List<Producer> producers, Runnable onDiskLost, Predicate<SimulatedHub> sparesDisk) {
+        this.sparesDisk = sparesDisk;
         this.world = world;
         this.network = world.network();
         this.producers = producers;
@@ -40,7 +43,7 @@ final class Saboteur {
 
     /** Returns what mends it. */
     private Runnable begin(Fault fault) {
-        List<String> hubs = world.layout().hubs();
+        List<String> hubs = world.hubs().stream().map(SimulatedHub::name).toList();
         long tenth = Bottleneck.USUAL_BYTES_PER_SECOND / 10;
         return switch (fault.kind()) {
             case SQUEEZE -> slow(name(fault), hubs.getFirst(), tenth);
@@ -96,9 +99,12 @@ final class Saboteur {
     }
 
     private Runnable loseDisk(SimulatedHub hub, Disk replacement) {
+        boolean isSpared = sparesDisk.test(hub);
         Runnable restart = kill(hub);
-        hub.replaceDisk(replacement);
-        onDiskLost.run();
+        if (!isSpared) {
+            hub.replaceDisk(replacement);
+            onDiskLost.run();
+        }
         return restart;
     }
 

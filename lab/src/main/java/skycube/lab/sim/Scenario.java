@@ -24,10 +24,28 @@ public record Scenario(
         long memoryBytes,
         List<StandingQuery> queries,
         List<Question> lookBacks,
-        List<Fault> faults) {
+        List<Fault> faults,
+        List<Action> actions) {
+    /** One in which no operator changes the fleet. */
+    public Scenario(
+            long seed,
+            int sites,
+            Load load,
+            long memoryBytes,
+            List<StandingQuery> queries,
+            List<Question> lookBacks,
+            List<Fault> faults) {
+        this(seed, sites, load, memoryBytes, queries, lookBacks, faults, List.of());
+    }
+
     /** The scenario that a seed stands for. */
     public static Scenario of(long seed) {
         return seed % 4 == 0 ? new Lottery(seed).storm() : new Lottery(seed).scenario();
+    }
+
+    /** The scenario that a seed stands for when an operator acts too. It has nothing to do with {@link #of} that seed. */
+    public static Scenario operated(long seed) {
+        return new Lottery(seed).operated();
     }
 
     /** Three sites to which nothing happens. */
@@ -45,7 +63,8 @@ public record Scenario(
                 memoryBytes,
                 queries,
                 lookBacks,
-                Stream.concat(faults.stream(), Stream.of(fault)).toList());
+                Stream.concat(faults.stream(), Stream.of(fault)).toList(),
+                actions);
     }
 
     Layout layout() {
@@ -66,7 +85,10 @@ public record Scenario(
                         IntStream.range(0, queries.size()).mapToObj(i -> "q" + i + ": " + queries.get(i)),
                         faults.stream()
                                 .sorted(Comparator.comparingLong(Fault::from))
-                                .map(Fault::toString))
+                                .map(Fault::toString),
+                        actions.stream()
+                                .sorted(Comparator.comparingLong(Action::at))
+                                .map(Action::toString))
                 .flatMap(lines -> lines)
                 .collect(Collectors.joining("\n  "));
     }

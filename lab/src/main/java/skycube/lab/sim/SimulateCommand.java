@@ -27,6 +27,11 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
             description = "One seed, or a range with both ends. Default: ${DEFAULT-VALUE}.")
     private String seeds = "1..100";
 
+    @Option(
+            names = "--operators",
+            description = "Draws other scenarios, in which an operator changes the fleet and slips.")
+    private boolean operators;
+
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
     private boolean trace;
 
@@ -38,8 +43,9 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         }
         long first = Long.parseLong(range.group(1));
         long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
-        // Thousands of nodes would each log their chains, under the real time. It works since none has a logger yet.
-        System.setProperty("org.slf4j.simpleLogger.log.skycube", trace ? "info" : "warn");
+        // Thousands of nodes would each log their chains and refusals, under the real time. It works since none has a
+        // logger yet.
+        System.setProperty("org.slf4j.simpleLogger.log.skycube", trace ? "info" : operators ? "off" : "warn");
         List<Outcome> outcomes = LongStream.rangeClosed(first, last)
                 .parallel()
                 .mapToObj(this::run)
@@ -61,12 +67,15 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     }
 
     private Outcome run(long seed) {
-        Scenario scenario = Scenario.of(seed);
+        Scenario scenario = operators ? Scenario.operated(seed) : Scenario.of(seed);
         if (trace) {
             System.out.println(scenario);
         }
         Outcome outcome =
                 trace ? Simulation.run(scenario, Seams.UNTOUCHED, SimulateCommand::print) : Simulation.run(scenario);
+        if (trace && outcome.violation().isEmpty()) {
+            outcome.diary().forEach(System.out::println);
+        }
         outcome.report().ifPresent(System.out::println);
         return outcome;
     }

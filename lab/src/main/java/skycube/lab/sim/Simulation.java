@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -8,12 +9,15 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import skycube.cube.Span;
 import skycube.hub.Answer;
+import skycube.lab.sim.judge.FleetJudge;
 import skycube.lab.sim.judge.History;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.Bottleneck;
 import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
 
@@ -36,7 +40,10 @@ public final class Simulation {
     private final World world;
     private final Excuses excuses;
     private final Audience audience;
-    private final List<History> histories;
+    private final FleetJudge judge;
+    private final Administrator administrator;
+    private final List<Producer> producers = new ArrayList<>();
+    private final List<History> histories = new ArrayList<>();
     private final List<Operator> operators;
     private long answers;
     private long degradedAnswers;
@@ -45,12 +52,12 @@ public final class Simulation {
     private Simulation(Scenario scenario, Seams seams, Audience audience) {
         this.scenario = scenario;
         this.world = new World(scenario.layout(), scenario.memoryBytes(), new SplittableRandom(scenario.seed()), seams);
-        this.excuses = new Excuses(scenario.faults());
+        this.excuses = new Excuses(
+                scenario.faults(),
+                scenario.actions().stream().mapToLong(Action::at).min().orElse(Long.MAX_VALUE));
         this.audience = audience;
-        List<Producer> producers = world.sites().stream()
-                .map(site -> new Producer(world, site, scenario.load()))
-                .toList();
-        this.histories = producers.stream().map(Producer::history).toList();
+        this.judge = new FleetJudge(world, histories);
+        world.sites().forEach(this::addProducer);
         this.operators = IntStream.range(0, scenario.queries().size())
                 .mapToObj(i -> new Operator(this, "q" + i, scenario.queries().get(i)))
                 .toList();
@@ -60,7 +67,8 @@ public final class Simulation {
         if (scenario.seed() % 5 == 3) {
             new NameClash(world, scenario.seed()).start();
         }
-        var saboteur = new Saboteur(world, producers, () -> operators.forEach(Operator::onDiskLost));
+        this.administrator = new Administrator(this, scenario);
+        var saboteur = new Saboteur(world, producers, this::onDiskLost, administrator::needsDiskOf);
         scenario.faults().forEach(saboteur::schedule);
     }
 
@@ -92,9 +100,39 @@ public final class Simulation {
         return histories;
     }
 
+    FleetJudge judge() {
+        return judge;
+    }
+
+    List<Producer> producers() {
+        return producers;
+    }
+
+    Producer addProducer(SimulatedSite site) {
+        producers.add(new Producer(world, site, scenario.load()));
+        histories.add(producers.getLast().history());
+        return producers.getLast();
+    }
+
+    List<Watched> standingQueries() {
+        return operators.stream()
+                .flatMap(operator -> operator.watched().stream())
+                .toList();
+    }
+
+    Stream<Span> openWindows() {
+        return operators.stream().flatMap(Operator::openWindows);
+    }
+
+    void onDiskLost() {
+        operators.forEach(Operator::onDiskLost);
+    }
+
     /** The start of the last window that must become final. */
     long horizon() {
-        return Math.max(Timeline.EPOCH + SHORTEST_MILLIS, excuses.healedAt() + EPILOGUE_MILLIS);
+        return Math.max(
+                Timeline.EPOCH + SHORTEST_MILLIS,
+                Math.max(excuses.healedAt(), administrator.busyUntil()) + EPILOGUE_MILLIS);
     }
 
     /** Whether the traffic is what the floors on usefulness are promised for: skewed, and enough to have a tail. */
@@ -124,11 +162,14 @@ public final class Simulation {
             timeline.runFor(1_000);
             long queued = world.network().longestQueueBytes();
             Promise.NO_QUEUE_GROWS.require(queued <= MAX_QUEUE_BYTES, "a connection has %d bytes waiting", queued);
-            if (timeline.now() > horizon()) {
-                var owed = operators.stream()
-                        .flatMap(operator -> operator.unfinished().stream())
-                        .findFirst();
-                if (owed.isEmpty() || timeline.now() >= excuses.healedAt() + BACKFILL_MILLIS) {
+            boolean isOverdue = timeline.now() >= excuses.healedAt() + BACKFILL_MILLIS;
+            if (timeline.now() > horizon() || isOverdue) {
+                var owed = administrator
+                        .unfinished()
+                        .or(() -> operators.stream()
+                                .flatMap(operator -> operator.unfinished().stream())
+                                .findFirst());
+                if (owed.isEmpty() || isOverdue) {
                     return owed;
                 }
             }
@@ -147,7 +188,8 @@ public final class Simulation {
                 answers,
                 degradedAnswers,
                 Math.max(0, lastOwedAt - excuses.healedAt()),
-                bytes);
+                bytes,
+                administrator.diary());
     }
 
     private static String describe(Throwable crash) {

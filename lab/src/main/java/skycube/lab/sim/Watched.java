@@ -37,15 +37,26 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
                 && window.start() + WARM_UP_MILLIS <= now()
                 && sites().allMatch(site -> simulation.excuses().mustReach(site, hub, window.start(), now()));
         try {
-            Revision revision = oracle.check(answer, mustBeOfUse);
+            Revision revision = oracle.check(answer, mustBeOfUse, now());
+            if (answer.isFinal()) {
+                simulation.judge().onFinal(definition.id(), query.question(), revision, hub);
+            }
             if (earlier != null) {
-                revision.requireNoRegressFrom(earlier);
+                revision.requireStillFinal(earlier);
+                if (!simulation.judge().hasWithdrawnFrom(earlier) && !mayBeOfOldLog(answer, earlier)) {
+                    revision.requireNoRegressFrom(earlier);
+                }
             }
             simulation.onChecked(definition.name(), answer);
             return revision;
         } catch (Violation violation) {
             throw violation.in(describe(window, hub) + " " + answer.sites());
         }
+    }
+
+    /** A window that was final before a site lost data stays so, also for a hub that has since shown it with the loss. */
+    private static boolean mayBeOfOldLog(Answer answer, Revision earlier) {
+        return answer.isFinal() && earlier.answer().sites().stream().anyMatch(Answer.Coverage::dataLoss);
     }
 
     String describe(Span window, int hub) {

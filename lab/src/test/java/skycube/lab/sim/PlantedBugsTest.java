@@ -5,9 +5,12 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import skycube.lab.sim.judge.Promise;
+import skycube.lab.sim.world.Seams;
 
 /** The simulator is only worth what it can catch. */
 class PlantedBugsTest {
@@ -17,12 +20,25 @@ class PlantedBugsTest {
     @Execution(CONCURRENT)
     @EnumSource
     void randomSeedsCatch(Bug bug) {
-        Optional<Outcome> caught = LongStream.rangeClosed(1, MOST_SEEDS)
-                .mapToObj(Scenario::of)
-                .filter(bug::canShowIn)
+        requireCaught(bug, bug.breaks(), seeds().mapToObj(Scenario::of).filter(bug::canShowIn));
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @EnumSource
+    void seedsWithAnOperatorCatch(FleetBug bug) {
+        requireCaught(bug, bug.breaks(), seeds().mapToObj(Scenario::operated).filter(bug::canShowIn));
+    }
+
+    private static LongStream seeds() {
+        return LongStream.rangeClosed(1, MOST_SEEDS);
+    }
+
+    private static void requireCaught(Seams bug, Promise promise, Stream<Scenario> scenarios) {
+        Optional<Outcome> caught = scenarios
                 .map(scenario -> Simulation.run(scenario, bug, (_, _, _) -> {}))
                 .filter(outcome -> outcome.violation()
-                        .filter(violation -> violation.promise() == bug.breaks())
+                        .filter(violation -> violation.promise() == promise)
                         .isPresent())
                 .findFirst();
 

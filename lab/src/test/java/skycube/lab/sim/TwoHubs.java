@@ -17,12 +17,23 @@ final class TwoHubs {
     static final int WEST = 1;
 
     private final World world;
+    private final List<Producer> producers;
 
     TwoHubs(Seams seams) {
         var load = new Load(2, 3, 0, false, 45);
         world = new World(Scenario.calm(load).layout(), 64 << 20, new SplittableRandom(1), seams);
-        world.sites().forEach(site -> new Producer(world, site, load));
+        producers = world.sites().stream()
+                .map(site -> new Producer(world, site, load))
+                .toList();
         run(15);
+    }
+
+    Producer producer(int site) {
+        return producers.get(site);
+    }
+
+    World world() {
+        return world;
     }
 
     SimulatedHub machine(int hub) {

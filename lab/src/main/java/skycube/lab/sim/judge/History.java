@@ -1,66 +1,80 @@
 package skycube.lab.sim.judge;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import skycube.cube.Place;
 import skycube.cube.Span;
+import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.site.SiteLog;
 
-/** What one site has given receipts for. */
+/** What one site has given receipts for, in each log that it has had, and what an operator has done to it. */
 public final class History {
-    /** The records of one batch that were booked in one slice. */
-    private record Part(long position, long savedAt, List<Hit> hits, long late) {}
+    /** A batch, and when it was saved. */
+    public record Saved(long position, long at) {}
 
     private final SimulatedSite site;
-    private final TreeMap<Long, List<Part>> bySlice = new TreeMap<>();
+    /** The oldest first. */
+    private final List<Receipts> logs = new ArrayList<>();
+
+    private boolean mayBeLeftOut;
+    private boolean hadOtherRules;
 
     public History(SimulatedSite site) {
         this.site = site;
-    }
-
-    public void add(SiteLog.Receipt receipt, List<Hit> hits, long now) {
-        hits.stream()
-                .collect(Collectors.groupingBy(hit -> Span.sliceOf(Math.max(hit.time(), receipt.sealedBefore()))))
-                .forEach((slice, booked) -> {
-                    long late = booked.stream()
-                            .filter(hit -> hit.time() < receipt.sealedBefore())
-                            .count();
-                    bySlice.computeIfAbsent(slice, _ -> new ArrayList<>())
-                            .add(new Part(receipt.position(), now, booked, late));
-                });
+        logs.add(new Receipts(name(), site.log()));
     }
 
     public SimulatedSite site() {
         return site;
     }
 
-    /** A batch, and when it was saved. */
-    public record Saved(long position, long at) {}
+    public String name() {
+        return site.layout().name();
+    }
+
+    public Place place() {
+        return site.layout().place();
+    }
+
+    public void add(SiteLog.Receipt receipt, List<Hit> hits, long now) {
+        present().add(receipt, hits, now);
+    }
 
     /** The window's last batch among those that were saved by that time. */
     public Optional<Saved> newest(Span window, long savedBy) {
-        return parts(window, Long.MAX_VALUE)
-                .filter(part -> part.savedAt() <= savedBy)
-                .max(Comparator.comparingLong(Part::position))
-                .map(part -> new Saved(part.position(), part.savedAt()));
+        return present().newest(window, savedBy);
     }
 
-    void collect(Span window, long through, List<Hit> into) {
-        parts(window, through).forEach(part -> into.addAll(part.hits()));
+    /** Call it just before the site's log is replaced by that old copy of it, or by that empty log. */
+    public void onRestore(SimulatedLog copy, long now) {
+        logs.add(present().restoredAs(copy, now));
     }
 
-    long late(Span window, long through) {
-        return parts(window, through).mapToLong(Part::late).sum();
+    /** The site is being added, retired or written off, so an answer that is not final need not name it. */
+    public void onMembershipChange() {
+        mayBeLeftOut = true;
     }
 
-    private Stream<Part> parts(Span window, long through) {
-        return bySlice.subMap(window.start(), window.end()).values().stream()
-                .flatMap(List::stream)
-                .filter(part -> part.position() <= through);
+    /** Some node was given another region for it, or another rule for a level. */
+    public void onOtherRules() {
+        hadOtherRules = true;
+    }
+
+    boolean mayBeLeftOut() {
+        return mayBeLeftOut;
+    }
+
+    boolean hadOtherRules() {
+        return hadOtherRules;
+    }
+
+    List<Receipts> logs() {
+        return logs;
+    }
+
+    private Receipts present() {
+        return logs.stream().filter(log -> log.isOf(site.log())).findFirst().orElseThrow();
     }
 }

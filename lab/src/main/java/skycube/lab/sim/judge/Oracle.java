@@ -10,51 +10,97 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.Answer;
 
-/**
- * Holds one query's answers against the records. Final answers need no comparing with each other: each must be the
- * truth through the seals, and there is only one.
- */
+/** Holds one query's answers against the records. Which sites a final answer must have is for {@link FleetJudge}. */
 public final class Oracle {
     private static final int CACHED_TRUTHS = 8;
 
     /** A window's covered records only ever grow at their ends, so their number at each site says which they are. */
-    private record Covered(Span window, List<Integer> counts) {}
+    private record Covered(Span window, List<Receipts> logs, List<Integer> counts) {}
 
     private record Truth(Map<List<Object>, Line> groups, List<Line> rows) {}
 
     private final Question question;
-    private final List<History> sites;
+    private final List<History> histories;
     private final LinkedHashMap<Covered, Truth> truths = new LinkedHashMap<>();
 
+    /** @param histories grows when a site is added */
     public Oracle(Question question, List<History> histories) {
         this.question = question;
-        this.sites = histories.stream()
-                .filter(history ->
-                        question.where().covers().test(history.site().layout().place()))
-                .toList();
+        this.histories = histories;
     }
 
     /** The sites that the query concerns. */
     public List<History> sites() {
-        return sites;
+        return histories.stream()
+                .filter(history -> question.where().covers().test(history.place()))
+                .toList();
     }
 
     /** @param mustBeOfUse whether the contract's floors for degraded answers bind just now */
-    public Revision check(Answer answer, boolean mustBeOfUse) {
-        var revision = new Revision(question, answer);
+    public Revision check(Answer answer, boolean mustBeOfUse, long now) {
+        var revision = new Revision(question, answer, now);
         revision.requireWellFormed();
+        List<History> sites = sites();
+        sites.forEach(site -> COVERAGE_IS_HONEST.require(
+                site.mayBeLeftOut()
+                        || revision.through(site.name()) >= 0
+                        || answer.missing().contains(site.name()),
+                "%s is neither covered nor missing",
+                site.name()));
+        var failures = new ArrayList<Violation>();
+        for (List<Receipts> logs : combinations(sites)) {
+            try {
+                checkAgainst(logs, revision, mustBeOfUse);
+            } catch (Violation violation) {
+                failures.add(violation);
+                continue;
+            }
+            logs.forEach(log -> requireLossReported(answer, log));
+            return revision;
+        }
+        throw failures.size() == 1 && sites.stream().noneMatch(History::hadOtherRules)
+                ? failures.getFirst()
+                : Promise.ANSWERS_MIX_NOTHING.broken(
+                        "it fits no one log and rule for each site: %s",
+                        failures.stream().map(Violation::getMessage).toList());
+    }
+
+    /** Each way to choose one log for each site, the oldest logs first. */
+    private static List<List<Receipts>> combinations(List<History> sites) {
+        List<List<Receipts>> chosen = List.of(List.of());
+        for (History site : sites) {
+            chosen = chosen.stream()
+                    .flatMap(some -> site.logs().stream()
+                            .map(log ->
+                                    Stream.concat(some.stream(), Stream.of(log)).toList()))
+                    .toList();
+        }
+        return chosen;
+    }
+
+    private static void requireLossReported(Answer answer, Receipts log) {
+        boolean isSilent = answer.sites().stream().anyMatch(site -> site.site().equals(log.site()) && !site.dataLoss());
+        Promise.LOSSES_ARE_REPORTED.require(
+                !(answer.isFinal() && isSilent && log.hasLostRecordsOf(answer.window())),
+                "%s has lost records of this window",
+                log.site());
+    }
+
+    private void checkAgainst(List<Receipts> logs, Revision revision, boolean mustBeOfUse) {
+        Answer answer = revision.answer();
         var hits = new ArrayList<Hit>();
         var counts = new ArrayList<Integer>();
-        for (History site : sites) {
-            checkCoverage(answer, site);
-            site.collect(answer.window(), revision.through(site.site().layout().name()), hits);
+        for (Receipts log : logs) {
+            checkCoverage(answer, log);
+            log.collect(answer.window(), revision.through(log.site()), hits);
             counts.add(hits.size());
         }
-        Truth truth = truth(new Covered(answer.window(), counts), hits);
+        Truth truth = truth(new Covered(answer.window(), logs, counts), hits);
         if (answer.exact()) {
             checkExact(revision.lines(), truth.rows());
         } else {
@@ -64,7 +110,6 @@ public final class Oracle {
         if (mustBeOfUse) {
             new Usefulness(question, revision, truth.rows()).require();
         }
-        return revision;
     }
 
     private Truth truth(Covered covered, List<Hit> hits) {
@@ -77,20 +122,17 @@ public final class Oracle {
         });
     }
 
-    private static void checkCoverage(Answer answer, History history) {
-        String name = history.site().layout().name();
+    private static void checkCoverage(Answer answer, Receipts log) {
+        String name = log.site();
         boolean missing = answer.missing().contains(name);
         var entry =
                 answer.sites().stream().filter(site -> site.site().equals(name)).findFirst();
-        COVERAGE_IS_HONEST.require(entry.isPresent() || missing, "%s is neither covered nor missing", name);
         entry.ifPresent(site -> {
-            COVERAGE_IS_HONEST.require(
-                    site.through() <= history.site().position(), "%s is beyond the site's log", site);
-            long late = history.late(answer.window(), site.through());
+            COVERAGE_IS_HONEST.require(site.through() <= log.position(), "%s is beyond the site's log", site);
+            long late = log.late(answer.window(), site.through());
             COVERAGE_IS_HONEST.require(site.late() == late, "%s truly has %d late records", site, late);
             if (site.complete()) {
-                Optional<Long> seal =
-                        history.site().sealPosition(answer.window().end());
+                Optional<Long> seal = log.sealPosition(answer.window().end());
                 COVERAGE_IS_HONEST.require(
                         seal.equals(Optional.of(site.through())), "%s, but the seal is at %s", site, seal);
                 COVERAGE_IS_HONEST.require(!missing, "%s is complete, yet missing", name);

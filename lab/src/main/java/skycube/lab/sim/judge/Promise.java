@@ -32,6 +32,24 @@ public enum Promise {
     BOUNDS_ARE_OF_USE,
     /** 6: while nothing has failed, a hub has the final answer about a sealed span before its timeout. */
     LOOKING_BACK_IS_ANSWERED,
+    /** 11: no window is final before its end. */
+    NO_FINAL_IS_EARLY,
+    /** 4 and 11: a final answer never changes, and is the same at both hubs. */
+    FINALS_ARE_EQUAL,
+    /** 11: a final answer names exactly the sites that the agreed fleet gives its window. */
+    FINALS_HAVE_THE_FLEETS_SITES,
+    /** 11: an answer rests on one rule for each column, and on one history of each site's log. */
+    ANSWERS_MIX_NOTHING,
+    /** 11: a final answer that lacks records with receipts says so. */
+    LOSSES_ARE_REPORTED,
+    /** 11: when a hub calls a site retired, every window with that site is final there. */
+    RETIRED_SITES_ARE_NOT_NEEDED,
+    /** 11: the fleet has only what was asked for and not refused. */
+    REFUSALS_CHANGE_NOTHING,
+    /** 11: no later version of the fleet drops a site, a retirement, a write-off or a loss. */
+    CHANGES_LAST,
+    /** 11: after any faults, an operator who follows the documents gets to the end of each procedure. */
+    PROCEDURES_END,
     /** From the design: no connection queues more than a few seconds of its usual capacity. */
     NO_QUEUE_GROWS,
     /** From the design: no fault makes a node's logic throw. */

@@ -18,11 +18,13 @@ import skycube.sql.Row;
 public final class Revision {
     private final Question question;
     private final Answer answer;
+    private final long readAt;
     private final List<Line> lines;
     private final Map<List<Object>, Line> byKey = new HashMap<>();
     private final SortedMap<String, Long> through = new TreeMap<>();
 
-    Revision(Question question, Answer answer) {
+    Revision(Question question, Answer answer, long readAt) {
+        this.readAt = readAt;
         this.question = question;
         this.answer = answer;
         this.lines = answer.rows().page(0, answer.rows().count()).stream()
@@ -34,6 +36,10 @@ public final class Revision {
 
     public Answer answer() {
         return answer;
+    }
+
+    public long readAt() {
+        return readAt;
     }
 
     /** Below any position if the site is not covered. */
@@ -89,7 +95,11 @@ public final class Revision {
         }
     }
 
-    /** The contract's four rules, and that final stays final. */
+    public void requireStillFinal(Revision earlier) {
+        REVISIONS_NEVER_REGRESS.require(answer.isFinal() || !earlier.answer.isFinal(), "it is no longer final");
+    }
+
+    /** The contract's four rules. */
     public void requireNoRegressFrom(Revision earlier) {
         earlier.through.forEach((site, position) -> {
             REVISIONS_NEVER_REGRESS.require(
@@ -98,7 +108,6 @@ public final class Revision {
                     isComplete(site) || !earlier.isComplete(site), "%s is no longer complete", site);
         });
         boolean sameCoverage = through.equals(earlier.through);
-        REVISIONS_NEVER_REGRESS.require(answer.isFinal() || !earlier.answer.isFinal(), "it is no longer final");
         REVISIONS_NEVER_REGRESS.require(
                 answer.exact() || !earlier.answer.exact() || !sameCoverage,
                 "it is no longer exact, still through %s",

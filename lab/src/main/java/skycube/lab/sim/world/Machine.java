@@ -13,10 +13,10 @@ import skycube.wire.Endpoint;
 public final class Machine {
     private static final long POLL_MILLIS = 50;
 
-    private final String name;
     private final Timeline timeline;
     private final SplittableRandom random;
     private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
+    private String name;
     private @Nullable Endpoint endpoint;
     private int life;
     private long bornAt;
@@ -70,6 +70,10 @@ public final class Machine {
         while (!overdue.isEmpty()) {
             overdue.remove().run();
         }
+    }
+
+    void rename(String newName) {
+        name = newName;
     }
 
     void boot(Supplier<Endpoint> program) {

@@ -29,18 +29,19 @@ public final class Network {
     private final List<List<String>> cuts = new ArrayList<>();
 
     private final List<Socket> sockets = new ArrayList<>();
-    private final Tap tap;
+    private final List<Tap> taps = new ArrayList<>();
 
     Network(Layout layout, Timeline timeline, SplittableRandom random, Tap tap) {
         this.timeline = timeline;
-        this.tap = tap;
+        taps.add(tap);
         long betweenHubs = random.nextLong(5, 60);
         layout.hubs().forEach(hub -> outward.put(hub, new Bottleneck(timeline, betweenHubs)));
-        for (Layout.Site site : layout.sites()) {
-            long delayMillis = random.nextLong(1, 150);
-            outward.put(site.name(), new Bottleneck(timeline, delayMillis));
-            inward.put(site.name(), new Bottleneck(timeline, delayMillis));
-        }
+        layout.sites().forEach(site -> addSite(site.name(), random));
+    }
+
+    /** Lets another party hear of each message too. */
+    public void addTap(Tap tap) {
+        taps.add(tap);
     }
 
     public Bottleneck way(String from, String to) {
@@ -78,6 +79,19 @@ public final class Network {
                 .orElse(0);
     }
 
+    void addSite(String name, SplittableRandom random) {
+        long delayMillis = random.nextLong(1, 150);
+        outward.put(name, new Bottleneck(timeline, delayMillis));
+        inward.put(name, new Bottleneck(timeline, delayMillis));
+    }
+
+    /** The hub keeps its link. Whoever dials its old name is refused. */
+    void rename(Machine hub, String name) {
+        outward.put(name, requireNonNull(outward.get(hub.name())));
+        hub.rename(name);
+        listen(hub);
+    }
+
     void listen(Machine hub) {
         hubs.put(hub.name(), hub);
     }
@@ -110,7 +124,7 @@ public final class Network {
 
     void onSend(String from, String to, byte[] message) {
         timeline.note(Arrays.hashCode(message));
-        tap.onSend(from, to, message, timeline.now());
+        taps.forEach(tap -> tap.onSend(from, to, message, timeline.now()));
     }
 
     private void shakeHands(Socket socket, Machine hub, long waitedMillis) {
@@ -119,7 +133,9 @@ public final class Network {
         }
         long roundTripMillis = 2 * way(socket.owner().name(), hub.name()).delayMillis();
         boolean answers = hasPath(socket.owner(), hub) && hasPath(hub, socket.owner());
-        if (answers && hub.isRunning()) {
+        if (!hub.name().equals(socket.peer())) {
+            socket.breakAfter(roundTripMillis);
+        } else if (answers && hub.isRunning()) {
             var accepted = new Socket(this, hub, socket.owner().name(), false);
             sockets.add(accepted);
             timeline.after(2 * roundTripMillis, () -> socket.join(accepted));

@@ -3,9 +3,16 @@ package skycube.lab.sim.world;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
 import skycube.hub.Hub;
+import skycube.wire.Connection;
+import skycube.wire.Endpoint;
+import skycube.wire.Fleet;
 import skycube.wire.FrameCodec;
+import skycube.wire.Layout;
+import skycube.wire.TopologyRefusedException;
 
 /** The real {@link Hub} on a simulated machine and disk. */
 public final class SimulatedHub {
@@ -16,12 +23,20 @@ public final class SimulatedHub {
     private Disk disk = new Disk();
     private int disksLost;
     private @Nullable Hub hub;
+    private Layout file;
+    /** A fault and an operator may both have stopped it. It runs again once each has started it. */
+    private int stops;
+
+    private Consumer<TopologyRefusedException> onRefusal = refusal -> {
+        throw refusal;
+    };
 
     SimulatedHub(World world, String name, long memoryBytes) {
         this.world = world;
         this.random = world.random();
         this.machine = new Machine(name, world.timeline(), random);
         this.memoryBytes = memoryBytes;
+        this.file = world.layout();
         world.network().listen(machine);
     }
 
@@ -33,9 +48,27 @@ public final class SimulatedHub {
         return machine;
     }
 
+    public Layout file() {
+        return file;
+    }
+
+    /** It reads the file at its next start. */
+    public void setFile(Layout next) {
+        file = next;
+    }
+
+    /** The listener hears when the hub has exited over its topology file, and must start it again. */
+    public void onRefusal(Consumer<TopologyRefusedException> listener) {
+        onRefusal = listener;
+    }
+
     public void start() {
+        stops = Math.max(0, stops - 1);
+        if (stops > 0) {
+            return;
+        }
         var parts = new Hub.Parts(
-                world.layout(),
+                file,
                 name(),
                 disk,
                 world.network().dialer(machine),
@@ -45,11 +78,16 @@ public final class SimulatedHub {
                 memoryBytes,
                 Hub.Capacity.USUAL,
                 Duration.ofDays(30).toMillis());
-        machine.boot(() -> hub = new Hub(world.seams().hub(parts), machine.now()));
+        try {
+            machine.boot(() -> new Process(hub = new Hub(world.seams().hub(parts), machine.now())));
+        } catch (TopologyRefusedException refusal) {
+            exit(refusal);
+        }
         world.network().wake();
     }
 
     public void kill() {
+        stops++;
         world.network().kill(machine, random.nextBoolean());
         hub = null;
         disk = copyOfDisk();
@@ -65,6 +103,17 @@ public final class SimulatedHub {
         disksLost++;
     }
 
+    /** For a hub that is down: one of another name takes its place, on an empty disk. */
+    public void replaceBy(String name) {
+        world.network().rename(machine, name);
+        replaceDisk(new Disk());
+    }
+
+    /** A hub that was removed from the fleet owes nothing to the answers on its disk, just as if it had lost it. */
+    public void onRemoved() {
+        disksLost++;
+    }
+
     public int disksLost() {
         return disksLost;
     }
@@ -73,5 +122,48 @@ public final class SimulatedHub {
     public Optional<Hub> serving() {
         return Optional.ofNullable(hub)
                 .filter(it -> machine.isRunning() && it.waitingFor().isEmpty());
+    }
+
+    /** The version of the fleet that it goes by, if it is up and has one. */
+    public Optional<Fleet> fleet() {
+        return Optional.ofNullable(hub).map(Hub::fleet).filter(fleet -> !fleet.isDraft());
+    }
+
+    private void exit(TopologyRefusedException refusal) {
+        kill();
+        onRefusal.accept(refusal);
+    }
+
+    /** Ends when the hub refuses its topology, as the real process does with exit code 2. */
+    private final class Process implements Endpoint {
+        private final Hub running;
+
+        Process(Hub running) {
+            this.running = running;
+        }
+
+        @Override
+        public void onMessage(Connection from, byte[] message, Now now) {
+            running.onMessage(from, message, now);
+        }
+
+        @Override
+        public void onClose(Connection connection, Now now) {
+            running.onClose(connection, now);
+        }
+
+        @Override
+        public void poll(Now now) {
+            try {
+                running.poll(now);
+            } catch (TopologyRefusedException refusal) {
+                exit(refusal);
+            }
+        }
+
+        @Override
+        public boolean hasWork() {
+            return hub != null && running.hasWork();
+        }
     }
 }

@@ -15,6 +15,7 @@ import skycube.hub.Demands;
 import skycube.site.CatalogKeeper;
 import skycube.site.PaneSource;
 import skycube.site.SiteLog;
+import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.SiteClock;
@@ -25,19 +26,22 @@ import skycube.site.views.SiteCube;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.FrameCodec;
+import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 
 /** One node of a site: the real replicated state, cube and uplink, wired as the site process wires them. */
 public final class SimulatedNode implements CatalogKeeper {
     private static final long NO_TERM = 0;
+    /** Long enough for its site to notice that a leader is gone. */
+    private static final long RESTART_MILLIS = 300;
 
     private final World world;
     private final SimulatedSite site;
     private final long memoryBytes;
     private final SplittableRandom random;
     private final Machine machine;
-    private final MemoryRecords records = new MemoryRecords();
-    private final LogState state = new LogState(records);
+    private MemoryRecords records = new MemoryRecords();
+    private LogState state = new LogState(records);
     private final Map<Definition, Optional<Demand>> demands = new HashMap<>();
     private MemoryPaneStore panes = new MemoryPaneStore();
     private SiteClock clock = new SiteClock();
@@ -48,10 +52,14 @@ public final class SimulatedNode implements CatalogKeeper {
     private long believedTerm = NO_TERM;
     private boolean deposed;
     private boolean isolated;
+    private Layout file;
+    /** A fault and an operator may both have stopped it. It runs again once each has started it. */
+    private int stops;
 
-    SimulatedNode(World world, SimulatedSite site, long memoryBytes) {
+    SimulatedNode(World world, SimulatedSite site, Layout file, long memoryBytes) {
         this.world = world;
         this.site = site;
+        this.file = file;
         this.memoryBytes = memoryBytes;
         this.random = world.random();
         this.machine = new Machine(site.layout().name(), world.timeline(), random);
@@ -62,18 +70,16 @@ public final class SimulatedNode implements CatalogKeeper {
     }
 
     public void start() {
+        stops = Math.max(0, stops - 1);
+        if (stops > 0) {
+            return;
+        }
         var settings = CubeSettings.defaults().withLimits(memoryBytes, 2);
         cube = new SiteCube(new SiteCube.Parts(
-                world.layout().schema(),
-                site.layout().place(),
-                () -> records,
-                List::of,
-                panes,
-                machine.executor(),
-                settings));
+                file.schema(), entry().place(), () -> records, List::of, panes, machine.executor(), settings));
         var parts = new Uplink.Parts(
-                world.layout(),
-                site.layout(),
+                file,
+                entry(),
                 cube,
                 this,
                 this::demandOf,
@@ -90,6 +96,27 @@ public final class SimulatedNode implements CatalogKeeper {
 
     /** The log repairs itself from the other nodes, so all that a lost disk changes here is that the panes are gone. */
     public void kill() {
+        stops++;
+        exit();
+    }
+
+    /** Restarts it with that topology file, or leaves it the file if it has been stopped. */
+    public void restartWith(Layout next) {
+        kill();
+        file = next;
+        demands.clear();
+        world.timeline().after(RESTART_MILLIS, this::start);
+    }
+
+    /** For a node that is down: it forgets what it has applied, since its site now has another log. */
+    void replaceFolder() {
+        records = new MemoryRecords();
+        state = new LogState(records);
+        panes = new MemoryPaneStore();
+        applied = 0;
+    }
+
+    private void exit() {
         world.network().kill(machine, random.nextBoolean());
         state.announceTo(new Deaf());
         cubeListens = false;
@@ -143,8 +170,13 @@ public final class SimulatedNode implements CatalogKeeper {
         if (!isInTouch() || deposed || cube == null) {
             return;
         }
-        while (applied < site.log().size()) {
-            state.apply(site.log().get(applied++));
+        List<Command> commands = site.log().commands();
+        while (applied < commands.size()) {
+            state.apply(commands.get(applied++));
+        }
+        if (shown != state.catalog() && conflictsWithFleet()) {
+            exit();
+            return;
         }
         if (!cubeListens && state.position() > 0) {
             state.announceTo(cube);
@@ -190,10 +222,18 @@ public final class SimulatedNode implements CatalogKeeper {
     }
 
     private Optional<Demand> demandOf(Definition definition) {
-        return demands.computeIfAbsent(
-                definition,
-                _ -> Demands.of(
-                        definition, world.layout().schema(), site.layout().place()));
+        return demands.computeIfAbsent(definition, _ -> Demands.of(definition, file.schema(), entry().place()));
+    }
+
+    private Layout.Site entry() {
+        return file.site(site.layout().name()).orElseThrow();
+    }
+
+    private boolean conflictsWithFleet() {
+        return state.catalog()
+                .fleet()
+                .flatMap(fleet -> fleet.conflictWith(file.schema(), entry().place()))
+                .isPresent();
     }
 
     /** Nobody hears the log while a restarted node replays it. */

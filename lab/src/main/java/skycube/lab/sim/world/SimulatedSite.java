@@ -1,18 +1,13 @@
 package skycube.lab.sim.world;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
-import skycube.site.log.state.LogState;
-import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.SealPolicy;
 import skycube.wire.Catalog;
 import skycube.wire.Layout;
@@ -34,23 +29,18 @@ public final class SimulatedSite {
     /** These have a source of their own, so that drawing one moves no other event of a seed. */
     private final SplittableRandom epochIds;
 
-    private final List<Command> log = new ArrayList<>();
-    /** The state after all of the log, whichever nodes have got that far. */
-    private final LogState committed = new LogState(new MemoryRecords());
-
-    private final TreeMap<Long, Long> sealPositions = new TreeMap<>();
     private final List<SimulatedNode> nodes;
     private @Nullable Reign reign;
-    private long term;
+    private SimulatedLog log = new SimulatedLog();
     private long electionAt;
 
-    SimulatedSite(World world, Layout.Site layout, long memoryBytes) {
+    SimulatedSite(World world, Layout.Site layout, Layout file, long memoryBytes) {
         this.world = world;
         this.layout = layout;
         this.random = world.random();
         this.epochIds = new SplittableRandom(
                 31L * layout.name().hashCode() + world.timeline().now());
-        this.nodes = Stream.generate(() -> new SimulatedNode(world, this, memoryBytes))
+        this.nodes = Stream.generate(() -> new SimulatedNode(world, this, file, memoryBytes))
                 .limit(3)
                 .toList();
         nodes.forEach(node -> world.timeline().after(random.nextInt(500), node::start));
@@ -71,21 +61,23 @@ public final class SimulatedSite {
                 .filter(leader -> leader.isInTouch() && inTouch().size() > 1);
     }
 
-    public long position() {
-        return committed.position();
+    public SimulatedLog log() {
+        return log;
     }
 
-    /** The position of the first seal at or beyond that time, if there is one yet. */
-    public Optional<Long> sealPosition(long millis) {
-        return Optional.ofNullable(sealPositions.ceilingEntry(millis)).map(Map.Entry::getValue);
+    /** For a site whose nodes are all down: they find that log in their folders when they start. */
+    public void replaceLog(SimulatedLog other) {
+        log = other;
+        reign = null;
+        nodes.forEach(SimulatedNode::replaceFolder);
     }
 
     public LogHistory history() {
-        return committed.history();
+        return log.state().history();
     }
 
     public Catalog catalog() {
-        return committed.catalog();
+        return log.state().catalog();
     }
 
     /** Empty if the site cannot save just now. */
@@ -100,10 +92,6 @@ public final class SimulatedSite {
         return outcome.filter(SiteLog.Receipt.class::isInstance).map(SiteLog.Receipt.class::cast);
     }
 
-    List<Command> log() {
-        return log;
-    }
-
     void remember(SimulatedNode asker, List<Catalog.Entry> entries) {
         if (asker.isInTouch() && leader().isPresent() && !entries.stream().allMatch(catalog()::has)) {
             commit(new Command.Remember(entries));
@@ -111,10 +99,7 @@ public final class SimulatedSite {
     }
 
     private Optional<SiteLog.Outcome> commit(Command intended) {
-        Command command = world.seams().command(intended);
-        log.add(command);
-        var outcome = committed.apply(command);
-        sealPositions.putIfAbsent(committed.sealedBefore(), committed.position());
+        var outcome = log.append(world.seams().command(intended));
         leader().ifPresent(leader -> leader.machine().post(random.nextInt(5), leader::catchUp));
         return outcome;
     }
@@ -128,12 +113,13 @@ public final class SimulatedSite {
         }
         if (reign == null && inTouch.size() > 1 && world.timeline().now() >= electionAt) {
             SimulatedNode winner = inTouch.get(random.nextInt(inTouch.size()));
+            long term = log.nextTerm();
             commit(new Command.BeginEpoch(
-                    ++term,
+                    term,
                     epochIds.nextLong(1, Long.MAX_VALUE),
                     winner.siteTime().wall()));
             winner.lead(term);
-            var policy = new SealPolicy(LATENESS_MILLIS, committed.sealedBefore() == 0, winner.siteTime());
+            var policy = new SealPolicy(LATENESS_MILLIS, log.state().sealedBefore() == 0, winner.siteTime());
             reign = new Reign(winner, world.seams().sealing(policy, winner.siteTime()));
         }
         if (reign != null) {
@@ -146,8 +132,8 @@ public final class SimulatedSite {
     private void seal(Reign reign, List<SimulatedNode> inTouch) {
         SimulatedNode leader = reign.leader();
         inTouch.stream().filter(node -> node != leader).forEach(node -> leader.readClock(nodes.indexOf(node), node));
-        long before = reign.policy().poll(committed.sealedBefore(), inTouch.size() - 1, leader.siteTime());
-        if (before > committed.sealedBefore()) {
+        long before = reign.policy().poll(log.state().sealedBefore(), inTouch.size() - 1, leader.siteTime());
+        if (before > log.state().sealedBefore()) {
             commit(new Command.Seal(before, 0));
         }
     }

@@ -1,5 +1,6 @@
 package skycube.lab.sim.world;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import skycube.wire.Layout;
@@ -12,23 +13,31 @@ public final class World {
     private final Seams seams;
     private final Network network;
     private final List<SimulatedHub> hubs;
-    private final List<SimulatedSite> sites;
+    private final List<SimulatedSite> sites = new ArrayList<>();
+    private final long memoryBytes;
 
     /** @param memoryBytes for each cube, uplink and hub; a small one makes them evict and load again */
     public World(Layout layout, long memoryBytes, SplittableRandom random, Seams seams) {
         this.layout = layout;
         this.random = random;
         this.seams = seams;
+        this.memoryBytes = memoryBytes;
         this.network = new Network(layout, timeline, random, seams);
         this.hubs = layout.hubs().stream()
                 .map(name -> new SimulatedHub(this, name, memoryBytes))
                 .toList();
-        this.sites = layout.sites().stream()
-                .map(site -> new SimulatedSite(this, site, memoryBytes))
-                .toList();
+        layout.sites().forEach(site -> sites.add(new SimulatedSite(this, site, layout, memoryBytes)));
         hubs.forEach(hub -> timeline.after(random.nextInt(500), hub::start));
     }
 
+    /** Starts the three nodes of one more site, with that topology file. */
+    public SimulatedSite addSite(Layout.Site site, Layout file) {
+        network.addSite(site.name(), random());
+        sites.add(new SimulatedSite(this, site, file, memoryBytes));
+        return sites.getLast();
+    }
+
+    /** The topology that the cluster began with. */
     public Layout layout() {
         return layout;
     }

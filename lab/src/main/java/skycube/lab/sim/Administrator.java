@@ -1,0 +1,107 @@
+package skycube.lab.sim;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import skycube.lab.sim.judge.Violation;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.World;
+import skycube.wire.Fleet;
+
+/** The operator who looks after the fleet. It begins each of a scenario's actions on time, side by side. */
+final class Administrator {
+    private final Simulation simulation;
+    private final World world;
+    private final Steps steps;
+    private final HubFiles files;
+    private final SiteChanges sites;
+    private final WriteOffs writeOffs;
+    private final RuleEdits rules;
+    private final HubChanges hubs;
+    private final Restores restores;
+
+    Administrator(Simulation simulation, Scenario scenario) {
+        this.simulation = simulation;
+        world = simulation.world();
+        steps = new Steps(world.timeline());
+        // It has a source of its own, so that a scenario without actions draws nothing for it.
+        var random = new SplittableRandom(scenario.seed() ^ "administrator".hashCode());
+        files = new HubFiles(world, simulation.judge(), steps, random);
+        var tools = new Tools(simulation, steps, files, random);
+        writeOffs = new WriteOffs(tools);
+        sites = new SiteChanges(tools, writeOffs);
+        rules = new RuleEdits(tools);
+        restores = new Restores(tools);
+        hubs = new HubChanges(tools);
+        for (Action action : scenario.actions()) {
+            steps.after(
+                    action.at() - world.timeline().now(),
+                    () -> steps.when(
+                            "the fleet to be founded",
+                            () -> simulation.judge().newest().isPresent(),
+                            () -> begin(action, tools)));
+        }
+    }
+
+    /**
+     * Whether losing that disk now would go beyond what the documents promise: it is needed to notice that a site has
+     * lost records, or it has the last copy of a change.
+     */
+    boolean needsDiskOf(SimulatedHub hub) {
+        if (restores.isUnderWay()) {
+            return true;
+        }
+        Fleet newest = simulation.judge().newest().orElse(null);
+        return newest != null
+                && newest.version() > 1
+                && world.sites().stream().noneMatch(site -> site.catalog().has(newest))
+                && world.hubs().stream()
+                        .noneMatch(other -> other != hub && other.fleet().equals(Optional.of(newest)));
+    }
+
+    long busyUntil() {
+        return steps.busyUntil();
+    }
+
+    List<String> diary() {
+        return steps.diary();
+    }
+
+    Optional<Violation> unfinished() {
+        return steps.unfinished();
+    }
+
+    private void begin(Action action, Tools tools) {
+        files.attendToRefusals();
+        SimulatedHub hub = world.hubs().get(action.hub());
+        Producer site = simulation.producers().get(action.site());
+        Runnable procedure = switch (action.kind()) {
+            case ADD_SITE -> () -> sites.add(hub);
+            case ADD_SITE_TOO_LATE -> () -> sites.addTooLate(hub);
+            case RETIRE_SITE -> tools.alone(site, () -> sites.retire(site, hub));
+            case RETIRE_SITE_TOO_LATE -> tools.alone(site, () -> sites.retireTooLate(site, hub));
+            case RENAME_SITE -> tools.alone(site, () -> sites.rename(site, hub));
+            case RENAME_SITE_IN_PLACE -> () -> sites.renameInPlace(site, hub);
+            case REUSE_NAME -> () -> sites.reuseName(site, hub);
+            case WRITE_OFF -> tools.alone(site, () -> writeOffs.loseAndWriteOff(site, hub));
+            case WRITE_OFF_AT_BOTH_HUBS -> tools.alone(site, () -> writeOffs.askBothHubs(site));
+            case WRITE_OFF_AND_INTERRUPT ->
+                tools.alone(site, () -> {
+                    new Interruption(tools, this::needsDiskOf).arm();
+                    writeOffs.loseAndWriteOff(site, hub);
+                });
+            case EDIT_REGION_AT_HUB -> () -> rules.editRegionAt(hub, site);
+            case EDIT_REGION_AT_SITE -> () -> rules.editRegionAt(site);
+            case EDIT_RULE_AT_HUB -> () -> rules.editRuleAt(hub);
+            case EDIT_RULE_AT_SITE -> () -> rules.editRuleAt(site);
+            case EDIT_RULE_EVERYWHERE -> rules::editRuleEverywhere;
+            case RESTART_WITH_STALE_FILE -> () -> files.restartWithStaleFile(hub);
+            case REMOVE_AND_ADD_HUB -> () -> tools.withHubsInPlace(done -> hubs.removeAndAdd(hub, done));
+            case REPLACE_HUB -> () -> tools.withHubsInPlace(done -> hubs.replace(hub, done));
+            case RESTORE_SITE, RESTORE_SITE_AND_DECLARE, REBUILD_SITE, START_ON_WRONG_FOLDERS ->
+                tools.alone(site, () -> tools.withHubsInPlace(done -> restores.run(action.kind(), site, done)));
+        };
+        steps.note("begins %s", action.kind());
+        procedure.run();
+    }
+}

@@ -1,0 +1,99 @@
+package skycube.lab.sim;
+
+import java.util.List;
+import skycube.lab.sim.judge.Setting;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.wire.Layout;
+
+/** Removes, adds and replaces hubs. The cluster always ends with two. */
+final class HubChanges {
+    private final Tools tools;
+
+    HubChanges(Tools tools) {
+        this.tools = tools;
+    }
+
+    /** The hub comes back on its old disk and with its old file, some time before it is added again. */
+    void removeAndAdd(SimulatedHub hub, Runnable done) {
+        SimulatedHub other = otherThan(hub);
+        stop(
+                hub,
+                () -> changeHubs(other, List.of(other.name()), () -> {
+                    tools.files.release(other);
+                    hub.onRemoved();
+                    tools.simulation.onDiskLost();
+                    tools.steps.after(tools.random.nextInt(30_000), () -> {
+                        tools.steps.note("starts %s on its old disk", hub.name());
+                        hub.start();
+                        tools.steps.after(
+                                tools.random.nextInt(20_000), () -> tools.files.take(other, () -> add(hub, done)));
+                    });
+                }));
+    }
+
+    /** One name sorts between the first two and the other after them, since the hub with the lesser name dials. */
+    void replace(SimulatedHub hub, Runnable done) {
+        stop(hub, () -> {
+            String name = (tools.random.nextBoolean() ? "north" : "yonder")
+                    + hub.machine().life();
+            hub.replaceBy(name);
+            tools.simulation.onDiskLost();
+            hub.setFile(Topologies.withHubs(
+                    tools.files.current(), List.of(name, otherThan(hub).name())));
+            add(hub, () -> {
+                tools.steps.note("starts %s, and restarts the sites' nodes", name);
+                hub.start();
+                tools.simulation.producers().forEach(this::restartInTurn);
+                tools.steps.after(10_000, done);
+            });
+        });
+    }
+
+    /** Goes on once it has both hubs' files to itself. */
+    private void stop(SimulatedHub hub, Runnable then) {
+        tools.files.take(
+                hub,
+                () -> tools.files.take(otherThan(hub), () -> {
+                    tools.steps.note("stops %s", hub.name());
+                    hub.kill();
+                    tools.steps.after(tools.random.nextInt(10_000), then);
+                }));
+    }
+
+    private void add(SimulatedHub hub, Runnable then) {
+        SimulatedHub other = otherThan(hub);
+        changeHubs(other, List.of(hub.name(), other.name()), () -> {
+            tools.world.hubs().forEach(tools.files::release);
+            then.run();
+        });
+    }
+
+    /** A hub is replaced in two versions, the first of which only removes the lost one. */
+    private void changeHubs(SimulatedHub at, List<String> hubs, Runnable then) {
+        tools.judge.onAsked(Setting.allOf(Topologies.withHubs(tools.files.current(), List.of(at.name()))));
+        tools.files.askAtTaken(at, file -> Topologies.withHubs(file, hubs), isMade -> {
+            if (isMade) {
+                then.run();
+            } else {
+                tools.steps.when(
+                        at.name() + " to serve", () -> at.serving().isPresent(), () -> changeHubs(at, hubs, then));
+            }
+        });
+    }
+
+    private void restartInTurn(Producer site) {
+        site.onSiteStopped();
+        int turn = 0;
+        for (SimulatedNode node : site.history().site().nodes()) {
+            tools.steps.after(3_000L * turn++, () -> {
+                Layout file = tools.fileFor(site.history().site().layout());
+                node.restartWith(file);
+            });
+        }
+    }
+
+    private SimulatedHub otherThan(SimulatedHub hub) {
+        return tools.world.hubs().get(1 - tools.world.hubs().indexOf(hub));
+    }
+}

@@ -1,0 +1,120 @@
+package skycube.lab.sim;
+
+import java.util.List;
+import skycube.hub.Hub;
+import skycube.lab.sim.judge.Setting;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedLog;
+import skycube.lab.sim.world.SimulatedSite;
+import skycube.wire.Fleet;
+
+/** Starts a whole site on old or empty folders, and then accepts the loss or goes back to the right folders. */
+final class Restores {
+    private final Tools tools;
+    private boolean isUnderWay;
+
+    Restores(Tools tools) {
+        this.tools = tools;
+    }
+
+    /** Whether only the hubs' disks can tell that a site has lost records. */
+    boolean isUnderWay() {
+        return isUnderWay;
+    }
+
+    void run(Action.Kind kind, Producer producer, Runnable done) {
+        SimulatedSite site = producer.history().site();
+        boolean isEmpty = kind == Action.Kind.REBUILD_SITE
+                || (kind == Action.Kind.START_ON_WRONG_FOLDERS && tools.random.nextBoolean());
+        SimulatedLog copy = isEmpty ? new SimulatedLog() : site.log().copy();
+        Runnable end = () -> {
+            isUnderWay = false;
+            tools.release(producer);
+            done.run();
+        };
+        tools.steps.after(tools.random.nextInt(1_000, 25_000), () -> {
+            int losses = lossesOf(producer);
+            if (kind == Action.Kind.RESTORE_SITE_AND_DECLARE) {
+                copy.acceptDataLoss();
+                tools.judge.onAsked(List.of(Setting.loss(site.layout().name())));
+                restore(
+                        producer,
+                        copy,
+                        () -> tools.steps.when("the loss to be agreed", () -> lossesOf(producer) > losses, end));
+                return;
+            }
+            tools.steps.when("the hubs to hear more than the copy has", () -> areHubsBeyond(copy, producer), () -> {
+                isUnderWay = true;
+                SimulatedLog right = site.log();
+                restore(
+                        producer,
+                        copy,
+                        () -> whenRefused(producer, () -> {
+                            if (kind == Action.Kind.START_ON_WRONG_FOLDERS) {
+                                startOn(right, producer, end);
+                            } else {
+                                acceptLoss(producer, losses, end);
+                            }
+                        }));
+            });
+        });
+    }
+
+    /** The documents admit that only a hub that had heard more than the site now has can notice the loss. */
+    private boolean areHubsBeyond(SimulatedLog copy, Producer site) {
+        return tools.world.hubs().stream()
+                .allMatch(hub -> tools.status(hub, site)
+                        .filter(status -> status.position() > copy.position())
+                        .isPresent());
+    }
+
+    private void restore(Producer site, SimulatedLog copy, Runnable then) {
+        tools.steps.note(
+                "takes %s back from position %d to %d",
+                site.history().name(), site.history().site().log().position(), copy.position());
+        site.history().onRestore(copy, tools.now());
+        startOn(copy, site, then);
+    }
+
+    private void startOn(SimulatedLog log, Producer site, Runnable then) {
+        tools.stop(site);
+        site.history().site().replaceLog(log);
+        tools.simulation.onDiskLost();
+        tools.steps.after(tools.random.nextInt(500, 15_000), () -> {
+            tools.start(site);
+            then.run();
+        });
+    }
+
+    private void whenRefused(Producer site, Runnable then) {
+        tools.steps.when(
+                site.history().name() + " to be refused",
+                () -> tools.world.hubs().stream().anyMatch(hub -> isRefusedAt(hub, site)),
+                () -> tools.steps.after(tools.random.nextInt(20_000), then));
+    }
+
+    private void acceptLoss(Producer site, int lossesBefore, Runnable then) {
+        if (lossesOf(site) > lossesBefore) {
+            then.run();
+            return;
+        }
+        SimulatedHub hub = tools.anyHub();
+        if (isRefusedAt(hub, site)) {
+            String name = site.history().name();
+            tools.judge.onAsked(List.of(Setting.loss(name)));
+            tools.simulation.whenDone(
+                    hub.serving().orElseThrow().acceptLoss(name, hub.machine().now()),
+                    outcome -> tools.steps.note("accept-loss %s at %s: %s", name, hub.name(), outcome));
+        }
+        tools.steps.after(tools.random.nextInt(1_000, 10_000), () -> acceptLoss(site, lossesBefore, then));
+    }
+
+    private boolean isRefusedAt(SimulatedHub hub, Producer site) {
+        return tools.status(hub, site).flatMap(Hub.SiteStatus::refusal).isPresent();
+    }
+
+    private int lossesOf(Producer site) {
+        Fleet fleet = tools.judge.newest().orElseThrow();
+        return fleet.site(site.history().name()).orElseThrow().losses().size();
+    }
+}

@@ -1,0 +1,64 @@
+package skycube.lab.sim;
+
+import java.util.List;
+import skycube.lab.sim.judge.History;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.wire.Layout;
+
+/** Gives nodes a file with another region or another rule for a level, and puts that right after a while. */
+final class RuleEdits {
+    private final Tools tools;
+
+    RuleEdits(Tools tools) {
+        this.tools = tools;
+    }
+
+    void editRegionAt(SimulatedHub hub, Producer site) {
+        site.history().onOtherRules();
+        tools.files.ask(
+                hub, file -> Topologies.withOtherRegion(file, site.history().name()), _ -> {});
+    }
+
+    void editRuleAt(SimulatedHub hub) {
+        tools.simulation.histories().forEach(History::onOtherRules);
+        tools.files.ask(hub, Topologies::withOtherRule, _ -> {});
+    }
+
+    void editRegionAt(Producer site) {
+        restart(
+                site,
+                Topologies.withOtherRegion(
+                        rightFile(tools, site), site.history().name()));
+    }
+
+    void editRuleAt(Producer site) {
+        restart(site, Topologies.withOtherRule(rightFile(tools, site)));
+    }
+
+    void editRuleEverywhere() {
+        tools.world.hubs().forEach(this::editRuleAt);
+        List.copyOf(tools.simulation.producers()).forEach(this::editRuleAt);
+    }
+
+    /** The site's nodes have a wrong file now, and get the right one in a while. */
+    static void mendLater(Tools tools, Producer site) {
+        site.history().onOtherRules();
+        site.onSiteStopped();
+        tools.steps.after(tools.random.nextInt(3_000, 40_000), () -> {
+            tools.steps.note("gives %s the right file", site.history().name());
+            site.history().site().nodes().forEach(node -> node.restartWith(rightFile(tools, site)));
+        });
+    }
+
+    /** One time in three, a node keeps the right file. */
+    private void restart(Producer site, Layout file) {
+        List<SimulatedNode> nodes = site.history().site().nodes();
+        nodes.stream().skip(tools.random.nextInt(3) == 0 ? 1 : 0).forEach(node -> node.restartWith(file));
+        mendLater(tools, site);
+    }
+
+    private static Layout rightFile(Tools tools, Producer site) {
+        return tools.fileFor(site.history().site().layout());
+    }
+}

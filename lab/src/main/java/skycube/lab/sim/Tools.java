@@ -1,0 +1,94 @@
+package skycube.lab.sim;
+
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import skycube.hub.Hub;
+import skycube.lab.sim.judge.FleetJudge;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.World;
+import skycube.wire.Layout;
+
+/** What an operator's procedures share. A site is passed around as its {@link Producer}. */
+final class Tools {
+    final Simulation simulation;
+    final World world;
+    final FleetJudge judge;
+    final Steps steps;
+    final HubFiles files;
+    final SplittableRandom random;
+    private final Set<Producer> claimed = new HashSet<>();
+    private boolean areHubsClaimed;
+
+    Tools(Simulation simulation, Steps steps, HubFiles files, SplittableRandom random) {
+        this.simulation = simulation;
+        this.world = simulation.world();
+        this.judge = simulation.judge();
+        this.steps = steps;
+        this.files = files;
+        this.random = random;
+    }
+
+    long now() {
+        return world.timeline().now();
+    }
+
+    SimulatedHub anyHub() {
+        return world.hubs().get(random.nextInt(2));
+    }
+
+    /** The procedure is skipped if another has claimed the site. Its own claim lasts until it calls {@link #release}. */
+    Runnable alone(Producer site, Runnable procedure) {
+        return () -> {
+            if (claimed.add(site)) {
+                procedure.run();
+            } else {
+                steps.note("leaves %s alone", site.history().name());
+            }
+        };
+    }
+
+    void release(Producer site) {
+        claimed.remove(site);
+    }
+
+    /** Runs one procedure at a time among those that replace a hub or rely on both. Each is given a way to say it is done. */
+    void withHubsInPlace(Consumer<Runnable> procedure) {
+        steps.when("another procedure to end", this::claimHubs, () -> procedure.accept(() -> areHubsClaimed = false));
+    }
+
+    private boolean claimHubs() {
+        boolean wasFree = !areHubsClaimed;
+        areHubsClaimed = true;
+        return wasFree;
+    }
+
+    void stop(Producer site) {
+        steps.note("stops %s", site.history().name());
+        site.history().site().nodes().forEach(SimulatedNode::kill);
+        site.onSiteStopped();
+    }
+
+    void start(Producer site) {
+        steps.note("starts %s", site.history().name());
+        site.history().site().nodes().forEach(SimulatedNode::start);
+    }
+
+    /** The right file for that site's nodes, whether or not the fleet lists it. */
+    Layout fileFor(Layout.Site site) {
+        Layout file = Topologies.with(files.current(), site);
+        return Topologies.withHubs(
+                file, world.hubs().stream().map(SimulatedHub::name).toList());
+    }
+
+    /** What {@code skycube status} shows of the site at that hub, if the hub answers and lists it. */
+    Optional<Hub.SiteStatus> status(SimulatedHub hub, Producer site) {
+        return hub.serving().stream()
+                .flatMap(serving -> serving.status(hub.machine().now()).sites().stream())
+                .filter(status -> status.site().equals(site.history().name()))
+                .findFirst();
+    }
+}

@@ -1,0 +1,96 @@
+package skycube.lab.sim;
+
+import java.util.List;
+import skycube.cube.Span;
+import skycube.hub.fleet.ChangeOutcome;
+import skycube.lab.sim.judge.Promise;
+import skycube.lab.sim.judge.Setting;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.Timeline;
+
+/** Writes sites off, and asks again until a hub confirms it. */
+final class WriteOffs {
+    private static final long BEFORE_ALL_WINDOWS = Timeline.EPOCH - 3_600_000;
+    private static final long REPLY_MILLIS = 10_000;
+    /** How long after the write-off and the last fault an open window counts as waiting for the lost site. */
+    private static final long STUCK_MILLIS = 60_000;
+
+    private final Tools tools;
+
+    WriteOffs(Tools tools) {
+        this.tools = tools;
+    }
+
+    void loseAndWriteOff(Producer site, SimulatedHub hub) {
+        long from = Span.sliceOf(tools.now() - tools.random.nextInt(30_000));
+        tools.stop(site);
+        tools.steps.after(tools.random.nextInt(15_000), () -> ask(site, from, hub));
+        writeOffEarlierIfStuck(site, from);
+    }
+
+    void askBothHubs(Producer site) {
+        long from = Span.sliceOf(tools.now() + tools.random.nextInt(-30_000, 10_000));
+        int first = tools.random.nextInt(2);
+        ask(site, from, tools.world.hubs().get(first));
+        ask(site, from - 2 * Span.SLICE_MILLIS, tools.world.hubs().get(1 - first));
+    }
+
+    void writeOffFromTheStart(Producer site) {
+        ask(site, BEFORE_ALL_WINDOWS, tools.anyHub());
+    }
+
+    private void writeOffEarlierIfStuck(Producer site, long from) {
+        tools.world.timeline().after(STUCK_MILLIS, () -> {
+            if (tools.now() > tools.simulation.excuses().healedAt() + STUCK_MILLIS
+                    && tools.simulation.openWindows().anyMatch(window -> window.end() <= from)) {
+                writeOffFromTheStart(site);
+            } else {
+                writeOffEarlierIfStuck(site, from);
+            }
+        });
+    }
+
+    private void ask(Producer site, long from, SimulatedHub hub) {
+        ask(site, from, hub, false);
+    }
+
+    /** @param mayHold whether an earlier try had no clear outcome */
+    private void ask(Producer site, long from, SimulatedHub hub, boolean mayHold) {
+        if (hub.serving().isEmpty()) {
+            tools.steps.after(1_000, () -> ask(site, from, tools.anyHub(), mayHold));
+            return;
+        }
+        String name = site.history().name();
+        List<Setting> asked = List.of(Setting.writeOff(name, from));
+        site.history().onMembershipChange();
+        tools.judge.onAsked(asked);
+        var reply =
+                hub.serving().orElseThrow().writeOff(name, from, hub.machine().now());
+        long askedAt = tools.now();
+        tools.steps.when("a reply", () -> reply.isDone() || tools.now() > askedAt + REPLY_MILLIS, () -> {
+            ChangeOutcome outcome = reply.getNow(new ChangeOutcome.Unsettled("no reply"));
+            tools.steps.note("%s at %s, asked at %s: %s", asked, hub.name(), Timeline.format(askedAt), outcome);
+            if (outcome instanceof ChangeOutcome.Made) {
+                requireWrittenOff(name, from);
+                return;
+            }
+            boolean isOpen = mayHold
+                    || (outcome instanceof ChangeOutcome.Unsettled(String reason)
+                            && !reason.startsWith("nothing has changed"));
+            if (!isOpen) {
+                tools.judge.onRefused(asked, true);
+            }
+            tools.steps.after(tools.random.nextInt(10_000), () -> ask(site, from, tools.anyHub(), isOpen));
+        });
+    }
+
+    private void requireWrittenOff(String site, long from) {
+        boolean holds = tools.judge
+                .newest()
+                .flatMap(fleet -> fleet.site(site))
+                .flatMap(member -> member.writeOff())
+                .filter(off -> off.from() <= from)
+                .isPresent();
+        Promise.CHANGES_LAST.require(holds, "the write-off of %s was confirmed, but no hub has it", site);
+    }
+}

@@ -1,0 +1,63 @@
+package skycube.lab.sim.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import skycube.site.SiteLog;
+import skycube.site.log.state.Command;
+import skycube.site.log.state.LogState;
+import skycube.site.log.state.MemoryRecords;
+import skycube.site.log.state.Terms;
+
+/** One history of a site's committed log. */
+public final class SimulatedLog {
+    private final List<Command> commands = new ArrayList<>();
+    /** The state after all of the log, whichever nodes have got that far. */
+    private final LogState state = new LogState(new MemoryRecords());
+
+    private final TreeMap<Long, Long> sealPositions = new TreeMap<>();
+    private long term;
+
+    /** What a backup of the site's folders would hold now. */
+    public SimulatedLog copy() {
+        var copy = new SimulatedLog();
+        commands.forEach(copy::append);
+        copy.term = term;
+        return copy;
+    }
+
+    /** Does what the file {@code accept-data-loss} does to the next term. */
+    public void acceptDataLoss() {
+        term = Terms.afterAcceptedLoss(term);
+    }
+
+    public long position() {
+        return state.position();
+    }
+
+    /** The position of the first seal at or beyond that time, if there is one yet. */
+    public Optional<Long> sealPosition(long millis) {
+        return Optional.ofNullable(sealPositions.ceilingEntry(millis)).map(Map.Entry::getValue);
+    }
+
+    List<Command> commands() {
+        return commands;
+    }
+
+    LogState state() {
+        return state;
+    }
+
+    long nextTerm() {
+        return ++term;
+    }
+
+    Optional<SiteLog.Outcome> append(Command command) {
+        commands.add(command);
+        var outcome = state.apply(command);
+        sealPositions.putIfAbsent(state.sealedBefore(), state.position());
+        return outcome;
+    }
+}

@@ -1,0 +1,61 @@
+package skycube.lab.sim;
+
+import static skycube.lab.sim.judge.Promise.ANSWERS_MIX_NOTHING;
+import static skycube.lab.sim.judge.Promise.FINALS_ARE_EQUAL;
+
+import java.util.List;
+import skycube.hub.Hub;
+import skycube.hub.Store;
+import skycube.lab.sim.Action.Kind;
+import skycube.lab.sim.judge.Promise;
+import skycube.lab.sim.world.Seams;
+import skycube.site.uplink.Uplink;
+import skycube.wire.LogHistory;
+
+/** Bugs that only an operator's actions bring out, planted between the product's parts. */
+enum FleetBug implements Seams {
+    /** Every log of a site claims to be the same, so that a hub cannot see a fork. */
+    A_SITE_HIDES_ITS_NEW_LOG(ANSWERS_MIX_NOTHING, Kind.RESTORE_SITE) {
+        @Override
+        public Uplink.Parts uplink(Uplink.Parts parts) {
+            LogHistory always = LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false));
+            return new Uplink.Parts(
+                    parts.layout(),
+                    parts.site(),
+                    parts.cube(),
+                    parts.catalog(),
+                    parts.demands(),
+                    parts.leadingTerm(),
+                    () -> always,
+                    parts.dialer(),
+                    parts.codec(),
+                    parts.budget(),
+                    parts.random(),
+                    parts.memoryBytes());
+        }
+    },
+    /** It then makes them again, and after a write-off they come out otherwise. */
+    A_HUB_FORGETS_ITS_FINALS_AT_A_RESTART(FINALS_ARE_EQUAL, Kind.WRITE_OFF) {
+        @Override
+        public Hub.Parts hub(Hub.Parts parts) {
+            parts.store().write(List.of(new Store.Delete(new byte[] {'f'}), new Store.Delete(new byte[] {'p'})));
+            return parts;
+        }
+    };
+
+    private final Promise breaks;
+    private final Kind needs;
+
+    FleetBug(Promise breaks, Kind needs) {
+        this.breaks = breaks;
+        this.needs = needs;
+    }
+
+    Promise breaks() {
+        return breaks;
+    }
+
+    boolean canShowIn(Scenario scenario) {
+        return scenario.actions().stream().anyMatch(action -> action.kind() == needs);
+    }
+}

@@ -1,0 +1,354 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.Place;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.hub.fleet.ChangeOutcome;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedLog;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.SimulatedSite;
+import skycube.lab.sim.world.Timeline;
+import skycube.wire.Layout;
+import skycube.wire.Message;
+import skycube.wire.Messages;
+
+/** One test for each way in which an operator's action gave, or could give, a wrong final answer. */
+@Execution(CONCURRENT)
+class FleetChangesTest {
+    private static final String COUNT = "SELECT count(*) AS n FROM requests";
+
+    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final Layout founded = hubs.world().layout();
+    private final List<String> refusals = new ArrayList<>();
+
+    @BeforeEach
+    void putQuery() {
+        hubs.world().hubs().forEach(hub -> hub.onRefusal(refusal -> refusals.add(refusal.getMessage())));
+        hubs.put(EAST, "all", COUNT);
+        runUntil(20);
+    }
+
+    @Test
+    void aWindowWithoutSitesIsFinalOnlyOnceItHasEnded() {
+        hubs.put(EAST, "none", COUNT + " WHERE site = 'nowhere'");
+        runUntil(31);
+
+        assertThat(answer(EAST, "none", 30).isFinal()).isFalse();
+        runUntil(45);
+        assertThat(answer(EAST, "none", 30).isFinal()).isTrue();
+    }
+
+    @Test
+    void aSiteIsNotRetiredWhileAWindowWithItIsOpen() {
+        var minute = new Hub.Request("minute", COUNT, 60_000, 60_000, 5_000, false, OptionalLong.empty(), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(minute, now));
+        restart(EAST, file -> Topologies.withUntil(file, "s1", at(65)));
+
+        runUntil(110);
+        assertThat(status(WEST, "s1").isRetired()).isFalse();
+        runUntil(130);
+        assertThat(status(WEST, "s1").isRetired()).isTrue();
+    }
+
+    @Test
+    void aHubWithAnOutdatedFileCountsTheSiteThatTheOtherAdded() {
+        var added = new Layout.Site(new Place("n0", "r0"), "east", at(40), Long.MAX_VALUE);
+        hubs.world().addSite(added, Topologies.with(founded, added));
+        restart(EAST, file -> Topologies.with(file, added));
+        runUntil(30);
+        restart(WEST, file -> file);
+        runUntil(60);
+
+        assertThat(sitesOfFinal(WEST, 35)).containsExactly("s0", "s1", "s2");
+        assertThat(sitesOfFinal(WEST, 40)).containsExactly("n0", "s0", "s1", "s2");
+        assertThat(hubs.hub(WEST).status(hubs.machine(WEST).machine().now()).warnings())
+                .singleElement()
+                .asString()
+                .contains("there is the site n0");
+    }
+
+    @Test
+    void aSiteWhoseSinceHasPassedIsRefused() {
+        var late = new Layout.Site(new Place("n0", "r0"), "east", at(10), Long.MAX_VALUE);
+
+        assertRefused(file -> Topologies.with(file, late), "has passed");
+    }
+
+    @Test
+    void aHubAloneWithASlowClockAlsoRefusesASinceThatHasPassed() {
+        hubs.machine(WEST).kill();
+        runUntil(40);
+        restart(EAST, file -> Topologies.withHubs(file, List.of("east")));
+        runUntil(60);
+        hubs.machine(EAST).machine().setClockOff(-300_000);
+        var late = new Layout.Site(new Place("n0", "r0"), "east", at(30), Long.MAX_VALUE);
+
+        restart(EAST, file -> Topologies.with(file, late));
+        hubs.run(10);
+
+        assertThat(refusals).singleElement().asString().contains("has passed");
+    }
+
+    @Test
+    void aNameCannotBeUsedAgain() {
+        assertRefused(file -> Topologies.withSince(file, "s1", at(60)), "A name cannot be used twice");
+    }
+
+    @Test
+    void anEditedRegionIsRefused() {
+        assertRefused(file -> Topologies.withOtherRegion(file, "s1"), "is in the region r0");
+    }
+
+    @Test
+    void anEditedRuleIsRefused() {
+        assertRefused(Topologies::withOtherRule, "it cannot change");
+    }
+
+    @Test
+    void aRunningHubIsNotRemoved() {
+        assertRefused(file -> Topologies.withHubs(file, List.of("east")), "which is running");
+    }
+
+    @Test
+    void aSiteNodeWithAnotherRuleStops() {
+        SimulatedNode node = site(1).nodes().getFirst();
+
+        node.restartWith(Topologies.withOtherRule(founded));
+        hubs.run(5);
+
+        assertThat(node.machine().isUp()).isFalse();
+    }
+
+    @Test
+    void aWriteOffWhileTheHubsAreApartChangesNothing() {
+        hubs.world().network().cut("east", "west");
+        hubs.world().network().cut("west", "east");
+
+        ChangeOutcome outcome = hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(20), now));
+        hubs.world().network().mend("east", "west");
+        hubs.world().network().mend("west", "east");
+        runUntil(60);
+
+        assertThat(outcome).isInstanceOf(ChangeOutcome.Unsettled.class);
+        assertThat(sitesOfFinal(EAST, 30)).isEqualTo(sitesOfFinal(WEST, 30)).contains("s1");
+    }
+
+    @Test
+    void aHubThatMissedAFinalCopiesItInsteadOfWritingTheSiteOff() {
+        hubs.machine(WEST).kill();
+        runUntil(40);
+        site(1).nodes().forEach(SimulatedNode::kill);
+        hubs.machine(WEST).start();
+        runUntil(50);
+
+        assertThat(writeOff(WEST, "s1", 20)).isInstanceOf(ChangeOutcome.Made.class);
+        runUntil(70);
+
+        assertThat(sitesOfFinal(WEST, 25)).contains("s1");
+        assertThat(answer(WEST, "all", 45).writtenOff()).containsExactly("s1");
+    }
+
+    @Test
+    void twoWriteOffsThatCrossBothHold() {
+        var atWest = hubs.hub(WEST)
+                .writeOff("s2", at(25), hubs.machine(WEST).machine().now());
+
+        assertThat(writeOff(EAST, "s1", 25)).isInstanceOf(ChangeOutcome.Made.class);
+        runUntil(50);
+
+        assertThat(atWest).isCompletedWithValue(new ChangeOutcome.Made());
+        assertThat(sitesOfFinal(EAST, 35)).isEqualTo(sitesOfFinal(WEST, 35)).containsExactly("s0");
+    }
+
+    @Test
+    void aProposerInDoubtHoldsItsFinalsAlsoAcrossARestart() {
+        hubs.world().network().addTap((from, _, message, _) -> {
+            if (from.equals("east")
+                    && Messages.decode(message) instanceof Message.Proposal
+                    && hubs.machine(WEST).machine().isUp()) {
+                hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
+            }
+        });
+
+        assertThat(writeOff(EAST, "s1", 40)).isInstanceOf(ChangeOutcome.Unsettled.class);
+        restart(EAST, file -> file);
+        runUntil(70);
+
+        assertThat(answer(EAST, "all", 35).isFinal()).isTrue();
+        assertThat(answer(EAST, "all", 40).isFinal()).isFalse();
+    }
+
+    @Test
+    void afterAChangeOneHubAloneMakesFinals() {
+        writeOff(EAST, "s1", 25);
+        runUntil(50);
+
+        hubs.machine(WEST).kill();
+        runUntil(80);
+
+        assertThat(sitesOfFinal(EAST, 60)).containsExactly("s0", "s2");
+    }
+
+    @Test
+    void aHubOnAnEmptiedFolderCanStillRemoveTheOther() {
+        hubs.machine(WEST).kill();
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).replaceDisk(new Disk());
+        hubs.machine(EAST).setFile(Topologies.withHubs(founded, List.of("east")));
+        hubs.machine(EAST).start();
+        runUntil(40);
+        assertThat(hubs.hub(EAST).fleet().hubNames())
+                .as("its file asks for nothing")
+                .hasSize(2);
+
+        restart(EAST, _ -> founded);
+        runUntil(55);
+        restart(EAST, file -> Topologies.withHubs(file, List.of("east")));
+        runUntil(70);
+
+        assertThat(hubs.hub(EAST).fleet().hubNames()).containsExactly("east");
+    }
+
+    @Test
+    void aHubThatIsAddedAgainGivesUpFinalsThatAChangeHasContradicted() {
+        hubs.machine(EAST).kill();
+        runUntil(40);
+        assertThat(sitesOfFinal(WEST, 25)).contains("s1");
+        hubs.machine(WEST).kill();
+        site(1).nodes().forEach(SimulatedNode::kill);
+        runUntil(60);
+        hubs.machine(EAST).setFile(Topologies.withHubs(founded, List.of("east")));
+        hubs.machine(EAST).start();
+        runUntil(75);
+        writeOff(EAST, "s1", 20);
+
+        hubs.machine(WEST).start();
+        runUntil(90);
+        assertThat(hubs.machine(WEST).serving()).isEmpty();
+        restart(EAST, _ -> founded);
+        runUntil(130);
+
+        assertThat(sitesOfFinal(WEST, 25)).isEqualTo(sitesOfFinal(EAST, 25)).doesNotContain("s1");
+    }
+
+    @Test
+    void aRestoredSiteIsRefusedUntilItsLossIsAccepted() {
+        SimulatedLog copy = site(1).log().copy();
+        runUntil(41);
+        Answer before = answer(EAST, "all", 25);
+
+        startOn(copy);
+        runUntil(70);
+        assertThat(status(WEST, "s1").refusal()).get().asString().contains("accept-loss s1");
+        assertThat(answer(EAST, "all", 40).missing()).containsExactly("s1");
+        hubs.call(WEST, (hub, now) -> hub.acceptLoss("s1", now));
+        runUntil(170);
+
+        assertThat(answer(EAST, "all", 25).sites()).isEqualTo(before.sites());
+        assertThat(sitesOfFinal(EAST, 40)).contains("s1");
+        assertThat(answer(EAST, "all", 40).sites())
+                .filteredOn(Answer.Coverage::dataLoss)
+                .hasSize(1);
+        assertThat(answer(EAST, "all", 120).sites()).noneMatch(Answer.Coverage::dataLoss);
+    }
+
+    @Test
+    void aLossThatIsDeclaredAtTheSiteNeedsNoCommand() {
+        SimulatedLog copy = site(1).log().copy();
+        copy.acceptDataLoss();
+        runUntil(40);
+
+        startOn(copy);
+        runUntil(60);
+
+        assertThat(status(EAST, "s1").refusal()).isEmpty();
+        assertThat(status(EAST, "s1").member().losses()).hasSize(1);
+    }
+
+    @Test
+    void aSiteThatWentBackToItsOwnFoldersHasLostNothing() {
+        SimulatedLog own = site(1).log();
+
+        startOn(new SimulatedLog());
+        runUntil(40);
+        assertThat(status(EAST, "s1").refusal()).isPresent();
+        startOn(own);
+        runUntil(140);
+
+        assertThat(sitesOfFinal(EAST, 30)).contains("s1");
+        assertThat(status(EAST, "s1").member().losses()).isEmpty();
+    }
+
+    private void assertRefused(UnaryOperator<Layout> edit, String reason) {
+        restart(EAST, edit);
+        hubs.run(10);
+
+        assertThat(refusals).singleElement().asString().contains(reason);
+        assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(1);
+    }
+
+    private void restart(int number, UnaryOperator<Layout> edit) {
+        SimulatedHub hub = hubs.machine(number);
+        hub.kill();
+        hub.setFile(edit.apply(hub.file()));
+        hub.start();
+    }
+
+    private void startOn(SimulatedLog log) {
+        site(1).nodes().forEach(SimulatedNode::kill);
+        hubs.producer(1).onSiteStopped();
+        hubs.producer(1).history().onRestore(log, hubs.world().timeline().now());
+        site(1).replaceLog(log);
+        hubs.run(1);
+        site(1).nodes().forEach(SimulatedNode::start);
+    }
+
+    private ChangeOutcome writeOff(int hub, String site, int fromSecond) {
+        return hubs.call(hub, (it, now) -> it.writeOff(site, at(fromSecond), now));
+    }
+
+    private SimulatedSite site(int number) {
+        return hubs.world().sites().get(number);
+    }
+
+    private Hub.SiteStatus status(int hub, String site) {
+        return hubs.hub(hub).status(hubs.machine(hub).machine().now()).sites().stream()
+                .filter(status -> status.site().equals(site))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Answer answer(int hub, String query, int second) {
+        return ((Hub.Found) hubs.call(hub, (it, now) -> it.answer(query, at(second), null, now))).answer();
+    }
+
+    private List<String> sitesOfFinal(int hub, int second) {
+        Answer answer = answer(hub, "all", second);
+        assertThat(answer.isFinal()).as("final from %d s", second).isTrue();
+        return answer.sites().stream().map(Answer.Coverage::site).toList();
+    }
+
+    private void runUntil(int second) {
+        Timeline timeline = hubs.world().timeline();
+        timeline.runFor(Math.max(0, at(second) - timeline.now()));
+    }
+
+    private static long at(int second) {
+        return Timeline.EPOCH + 1_000L * second;
+    }
+}

@@ -1,0 +1,42 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** {@code skycube simulate --operators --seeds A..B} runs more, and explains one with {@code --trace}. */
+class RandomOperatorsTest {
+    /** Later seeds that have caught a bug; journal/simulator.md says which. */
+    private static final long[] PAST_FINDS = {118, 175, 232, 357, 528, 892, 989, 2629};
+
+    @Test
+    void everyPromiseHoldsWhateverAnOperatorDoes() {
+        List<Outcome> outcomes = LongStream.concat(LongStream.rangeClosed(1, 100), LongStream.of(PAST_FINDS))
+                .parallel()
+                .mapToObj(seed -> Simulation.run(Scenario.operated(seed)))
+                .toList();
+
+        assertThat(outcomes.stream().flatMap(outcome -> outcome.report().stream()))
+                .isEmpty();
+        assertThat(outcomes.stream()
+                        .flatMap(outcome -> outcome.scenario().actions().stream())
+                        .map(Action::kind))
+                .contains(Action.Kind.values());
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        List<Long> first = digests();
+
+        assertThat(digests()).isEqualTo(first).doesNotHaveDuplicates();
+    }
+
+    private static List<Long> digests() {
+        return LongStream.rangeClosed(1, 8)
+                .parallel()
+                .mapToObj(seed -> Simulation.run(Scenario.operated(seed)).digest())
+                .toList();
+    }
+}
