@@ -13,6 +13,8 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [batch-format](batch-format.md): the bytes of a batch in the log and on disk, and why they are not Parquet.
 - [site-log](site-log.md): the pace and size of Raft entries, writes to disk, seals and checkpoints.
 - [bad-disks](bad-disks.md): why no disk is trusted after a restart, and how a node earns back its vote.
+- [log-identity](log-identity.md): telling an outdated hint, a second process, a fork and another site's log.
+- [full-disks](full-disks.md): why one full node steps aside, and why a site that refuses records seals nothing.
 - [jvm](jvm.md): the collector and compiler flags of a site node.
 - [site-cpu](site-cpu.md): where a site's CPU went, and what took a fifth off it.
 

@@ -10,6 +10,15 @@ public final class Halt {
 
     private Halt() {}
 
+    /** For trouble that the operator can mend, found after the node has started. */
+    public static void with(Failure failure) {
+        try {
+            LOG.error("Stopping: {}", failure.getMessage());
+        } finally {
+            Runtime.getRuntime().halt(failure.exitCode());
+        }
+    }
+
     public static void because(Throwable cause) {
         if (cause instanceof TopologyRefusedException) {
             LOG.error("Stopping, since {}", cause.getMessage());

@@ -21,6 +21,12 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
          */
         void onReset(long position, long sealedBefore);
 
+        /**
+         * Whatever was stored about time from here on may come from entries that the site has given up, and must go. It
+         * may come before {@link #onReset}.
+         */
+        default void discardFrom(long sealedBefore) {}
+
         void onBatch(Booked batch);
 
         void onSeal(long position, long sealedBefore);

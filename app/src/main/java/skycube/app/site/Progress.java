@@ -28,6 +28,11 @@ final class Progress implements SiteLog.Listener {
     }
 
     @Override
+    public void discardFrom(long sealedBefore) {
+        cube.discardFrom(sealedBefore);
+    }
+
+    @Override
     public void onBatch(Booked batch) {
         mark = new Mark(batch.position(), batch.sealedBefore());
         cube.onBatch(batch);

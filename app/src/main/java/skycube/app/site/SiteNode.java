@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import skycube.app.Failure;
 import skycube.app.Halt;
 import skycube.app.Node;
 import skycube.app.answers.AnswerPages;
@@ -25,6 +26,7 @@ import skycube.site.Records;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
 import skycube.site.ingest.Intake;
+import skycube.site.log.ForeignLogException;
 import skycube.site.log.LogConfig;
 import skycube.site.log.ReplicatedLog;
 import skycube.site.log.state.SiteSettings;
@@ -160,7 +162,14 @@ final class SiteNode {
                 progress,
                 cube,
                 cube,
-                Halt::because);
+                SiteNode::halt);
+    }
+
+    private static void halt(Throwable cause) {
+        if (cause instanceof ForeignLogException) {
+            Halt.with(new Failure(String.valueOf(cause.getMessage())));
+        }
+        Halt.because(cause);
     }
 
     private static LogConfig.Member member(Topology.SiteNode peer) {

@@ -140,7 +140,9 @@ final class Engine implements Raft.User {
 
     private boolean isCheckpointDue() {
         Replica.Summary now = replica.summary();
-        return now.appliedBytes() - checkpointed.appliedBytes() >= surroundings.checkpointBytes()
+        // A node that starts is judged by the epochs in its checkpoint, so a new one is saved at once.
+        return now.history() != checkpointed.history()
+                || now.appliedBytes() - checkpointed.appliedBytes() >= surroundings.checkpointBytes()
                 || !now.applied().equals(checkpointed.applied())
                         && surroundings.now().since(checkpointedAt) >= CHECKPOINT_INTERVAL.toMillis();
     }

@@ -53,6 +53,10 @@ public record LogConfig(
         }
     }
 
+    Path raftFolder() {
+        return folder.resolve("raft");
+    }
+
     Member self() {
         return members.stream()
                 .filter(member -> member.name().equals(node))

@@ -19,7 +19,7 @@ import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 
 /** What the nodes of a site ask of each other besides Raft: gRPC calls of plain bytes, at the log port. */
 enum PeerCall {
-    /** Nothing, for a {@link Status}. */
+    /** A {@link StatusRequest}, for a {@link Status}. */
     STATUS(_ -> Duration.ofSeconds(1)),
     /** A command, for its outcome. */
     FORWARD(Admission::patience),

@@ -23,6 +23,7 @@ import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteClock;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.Mender;
+import skycube.wire.LogHistory;
 
 /** One of the other two nodes, as this one sees it. One thread polls; any may make the other calls. */
 final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
@@ -57,6 +58,7 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     private final SiteClock clock;
     private final Supplier<Now> time;
     private volatile @Nullable Heard heard;
+    private volatile @Nullable Status conflicting;
     private volatile Attention attention = Attention.URGENT;
     private volatile String trouble = "it has not answered";
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
@@ -80,6 +82,11 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     /** The newest status since this process began, however old. */
     Optional<Status> lastStatus() {
         return Optional.ofNullable(heard).map(Heard::status);
+    }
+
+    /** The reply to the last call, if the node has applied another log, or another fork. It then counts as unheard. */
+    Optional<Status> conflictingStatus() {
+        return Optional.ofNullable(conflicting);
     }
 
     /** Empty if the node is unreachable. */
@@ -107,9 +114,10 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     /**
      * Asks for the status when that is due.
      *
+     * @param history this node's, which ends at the request's tip
      * @return whether the node has just come back from a long absence
      */
-    boolean poll(Now now, Attention wanted) {
+    boolean poll(Now now, Attention wanted, StatusRequest request, LogHistory history) {
         attention = wanted;
         boolean isAway = silence(now) >= REDIAL_MILLIS;
         if (asking.isDone() && now.since(askedAt) >= wanted.pollMillis) {
@@ -120,9 +128,9 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
             channel.resetConnectBackoff();
             askedAt = now.elapsed();
             asking = PeerCall.STATUS
-                    .make(channel, new byte[0])
+                    .make(channel, request.encode())
                     .thenApply(Status::decode)
-                    .thenAccept(status -> onStatus(status, now))
+                    .thenAccept(status -> onStatus(status, now, request.tip(), history))
                     .exceptionally(this::onSilence);
         }
         if (isAway != wasAway && heard != null) {
@@ -185,6 +193,7 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     }
 
     private @Nullable Void onSilence(Throwable failure) {
+        conflicting = null;
         Throwable root = failure;
         while (root.getCause() != null) {
             root = root.getCause();
@@ -202,10 +211,19 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
                 : status.getCode().name();
     }
 
-    private void onStatus(Status status, Now asked) {
+    private void onStatus(Status status, Now asked, LogTip ownTip, LogHistory ownHistory) {
         if (status.fieldsDigest() != fieldsDigest) {
             throw new IllegalStateException("its schema has other fields");
         }
+        Standing standing = status.standing();
+        if (!standing.holdsCallersTip() && !standing.tip().liesOn(ownHistory)) {
+            trouble = "its folder holds another "
+                    + (standing.tip().isOfAnotherLogThan(ownTip) ? "log" : "fork of the log");
+            heard = null;
+            conflicting = status;
+            return;
+        }
+        conflicting = null;
         Now now = time.get();
         clock.onReading(name, status.wallMillis(), now);
         heard = new Heard(status, asked.elapsed(), now.elapsed());

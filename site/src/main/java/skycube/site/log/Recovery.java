@@ -18,14 +18,15 @@ import skycube.site.log.raft.EntryId;
 import skycube.site.log.raft.Gate;
 import skycube.site.log.raft.Mark;
 import skycube.site.log.raft.Raft;
+import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.Terms;
 import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.SegmentFolder;
 
 /**
- * Takes a node from whatever its disk holds to serving, and says at each step what it waits for: a floor for its {@link
- * Gate}, a leader, the leader's entries or checkpoint, and the records that it lacks. One thread polls it.
+ * Takes a node from whatever its disk holds to serving, and says at each step what it waits for: room on its disk, its {@link
+ * Membership}, a leader, the leader's entries or checkpoint, and the records that it lacks. One thread polls it.
  */
 final class Recovery {
     /** The operator makes a file of this name to let a node go on without what it waits for. */
@@ -37,6 +38,8 @@ final class Recovery {
     private final Engine engine;
     private final Replica replica;
     private final Gate gate;
+    private final Membership membership;
+    private final HistoryConflicts conflicts;
     private final SegmentFolder segments;
     private final List<PeerNode> peers;
     private @Nullable EntryId target;
@@ -45,11 +48,19 @@ final class Recovery {
     private volatile String wait = "starting";
 
     Recovery(
-            LogConfig config, Engine engine, Replica replica, Gate gate, SegmentFolder segments, List<PeerNode> peers) {
+            LogConfig config,
+            Engine engine,
+            Replica replica,
+            Gate gate,
+            Membership membership,
+            SegmentFolder segments,
+            List<PeerNode> peers) {
         this.config = config;
         this.engine = engine;
         this.replica = replica;
         this.gate = gate;
+        this.membership = membership;
+        this.conflicts = new HistoryConflicts(peers, config.folder());
         this.segments = segments;
         this.peers = peers;
     }
@@ -71,18 +82,40 @@ final class Recovery {
             return new Health(Role.NOT_SERVING, wait);
         } else if (segments.suspectCount() > 0) {
             return new Health(Role.NOT_SERVING, waitForRecords());
+        } else if (Terms.isLossAcceptedBetween(replica.summary().epochTerm(), raft.term())) {
+            return new Health(Role.NOT_SERVING, "catching up with the log that goes on after an accepted loss");
         } else if (raft.leadingTerm().isPresent()) {
             return new Health(Role.LEADER, "");
         }
         return leader(raft).isPresent() ? new Health(Role.FOLLOWER, "") : new Health(Role.NOT_SERVING, waitForLeader());
     }
 
-    void poll() throws IOException {
+    void poll(FullDisks disks) throws IOException {
+        gate.setAside(disks.mustStepAside());
+        if (membership.resignIfReplaced() || gate.isAside()) {
+            caughtUpRun = null;
+            target = null;
+        }
         Raft raft = engine.raft().orElse(null);
         if (raft == null) {
             say("the log is not running on this node: it is starting, or its disk is full");
+            return;
+        }
+        LogTip tip = replica.summary().tip();
+        if (!membership.hasJoined()) {
+            conflicts.refuseIfForeign(tip);
+        }
+        Optional<PeerNode> fork = conflicts.winningFork(tip, raft.leadingTerm().isPresent());
+        if (gate.isAside()) {
+            say("this node has stepped aside because its disk is full; it catches up by itself once there is room");
+        } else if (fork.isPresent()) {
+            adoptFork(fork.get());
         } else if (Files.exists(overrideFile())) {
             override(raft);
+        } else if (membership.hasJoined() && Terms.isLossAcceptedBetween(raft.term(), peersTerm())) {
+            // The peer refuses all earlier terms, and Raft alone would not tell a leader that has a quorum without it.
+            engine.stop();
+            gate.raiseFloor(new Mark(peersTerm(), EntryId.NONE));
         } else if (raft.wantsCheckpoint()) {
             pullCheckpoint(raft);
         } else if (raft != caughtUpRun) {
@@ -102,10 +135,11 @@ final class Recovery {
             lastRun = raft;
             target = null;
         }
-        if (gate.floor().isEmpty() && !tryToLearnFloor(raft)) {
-            return Optional.of(
-                    "waiting to hear from %s, because this node's disk may be older than what it once confirmed; %s"
-                            .formatted(names(peer -> peer.lastStatus().isEmpty()), howToOverride()));
+        Optional<String> notJoined = membership.hasJoined() ? Optional.empty() : membership.tryToJoin(raft.mark());
+        if (notJoined.isPresent()) {
+            boolean lacksPeer =
+                    peers.stream().anyMatch(peer -> peer.lastStatus().isEmpty());
+            return lacksPeer ? Optional.of(notJoined.get() + "; " + howToOverride()) : notJoined;
         }
         Replica.Summary summary = replica.summary();
         if (target == null) {
@@ -128,24 +162,59 @@ final class Recovery {
                 : Optional.of("catching up with the leader");
     }
 
-    private boolean tryToLearnFloor(Raft raft) throws IOException {
-        if (peers.stream().anyMatch(peer -> peer.lastStatus().isEmpty())) {
-            return false;
+    private long peersTerm() {
+        return peers.stream()
+                .flatMap(peer -> peer.status().stream())
+                .mapToLong(status -> status.mark().term())
+                .max()
+                .orElse(0);
+    }
+
+    /** If the node is killed half way, it still has its own checkpoint, and so comes here again. */
+    private void adoptFork(PeerNode winner) throws IOException {
+        caughtUpRun = null;
+        say("adopting the log of " + winner.name() + ", because the site went on without this folder's last entries");
+        byte[] bytes;
+        Checkpoint checkpoint;
+        try {
+            bytes = winner.checkpoint();
+            checkpoint = Checkpoint.decode(bytes, new MemoryRecords());
+        } catch (IOException | CorruptException e) {
+            LOG.debug("No checkpoint from {}", winner.name(), e);
+            return;
         }
-        gate.setFloor(peers.stream()
-                .map(peer -> peer.lastStatus().orElseThrow().mark())
-                .reduce(raft.mark(), Mark::max));
-        return true;
+        Replica.Summary own = replica.summary();
+        LogState adopted = checkpoint.state();
+        if (own.tip().liesOn(adopted.history())
+                || LogTip.of(adopted.history(), adopted.position()).liesOn(own.history())) {
+            return; // The checkpoint is from before the fork, or the conflict is over.
+        }
+        LOG.warn(
+                "This folder had reached position {} in a fork of the log that the site has given up. What only that fork held is lost",
+                own.position());
+        engine.stop();
+        membership.forgetPromises();
+        Raft.dropEntries(config.raftFolder());
+        install(bytes, adopted);
+    }
+
+    private void install(byte[] checkpoint, LogState adopted) throws IOException {
+        engine.stop();
+        config.listener()
+                .discardFrom(HistoryConflicts.agreeBefore(
+                        replica.summary().history(), adopted.history(), adopted.sealedBefore()));
+        engine.install(checkpoint);
     }
 
     private void pullCheckpoint(Raft raft) throws IOException {
         byte[] bytes;
+        Checkpoint checkpoint;
         try {
             bytes = leader(raft)
                     .orElseThrow(() -> new IOException("there is no leader"))
                     .checkpoint();
-            long index = Checkpoint.decode(bytes, new MemoryRecords()).index();
-            if (index <= replica.summary().applied().index()) {
+            checkpoint = Checkpoint.decode(bytes, new MemoryRecords());
+            if (checkpoint.index() <= replica.summary().applied().index()) {
                 throw new IOException("the leader's checkpoint is no news");
             }
         } catch (IOException | CorruptException e) {
@@ -153,7 +222,7 @@ final class Recovery {
             return;
         }
         say("adopting the leader's checkpoint, because its log no longer reaches back to this node's");
-        engine.install(bytes);
+        install(bytes, checkpoint.state());
     }
 
     private void override(Raft raft) throws IOException {
@@ -171,7 +240,7 @@ final class Recovery {
                     .reduce(raft.mark(), Mark::max);
             LOG.warn("On the operator's word, going on from {}; whatever came after it is lost", best.last());
             engine.stop();
-            gate.setFloor(new Mark(Terms.afterAcceptedLoss(best.term()), best.last()));
+            membership.force(new Mark(Terms.afterAcceptedLoss(best.term()), best.last()));
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.Schema;
@@ -31,7 +32,11 @@ final class Replica {
             LogHistory history,
             long epochTerm,
             SiteSettings settings,
-            long appliedBytes) {}
+            long appliedBytes) {
+        LogTip tip() {
+            return LogTip.of(history, position);
+        }
+    }
 
     record Capture(EntryId entry, CheckpointFile.Draft draft) {}
 
@@ -40,6 +45,7 @@ final class Replica {
 
     private final Schema schema;
     private final BiConsumer<String, Batch> onNamedBatch;
+    private final LongConsumer onEpoch;
     private RaftEntries entries = new RaftEntries();
 
     /** Null before the first checkpoint is loaded, and after a failure has left an entry half applied. */
@@ -48,7 +54,9 @@ final class Replica {
     private volatile Summary summary =
             new Summary(EntryId.NONE, 0, 0, Catalog.EMPTY, LogHistory.EMPTY, 0, SiteSettings.INITIAL, 0);
 
-    Replica(Schema schema, BiConsumer<String, Batch> onNamedBatch) {
+    /** @param onEpoch is told the sealed time at which each epoch begins */
+    Replica(Schema schema, BiConsumer<String, Batch> onNamedBatch, LongConsumer onEpoch) {
+        this.onEpoch = onEpoch;
         this.schema = schema;
         this.onNamedBatch = onNamedBatch;
     }
@@ -80,7 +88,8 @@ final class Replica {
             long commandTerm = command instanceof Command.BeginEpoch epoch ? epoch.term() : applying.epochTerm();
             Optional<SiteLog.Outcome> outcome =
                     commandTerm == id.term() ? applying.apply(command) : Optional.of(NO_EPOCH);
-            if (command instanceof Command.BeginEpoch) {
+            if (applying.history() != summary.history()) {
+                onEpoch.accept(applying.sealedBefore());
                 // The epoch is known before the listener hears of any position in it.
                 publish(summary.applied(), applying, 0);
             }

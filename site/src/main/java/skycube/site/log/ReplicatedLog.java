@@ -23,6 +23,7 @@ import skycube.site.SiteLog;
 import skycube.site.log.PeerNode.Attention;
 import skycube.site.log.raft.Gate;
 import skycube.site.log.raft.Hint;
+import skycube.site.log.raft.Incarnations;
 import skycube.site.log.raft.NodeTls;
 import skycube.site.log.raft.Raft;
 import skycube.site.log.state.Command;
@@ -69,6 +70,8 @@ public final class ReplicatedLog implements SiteLog {
     private final SegmentStore store;
     private final List<PeerNode> peers;
     private final Hint hint;
+    private final Gate gate;
+    private final Membership membership;
     private final Admission admission;
     private final Proposer proposer = new Proposer(this::proposeEntry);
     private final EpochStarter epochs = new EpochStarter(proposer);
@@ -96,10 +99,14 @@ public final class ReplicatedLog implements SiteLog {
         admission = new Admission(surroundings.maxWaitingBytes(), deadlines);
         sealer = new Sealer(config, proposer);
         settingsRequest = new SettingsRequest(config.folder().resolve("settings"), config.settings(), this::configure);
-        replica = new Replica(config.schema(), (producer, batch) -> sealer.onBatch(producer, batch, siteNow()));
+        replica = new Replica(
+                config.schema(),
+                (producer, batch) -> sealer.onBatch(producer, batch, siteNow()),
+                config.listener()::discardFrom);
         hint = new Hint(surroundings.hints(), config.folder());
-        var gate = new Gate(hint, () -> segments.suspectCount() == 0);
-        Path raftFolder = config.folder().resolve("raft");
+        gate = new Gate(hint, () -> segments.suspectCount() == 0);
+        var incarnations = new Incarnations(config.node(), hint);
+        membership = new Membership(config.node(), incarnations, gate, peers, surroundings::now);
         engine = new Engine(
                 replica,
                 new CheckpointFile(checkpointFile(), store, segments),
@@ -107,14 +114,15 @@ public final class ReplicatedLog implements SiteLog {
                 user -> new Raft.Parts(
                         config.self(),
                         config.members(),
-                        raftFolder,
+                        config.raftFolder(),
                         tls,
                         gate,
+                        incarnations,
                         PeerCall.service(this::serve),
                         PeerCall.FORWARD.method,
                         user),
                 config.onFatal());
-        recovery = new Recovery(config, engine, replica, gate, segments, peers);
+        recovery = new Recovery(config, engine, replica, gate, membership, segments, peers);
         loops = new Loops(engine::onFailure);
     }
 
@@ -139,14 +147,14 @@ public final class ReplicatedLog implements SiteLog {
         var log = new ReplicatedLog(config, surroundings);
         log.loops.start("log-recovery", TICK, () -> {
             log.engine.tend();
-            log.recovery.poll();
+            log.recovery.poll(log.fullDisks());
             log.pollSettings();
         });
         log.loops.start("log-ticker", TICK, log::tick);
         log.loops.start("log-proposer", Duration.ZERO, log.proposer::turn);
-        log.loops.start("log-checkpoints", TICK.multipliedBy(5), log.engine::checkpointIfDue);
+        log.loops.start("log-checkpoints", TICK.multipliedBy(5), log::tendFiles);
         log.loops.start("log-deadlines", TICK.multipliedBy(2), log.deadlines::enforce);
-        log.loops.start("log-mender", Duration.ZERO, log.mender::turn);
+        log.loops.start("log-mender", Duration.ZERO, log::mend);
         return log;
     }
 
@@ -253,13 +261,20 @@ public final class ReplicatedLog implements SiteLog {
         Now now = siteNow();
         Attention attention = attention(term.isPresent(), now);
         long unsettledMillis = arrivals.unsettledMillis(now);
+        Replica.Summary own = replica.summary();
+        StatusRequest request = membership.introduce(own);
         for (PeerNode peer : peers) {
-            if (peer.poll(now, attention)) {
+            if (peer.poll(now, attention, request, own.history())) {
                 raft.ifPresent(running -> Thread.startVirtualThread(() -> running.reconnect(peer.name())));
             }
             unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
         }
-        sealer.poll(term, replica.summary(), rolledUpBefore(), reachablePeers().size(), unsettledMillis, now);
+        sealer.poll(term, replica.summary(), rolledUpBefore(), savingPeers(), unsettledMillis, now);
+        if (term.isPresent()
+                && fullDisks().refusal().isPresent()
+                && !reachablePeers().isEmpty()) {
+            sealer.expire(rolledUpBefore(), now);
+        }
     }
 
     private long rolledUpBefore() {
@@ -295,6 +310,39 @@ public final class ReplicatedLog implements SiteLog {
         return term;
     }
 
+    /** To the seals, a full disk is a failed node, and a site that refuses records has no quorum. */
+    private int savingPeers() {
+        return fullDisks().refusal().isPresent()
+                ? 0
+                : (int) peers.stream()
+                        .flatMap(peer -> peer.status().stream())
+                        .filter(status -> !status.isDiskFull())
+                        .count();
+    }
+
+    private FullDisks fullDisks() {
+        return FullDisks.of(config.node(), isDiskFull, peers);
+    }
+
+    /** A node that has stepped aside writes nothing, and deletes the records that have expired without it. */
+    private void tendFiles() throws IOException {
+        if (!gate.isAside()) {
+            engine.checkpointIfDue();
+            return;
+        }
+        for (PeerNode peer : peers) {
+            store.deleteExpired(peer.status().map(Status::keptFrom).orElse(0L));
+        }
+    }
+
+    private void mend() throws IOException, InterruptedException {
+        if (gate.isAside()) {
+            Thread.sleep(TICK);
+        } else {
+            mender.turn();
+        }
+    }
+
     private Attention attention(boolean leads, Now now) {
         if (recovery.caughtUp().isEmpty()
                 || leads && SealPolicy.isSliceFallingDue(settings().latenessMillis(), now)) {
@@ -303,19 +351,11 @@ public final class ReplicatedLog implements SiteLog {
         return leads ? Attention.CLOSE : Attention.LOOSE;
     }
 
-    /** One full disk stops the whole site's intake: to go on without that node would only fill the other two. */
     private CompletableFuture<byte[]> admit(byte[] command, Function<byte[], CompletableFuture<byte[]>> route) {
-        Optional<String> full = isDiskFull
-                ? Optional.of(config.node())
-                : peers.stream()
-                        .filter(peer -> peer.status().filter(Status::isDiskFull).isPresent())
-                        .map(PeerNode::name)
-                        .findFirst();
-        return full.isPresent()
-                ? Admission.refuse(
-                        Trouble.DISK_FULL,
-                        "the disk of " + full.get() + " is full; make room, or shorten the retention")
-                : admission.admit(command, route);
+        return fullDisks()
+                .refusal()
+                .map(reason -> Admission.refuse(Trouble.DISK_FULL, reason))
+                .orElseGet(() -> admission.admit(command, route));
     }
 
     private CompletableFuture<byte[]> route(byte[] command) {
@@ -339,7 +379,8 @@ public final class ReplicatedLog implements SiteLog {
     private CompletableFuture<byte[]> serve(PeerCall call, byte[] request) throws IOException {
         var in = new ByteReader(request);
         return switch (call) {
-            case STATUS -> CompletableFuture.completedFuture(status().encode());
+            case STATUS ->
+                CompletableFuture.completedFuture(status(StatusRequest.read(in)).encode());
             case FORWARD -> admit(request, this::propose);
             case CHECKPOINT ->
                 CompletableFuture.completedFuture(Disk.read(checkpointFile(), in.varint(), Mender.CHUNK_BYTES));
@@ -356,8 +397,9 @@ public final class ReplicatedLog implements SiteLog {
         };
     }
 
-    private Status status() throws IOException {
+    private Status status(StatusRequest caller) throws IOException {
         Raft raft = engine.raft().orElseThrow(() -> new IOException("the log is not running"));
+        Standing standing = membership.answer(caller, replica.summary());
         boolean leads = raft.leadingTerm().isPresent();
         Now now = surroundings.now();
         return new Status(
@@ -368,7 +410,9 @@ public final class ReplicatedLog implements SiteLog {
                 raft.mark(),
                 replica.summary().applied(),
                 leads,
-                isDiskFull);
+                isDiskFull,
+                store.keptFrom(),
+                standing);
     }
 
     private List<PeerNode> reachablePeers() {

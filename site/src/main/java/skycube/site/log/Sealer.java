@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.RollUpQuorum;
@@ -16,6 +17,7 @@ final class Sealer {
     private final Proposer proposer;
     private @Nullable SealPolicy policy;
     private OptionalLong term = OptionalLong.empty();
+    private long expiredAsOf;
     private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(new byte[0]);
 
     Sealer(LogConfig config, Proposer proposer) {
@@ -48,6 +50,19 @@ final class Sealer {
                     ? new Command.Configure(config.settings())
                     : new Command.Seal(before, Math.clamp(keepFrom, 0, before));
             pending = proposer.propose(Commands.encode(command));
+        }
+    }
+
+    /**
+     * The thread that polls calls this while the site refuses records. Nothing is sealed then, but records must go on
+     * expiring, or the disks would stay full.
+     */
+    void expire(long rolledUpBefore, Now now) {
+        long asOf = Span.sliceOf(now.wall());
+        if (asOf != expiredAsOf && pending.isDone()) {
+            expiredAsOf = asOf;
+            long keepFrom = Math.min(rolledUpBefore, config.neededFrom().getAsLong());
+            pending = proposer.propose(Commands.encode(new Command.Expire(asOf, Math.max(0, keepFrom))));
         }
     }
 

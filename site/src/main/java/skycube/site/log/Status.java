@@ -12,6 +12,7 @@ import skycube.site.log.raft.Mark;
  * @param unsettledMillis see {@link Arrivals#unsettledMillis}
  * @param rolledUpBefore see {@link LogConfig#rolledUpBefore}
  * @param leads whether it leads, in which case {@code applied} is all that earlier terms committed, or more
+ * @param keptFrom records before this time have expired
  */
 record Status(
         long fieldsDigest,
@@ -21,7 +22,9 @@ record Status(
         Mark mark,
         EntryId applied,
         boolean leads,
-        boolean isDiskFull) {
+        boolean isDiskFull,
+        long keptFrom,
+        Standing standing) {
     byte[] encode() {
         var out = new ByteWriter()
                 .fixed(fieldsDigest)
@@ -30,7 +33,8 @@ record Status(
                 .signed(rolledUpBefore);
         mark.write(out);
         applied.write(out);
-        return out.flag(leads).flag(isDiskFull).toArray();
+        standing.write(out.flag(leads).flag(isDiskFull).varint(keptFrom));
+        return out.toArray();
     }
 
     static Status decode(byte[] bytes) {
@@ -43,6 +47,8 @@ record Status(
                 Mark.read(in),
                 EntryId.read(in),
                 in.flag(),
-                in.flag());
+                in.flag(),
+                in.varint(),
+                Standing.read(in));
     }
 }

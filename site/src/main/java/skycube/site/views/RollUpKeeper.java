@@ -41,6 +41,7 @@ final class RollUpKeeper {
     private final BooleanSupplier isFollower;
     private volatile Holdings holdings = new Holdings(0, 0);
     private volatile boolean isBehind;
+    private volatile Horizon tended = Horizon.NONE;
     private long waitingSince = NOT_WAITING;
     private long askedAgainAt;
     private boolean hasFailed;
@@ -62,6 +63,11 @@ final class RollUpKeeper {
         return isBehind;
     }
 
+    /** Whether the log has moved the horizon since the last round, which it does without a seal while disks are full. */
+    boolean hasHorizonMoved() {
+        return !tended.equals(Horizon.NONE) && !tended.equals(records.get().horizon());
+    }
+
     /** Says why the site could not yet rely on this node's copy, if it could not. */
     Optional<String> obstacle() {
         Holdings now = holdings;
@@ -77,6 +83,7 @@ final class RollUpKeeper {
 
     void tend(Snapshot snapshot) {
         Horizon horizon = records.get().horizon();
+        tended = horizon;
         files.panes().deleteIf(pane -> hasExpired(pane.span(), horizon));
         files.givenUp().removeIf(span -> hasExpired(span, horizon));
         try {

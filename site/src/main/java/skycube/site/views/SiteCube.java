@@ -125,6 +125,12 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     @Override
+    public void discardFrom(long sealedBefore) {
+        panes.files().deleteIf(pane -> pane.span().end() > sealedBefore);
+        rollUp.panes().deleteIf(pane -> pane.span().end() > sealedBefore);
+    }
+
+    @Override
     public void onBatch(Booked batch) {
         inbox.put(() -> live.add(batch), 256 + batch.batch().memoryBytes());
     }
@@ -241,7 +247,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
 
     /** Call it about once a second, so that the repair of the roll-up goes on while nothing is sealed. */
     public void retryRollUp() {
-        if (keeper.isBehind()) {
+        if (keeper.isBehind() || keeper.hasHorizonMoved()) {
             backstage.tendRollUpAgain();
         }
     }

@@ -70,20 +70,6 @@ class LimitsTest {
     }
 
     @Test
-    void oneDiskThatIsDownToItsReserveRefusesRecordsEverywhereUntilThereIsRoom() throws Exception {
-        try (var site = new TestSite(folder)) {
-            NodeProcess full = site.others(site.leader()).getFirst();
-            full.setDiskFull(true);
-            for (NodeProcess node : site.nodes) {
-                site.await(
-                        "a refusal", () -> site.offer(node, 1, 4).startsWith("DISK_FULL the disk of n" + full.number));
-            }
-            full.setDiskFull(false);
-            site.assertEveryNodeHasEveryReceiptOnce();
-        }
-    }
-
-    @Test
     void aNodeWhoseWritesFailForLackOfRoomLeavesAndReturnsByItself() throws Exception {
         try (var site = new TestSite(folder, "-DcheckpointBytes=1")) {
             NodeProcess leader = site.leader();
@@ -211,7 +197,7 @@ class LimitsTest {
 
     private static boolean answers(ManagedChannel channel) {
         boolean hasAnswered = PeerCall.STATUS
-                .make(channel, new byte[0])
+                .make(channel, new StatusRequest("n1", 0, LogTip.NONE).encode())
                 .handle((_, failure) -> failure == null)
                 .join();
         channel.shutdownNow();

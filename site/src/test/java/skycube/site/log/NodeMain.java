@@ -41,12 +41,14 @@ import skycube.wire.Definition;
  */
 final class NodeMain implements SiteLog.Listener {
     static final int FATAL_EXIT = 70;
+    static final int REFUSED_EXIT = 2;
 
     private static final Schema NARROW =
             new Schema("requests", Schema.CDN.fields().subList(0, 2), List.of());
 
     private final ReplicatedLog log;
     private volatile long heard;
+    private volatile long discardedFrom = Long.MAX_VALUE;
     private volatile long skewMillis;
     private volatile long neededFrom = Long.MAX_VALUE;
     private volatile long rolledUpBefore = Long.getLong("rolledUpBefore", Long.MAX_VALUE);
@@ -117,6 +119,11 @@ final class NodeMain implements SiteLog.Listener {
     }
 
     @Override
+    public void discardFrom(long sealedBefore) {
+        discardedFrom = Math.min(discardedFrom, sealedBefore);
+    }
+
+    @Override
     public void onBatch(Booked batch) {
         while (isListenerStuck) {
             LockSupport.parkNanos(10_000_000);
@@ -138,6 +145,11 @@ final class NodeMain implements SiteLog.Listener {
                 case "append" -> append(words);
                 case "health" -> log.health().role() + " " + log.health().detail();
                 case "heard" -> String.valueOf(heard);
+                case "discarded" -> String.valueOf(discardedFrom);
+                case "losses" ->
+                    String.valueOf(log.history().epochs().stream()
+                            .filter(epoch -> epoch.lossAccepted())
+                            .count());
                 case "sealed" -> String.valueOf(log.figures().sealedBefore());
                 case "keptFrom" -> String.valueOf(log.records().keptFrom());
                 case "batches" -> batches(Long.parseLong(words[1]));
@@ -228,6 +240,6 @@ final class NodeMain implements SiteLog.Listener {
 
     private static void halt(Throwable cause) {
         cause.printStackTrace();
-        Runtime.getRuntime().halt(FATAL_EXIT);
+        Runtime.getRuntime().halt(cause instanceof ForeignLogException ? REFUSED_EXIT : FATAL_EXIT);
     }
 }

@@ -150,6 +150,19 @@ final class NodeProcess {
         }
     }
 
+    /** Copies the disk and the hint of a node that is down, as they stay on a machine that the node leaves. */
+    void keepMachine(String name) throws IOException {
+        copy(folder, site.resolve(name + number));
+        copy(site.resolve("hints" + number), site.resolve(name + "-hints" + number));
+    }
+
+    void returnToMachine(String name) throws IOException {
+        powerOff();
+        wipe();
+        copy(site.resolve(name + number), folder);
+        copy(site.resolve(name + "-hints" + number), site.resolve("hints" + number));
+    }
+
     void wipe() throws IOException {
         delete(folder);
     }

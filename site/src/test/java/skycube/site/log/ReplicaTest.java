@@ -22,7 +22,7 @@ class ReplicaTest {
     private static final long START = 1_800_000_000_000L;
 
     private final List<String> advanced = new ArrayList<>();
-    private final Replica replica = new Replica(Schema.CDN, (producer, _) -> advanced.add(producer));
+    private final Replica replica = new Replica(Schema.CDN, (producer, _) -> advanced.add(producer), _ -> {});
     private long term = 1;
     private long index;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -152,6 +153,21 @@ final class TestSite implements AutoCloseable {
             }
             Thread.sleep(250);
         }
+    }
+
+    /** For a test in which the operator has given them up. */
+    void forgetReceipts() {
+        positionsByBatch.clear();
+    }
+
+    /** A second process for that node, on a folder and a port of its own, which the others do not dial. */
+    NodeProcess twinOf(NodeProcess node, Path folder) throws IOException {
+        Files.copy(
+                node.folder.resolveSibling("keys.p12"),
+                Files.createDirectories(folder).resolve("keys.p12"));
+        int[] seen = ports.clone();
+        seen[node.number] = freePort();
+        return new NodeProcess(node.number, folder, seen, List.of());
     }
 
     long lateRecords() {

@@ -61,6 +61,18 @@ class BadDiskTest {
         }
     }
 
+    /** Positions that were lost are given out again, so a fork's seal may well have the same one. */
+    @Test
+    void aPaneOfAForkWithTheSamePositionsGoesWhenTheNextEpochBegins() {
+        var rig = new Rig(Rig.plain());
+        rig.fillSlices(1, draws);
+        rig.panes.put("views-" + START + "-5000-0.pane", HexFormat.of().parseHex(SAMPLE));
+        rig.restart();
+        rig.cube.discardFrom(START);
+
+        rig.assertLoads(VIEW, SLICE);
+    }
+
     @Test
     void aPaneMadeFromAnotherLogIsNotBelieved() {
         var rig = new Rig(Rig.plain());

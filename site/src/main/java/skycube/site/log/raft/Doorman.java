@@ -1,8 +1,10 @@
 package skycube.site.log.raft;
 
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -12,17 +14,20 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the {@link Gate} to what arrives at the log port. Ratis's client and admin calls, which share the port, are
+ * Applies the {@link Gate} and the {@link Envelope} to what arrives at the log port. Ratis's client and admin calls, which share the port, are
  * never admitted.
  */
 final class Doorman implements ServerInterceptor {
     private final Gate gate;
+    private final Envelope envelope;
     private final Runnable beforeReply;
 
-    Doorman(Gate gate, Runnable beforeReply) {
-        this.gate = gate;
+    Doorman(Envelope envelope, Runnable beforeReply) {
+        this.gate = envelope.gate();
+        this.envelope = envelope;
         this.beforeReply = beforeReply;
     }
 
@@ -40,16 +45,33 @@ final class Doorman implements ServerInterceptor {
         };
     }
 
+    private static @Nullable RaftRpcRequestProto header(Object message) {
+        return switch (message) {
+            case AppendEntriesRequestProto append -> append.getServerRequest();
+            case InstallSnapshotRequestProto install -> install.getServerRequest();
+            case RequestVoteRequestProto vote -> vote.getServerRequest();
+            default -> null;
+        };
+    }
+
+    private boolean isCurrent(@Nullable RaftRpcRequestProto header) {
+        return header == null || envelope.isCurrent(header);
+    }
+
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        var admitted = new AtomicReference<@Nullable RaftRpcRequestProto>();
         var watched = new SimpleForwardingServerCall<>(call) {
             @Override
             public void sendMessage(R reply) {
                 if (reply instanceof AppendEntriesReplyProto || reply instanceof RequestVoteReplyProto) {
                     beforeReply.run();
                 }
-                super.sendMessage(reply);
+                // The sender's successor may have been told this node's mark while the request was under way.
+                if (isCurrent(admitted.get())) {
+                    super.sendMessage(reply);
+                }
             }
         };
         return new SimpleForwardingServerCallListener<>(next.startCall(watched, headers)) {
@@ -57,11 +79,12 @@ final class Doorman implements ServerInterceptor {
 
             @Override
             public void onMessage(Q message) {
-                if (!isRefused && !admits(gate, message)) {
+                if (!isRefused && !(admits(gate, message) && isCurrent(header(message)))) {
                     isRefused = true;
                     call.close(Status.FAILED_PRECONDITION.withDescription("refused at the gate"), new Metadata());
                 }
                 if (!isRefused) {
+                    admitted.set(header(message));
                     super.onMessage(message);
                 }
             }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -13,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's sender to one follower, cured of three ways in which Ratis's own gets stuck. */
 final class Feeder extends GrpcLogAppender {
-    private final Runnable beforeSend;
+    private final Transport.Guard guard;
 
-    Feeder(RaftServer.Division server, LeaderState leader, FollowerInfo follower, Runnable beforeSend) {
+    Feeder(RaftServer.Division server, LeaderState leader, FollowerInfo follower, Transport.Guard guard) {
         super(server, leader, follower);
-        this.beforeSend = beforeSend;
+        this.guard = guard;
     }
 
     @Override
@@ -29,8 +30,20 @@ final class Feeder extends GrpcLogAppender {
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
             throws RaftLogIOException {
         AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
-        beforeSend.run(); // Its commit index may count this node's own copy.
-        return request;
+        guard.beforeSend().run(); // Its commit index may count this node's own copy.
+        return request == null
+                ? null
+                : request.toBuilder()
+                        .setServerRequest(guard.envelope().address(request.getServerRequest()))
+                        .build();
+    }
+
+    @Override
+    public InstallSnapshotRequestProto newInstallSnapshotNotificationRequest(TermIndex firstInLog) {
+        InstallSnapshotRequestProto request = super.newInstallSnapshotNotificationRequest(firstInLog);
+        return request.toBuilder()
+                .setServerRequest(guard.envelope().address(request.getServerRequest()))
+                .build();
     }
 
     /** Ratis never goes back beyond what a follower once acknowledged. To count on less is always safe. */

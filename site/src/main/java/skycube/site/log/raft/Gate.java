@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * one looks just like a current one. So a node trusts no disk. It takes no part until it has a <i>floor</i>, a mark at
  * least as high as any that it ever showed to others, and then acts as if it still had that term and that log.
  *
- * <p>The floor comes from the {@link Hint}, if the machine stayed up. Otherwise it is the highest mark of all three
+ * <p>The floor comes from the {@link Hint}, if the machine stayed up and a peer confirms it. Otherwise it is the highest mark of all three
  * nodes: each vote went to a node that has its term, and each acknowledged entry came from a node that has it or a
  * better one.
  *
@@ -23,6 +23,7 @@ public final class Gate {
     private final Hint hint;
     private final BooleanSupplier hasAllRecords;
     private volatile @Nullable Mark floor;
+    private volatile boolean isAside;
     private Mark shown = Mark.NONE;
 
     /** @param hasAllRecords while it is false, the node follows a leader but has no part in elections */
@@ -49,6 +50,20 @@ public final class Gate {
         floor = newFloor;
     }
 
+    /** Keeps the promises that are already known, too. */
+    public synchronized void raiseFloor(Mark least) throws IOException {
+        setFloor(shown.max(least));
+    }
+
+    /** A node that has stepped aside neither follows, votes nor leads. */
+    public void setAside(boolean aside) {
+        isAside = aside;
+    }
+
+    public boolean isAside() {
+        return isAside;
+    }
+
     /** Call it before anything leaves the node that relies on this mark. */
     synchronized void willShow(Mark mark) {
         Mark raised = shown.max(mark);
@@ -60,13 +75,14 @@ public final class Gate {
 
     boolean admitsLeader(long term) {
         Mark known = floor;
-        return known != null && term >= known.term();
+        return known != null && !isAside && term >= known.term();
     }
 
     /** The same for this node's own candidacy as for another's. A pre-vote promises nothing, so any term will do. */
     boolean admitsCandidate(long term, EntryId last, boolean isPreVote) {
         Mark known = floor;
         return known != null
+                && !isAside
                 && last.reaches(known.last())
                 && (isPreVote || term > known.term())
                 && hasAllRecords.getAsBoolean();

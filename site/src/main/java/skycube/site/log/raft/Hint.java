@@ -12,6 +12,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -25,17 +26,19 @@ import skycube.cube.Disk;
 /**
  * The highest {@link Mark} that a node has shown, kept where it outlives the process but not the machine: in shared
  * memory. Losing it costs only time. It counts only beside a data folder that the same run has stamped, so a folder
- * that has been in use elsewhere since, or belongs to a new site at the same path, is not misled by it.
+ * that has been in use elsewhere since, or belongs to a new site at the same path, is not misled by it. An old copy of
+ * the folder may still fit an old hint, so a peer must confirm the hint too: see {@link Incarnations}.
  *
  * <pre>
- * version:1 run:8 term:8 lastTerm:8 lastIndex:8 folder checksum:8      the stamp in the data folder is run:8
+ * version:1 run:8 term:8 lastTerm:8 lastIndex:8 folder count (node incarnation:8)* checksum:8
+ * the stamp in the data folder is run:8
  * </pre>
  */
 public final class Hint implements Closeable {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final Logger LOG = LoggerFactory.getLogger(Hint.class);
 
-    private record Content(long run, Mark mark, String folder) {}
+    private record Content(long run, Mark mark, String folder, Map<String, Long> incarnations) {}
 
     private final Path home;
     private final Path file;
@@ -43,6 +46,8 @@ public final class Hint implements Closeable {
     private final long run = new SecureRandom().nextLong();
     private @Nullable RandomAccessFile out;
     private boolean hasBegun;
+    private Mark mark = Mark.NONE;
+    private Map<String, Long> incarnations = Map.of();
 
     /** @param home the folder for all of this user's hints; without it the node does without a hint */
     public Hint(Path home, Path folder) {
@@ -58,10 +63,18 @@ public final class Hint implements Closeable {
 
     /** What the last run on this folder had shown, if that is known. */
     Optional<Mark> recall() {
+        return recallContent().map(Content::mark);
+    }
+
+    Map<String, Long> recallIncarnations() {
+        return recallContent().map(Content::incarnations).orElse(Map.of());
+    }
+
+    private Optional<Content> recallContent() {
         try {
             requireOwnHome();
             long stamp = new ByteReader(Files.readAllBytes(stampFile())).fixed();
-            return read(file).filter(content -> content.run() == stamp).map(Content::mark);
+            return read(file).filter(content -> content.run() == stamp);
         } catch (IOException | CorruptException e) {
             LOG.debug("No hint for {}", folder, e);
             return Optional.empty();
@@ -69,7 +82,7 @@ public final class Hint implements Closeable {
     }
 
     /** The stamp goes first, and must not fail: it is what voids an earlier run's hint if this one cannot be kept. */
-    void begin(Mark mark) throws IOException {
+    synchronized void begin(Mark first) throws IOException {
         if (!hasBegun) {
             Disk.replace(stampFile(), new ByteWriter().fixed(run).toArray());
             hasBegun = true;
@@ -82,13 +95,23 @@ public final class Hint implements Closeable {
                 LOG.warn("Cannot keep a hint in {}, so a restart will need both other nodes: {}", home, e.toString());
             }
         }
-        write(mark);
+        write(first);
     }
 
-    void write(Mark mark) {
+    synchronized void write(Mark newMark) {
+        mark = newMark;
+        save();
+    }
+
+    synchronized void write(Map<String, Long> newIncarnations) {
+        incarnations = newIncarnations;
+        save();
+    }
+
+    private void save() {
         var bytes = new ByteWriter().oneByte(VERSION).fixed(run);
         mark.write(bytes);
-        bytes.text(folder.toString());
+        Incarnations.write(incarnations, bytes.text(folder.toString()));
         bytes.fixed(Disk.checksum(bytes.toArray(), 0, bytes.size()));
         try {
             if (out != null) {
@@ -105,7 +128,7 @@ public final class Hint implements Closeable {
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
         if (out != null) {
             out.close();
         }
@@ -143,7 +166,7 @@ public final class Hint implements Closeable {
             byte[] bytes = Files.readAllBytes(file);
             var in = new ByteReader(bytes);
             int version = in.oneByte();
-            var content = new Content(in.fixed(), Mark.read(in), in.text());
+            var content = new Content(in.fixed(), Mark.read(in), in.text(), Incarnations.read(in));
             int checksum = Disk.checksum(bytes, 0, bytes.length - in.remaining());
             return version == VERSION && in.fixed() == checksum ? Optional.of(content) : Optional.empty();
         } catch (IOException | CorruptException _) {

@@ -55,6 +55,7 @@ public final class Raft implements Closeable {
             Path folder,
             NodeTls tls,
             Gate gate,
+            Incarnations incarnations,
             ServerServiceDefinition service,
             MethodDescriptor<?, ?> quickMethod,
             User user) {}
@@ -88,6 +89,11 @@ public final class Raft implements Closeable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         division = server.getDivision(Settings.GROUP);
+    }
+
+    /** Deletes all entries in that folder, on which no server may be running. */
+    public static void dropEntries(Path folder) throws IOException {
+        new RaftFolder(folder).dropAll();
     }
 
     public void start() throws IOException {
@@ -130,6 +136,10 @@ public final class Raft implements Closeable {
         return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
     }
 
+    public long term() {
+        return division.getInfo().getCurrentTerm();
+    }
+
     public Mark mark() {
         EntryId last = EntryId.of(division.getRaftLog().getLastEntryTermIndex());
         return new Mark(division.getInfo().getCurrentTerm(), last.max(machine.checkpoint()));
@@ -168,12 +178,13 @@ public final class Raft implements Closeable {
 
     private Parameters parameters(Parts parts) {
         var parameters = new Parameters();
-        parameters.put(Transport.GUARD, new Transport.Guard(gate, this::recordMark), Transport.Guard.class);
+        var envelope = new Envelope(parts.incarnations(), gate);
+        parameters.put(Transport.GUARD, new Transport.Guard(envelope, this::recordMark), Transport.Guard.class);
         GrpcConfigKeys.TLS.setConf(parameters, parts.tls().forRatis());
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (builder, _) -> builder.addService(parts.service())
-                        .intercept(new Doorman(gate, this::recordMark))
+                        .intercept(new Doorman(envelope, this::recordMark))
                         .intercept(new RecipientCheck(parts.self().name()))
                         .directExecutor()
                         .callExecutor(new Threads(parts.quickMethod())));

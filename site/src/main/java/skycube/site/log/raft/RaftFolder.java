@@ -61,6 +61,12 @@ final class RaftFolder {
         Disk.replace(folder.resolve("raft-meta"), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
     }
 
+    /** The stored term stays. */
+    void dropAll() throws IOException {
+        drop(segments().reversed().stream().map(LogSegmentPath::getPath).toList(), "the site has given up this fork");
+        sync();
+    }
+
     void sync() throws IOException {
         Disk.sync(folder);
     }

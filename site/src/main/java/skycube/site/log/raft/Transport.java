@@ -34,7 +34,7 @@ final class Transport implements GrpcServices {
     static final String GUARD = Guard.class.getName();
 
     /** @param beforeSend records the node's mark with the gate */
-    record Guard(Gate gate, Runnable beforeSend) {}
+    record Guard(Envelope envelope, Runnable beforeSend) {}
 
     /** Ratis makes it by name. */
     public static final class Type implements RpcType {
@@ -55,7 +55,7 @@ final class Transport implements GrpcServices {
                 @Override
                 public LogAppender newLogAppender(
                         RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-                    return new Feeder(server, state, follower, guard.beforeSend());
+                    return new Feeder(server, state, follower, guard);
                 }
             };
         }
@@ -71,14 +71,20 @@ final class Transport implements GrpcServices {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        if (!Doorman.admits(guard.gate(), request)) {
+        if (!guard.envelope().incarnations().hasJoined()
+                || !Doorman.admits(guard.envelope().gate(), request)) {
             return RequestVoteReplyProto.newBuilder()
                     .setServerReply(RaftRpcReplyProto.newBuilder()
                             .setReplyId(request.getServerRequest().getReplyId()))
                     .build();
         }
         guard.beforeSend().run();
-        return grpc.requestVote(request);
+        RequestVoteReplyProto reply = grpc.requestVote(request.toBuilder()
+                .setServerRequest(guard.envelope().address(request.getServerRequest()))
+                .build());
+        // Ratis would discard the vote of a node with an empty log. That node's gate has already decided that it may
+        // vote.
+        return reply.toBuilder().clearLastEntry().build();
     }
 
     @Override

@@ -8,6 +8,6 @@ import skycube.site.Records;
 public interface Archive extends Records {
     void add(Booked batch, byte[] encoded);
 
-    /** No time is ever less than in the call before. */
+    /** No time is ever less than in the call before. With the same sealed time again, only the horizon moves. */
     void seal(long position, long sealedBefore, Horizon horizon);
 }

@@ -12,6 +12,9 @@ public sealed interface Command {
     /** Closes all time before {@code before}, and lets records expire by the retention, except those from {@code keepFrom} on. */
     record Seal(long before, long keepFrom) implements Command {}
 
+    /** Lets records expire as a seal at {@code asOf} would, but closes no time and takes no position. */
+    record Expire(long asOf, long keepFrom) implements Command {}
+
     record Remember(List<Catalog.Entry> entries) implements Command {}
 
     /** A leader's first command in its term. See {@link skycube.wire.LogHistory}. */

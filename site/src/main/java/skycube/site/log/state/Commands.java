@@ -19,6 +19,7 @@ import skycube.wire.Catalog;
  * 2 count entry*                                                           see {@link Catalog.Entry}
  * 3 term id:8 startMillis
  * 4 changes     see {@link SiteSettings}
+ * 5 asOf keepFrom
  * </pre>
  */
 public final class Commands {
@@ -42,18 +43,21 @@ public final class Commands {
             case Command.BeginEpoch(long term, long id, long startMillis) ->
                 out.oneByte(3).varint(term).fixed(id).signed(startMillis);
             case Command.Configure(SiteSettings changes) -> changes.write(out.oneByte(4));
+            case Command.Expire(long asOf, long keepFrom) ->
+                out.oneByte(5).varint(asOf).varint(keepFrom);
         }
         return out.toArray();
     }
 
     public static Command decode(Schema schema, byte[] bytes) {
         var in = new ByteReader(bytes);
-        return switch (in.below(5)) {
+        return switch (in.below(6)) {
             case 0 -> readSave(schema, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
             case 2 -> new Command.Remember(Catalog.read(in));
             case 3 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
-            default -> new Command.Configure(SiteSettings.read(in));
+            case 4 -> new Command.Configure(SiteSettings.read(in));
+            default -> new Command.Expire(in.varint(), in.varint());
         };
     }
 

@@ -49,6 +49,7 @@ public final class LogState {
                 return Optional.of(save(submission, encoded));
             }
             case Command.Seal(long before, long keepFrom) -> seal(before, keepFrom);
+            case Command.Expire(long asOf, long keepFrom) -> expire(asOf, keepFrom);
             case Command.Remember(List<Catalog.Entry> entries) -> catalog = catalog.with(entries);
             case Command.BeginEpoch epoch -> begin(epoch);
             case Command.Configure(SiteSettings changes) -> settings = settings.with(changes);
@@ -151,6 +152,15 @@ public final class LogState {
             late += batch.times()[record] < sealedBefore ? 1 : 0;
         }
         return late;
+    }
+
+    private void expire(long asOf, long keepFrom) {
+        if (position > 0) {
+            archive.seal(
+                    position,
+                    sealedBefore,
+                    archive.horizon().afterSeal(asOf, Math.min(keepFrom, sealedBefore), settings.retention()));
+        }
     }
 
     private void seal(long before, long keepFrom) {

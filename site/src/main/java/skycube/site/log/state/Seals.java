@@ -31,9 +31,11 @@ public final class Seals {
     }
 
     public void add(long position, long sealedBefore, Horizon newHorizon) {
-        times.add(sealedBefore);
-        positions.add(position);
-        lateBefore.add(late);
+        if (sealedBefore > before(times.size(), times)) {
+            times.add(sealedBefore);
+            positions.add(position);
+            lateBefore.add(late);
+        }
         horizon = newHorizon;
         dropExpired();
     }

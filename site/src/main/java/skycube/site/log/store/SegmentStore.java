@@ -3,6 +3,7 @@ package skycube.site.log.store;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -151,6 +152,24 @@ public final class SegmentStore implements Archive {
 
     public synchronized long bytes() {
         return index.contents().stream().mapToLong(Segment.Content::length).sum();
+    }
+
+    /**
+     * Deletes the files of records that have expired at the other nodes, for a node that cannot follow the log until it
+     * has room. The index drops them when it catches up. The newest file stays, since the log will append to it.
+     */
+    public void deleteExpired(long keptFrom) throws IOException {
+        for (long name : expired(keptFrom)) {
+            Files.deleteIfExists(folder.file(name));
+        }
+    }
+
+    private synchronized List<Long> expired(long keptFrom) {
+        return index.segments.values().stream()
+                .limit(Math.max(0, index.segments.size() - 1))
+                .takeWhile(segment -> segment.endsBefore(keptFrom))
+                .map(segment -> segment.content().name())
+                .toList();
     }
 
     synchronized List<Segment.Content> contents() {

@@ -112,6 +112,17 @@ class LogStateTest {
         assertThat(state.history().epochs()).map(LogHistory.Epoch::lossAccepted).containsExactly(false, true, false);
     }
 
+    @Test
+    void expiryWithoutASealKeepsOpenRecordsAndMovesNoSeal() {
+        apply(new Command.Seal(START + 5_000, 0));
+        save(new Sender("p", 5, 99), START + 5_000);
+        apply(new Command.Expire(START + Duration.ofDays(2).toMillis(), Long.MAX_VALUE));
+
+        assertThat(records.keptFrom()).isEqualTo(START + 5_000);
+        assertThat(records.sealPosition(START + 5_000)).isEqualTo(2);
+        assertThat(state.position()).isEqualTo(3);
+    }
+
     private Outcome save(Sender sender, long... times) {
         var builder = new BatchBuilder(Schema.CDN);
         Arrays.stream(times).forEach(time -> builder.add(time, "d", "/", 200, 1, 1));

@@ -1,0 +1,48 @@
+package skycube.site.log;
+
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.wire.LogHistory;
+
+/**
+ * The end of what a node has applied, which names all that came before it. All is zero before the first epoch.
+ *
+ * @param createdMillis when the log began
+ * @param epochMillis when the epoch began
+ */
+record LogTip(long logId, long createdMillis, long epochId, long epochMillis, long position) {
+    static final LogTip NONE = new LogTip(0, 0, 0, 0, 0);
+
+    static LogTip of(LogHistory history, long position) {
+        if (history.epochs().isEmpty()) {
+            return NONE;
+        }
+        LogHistory.Epoch epoch = history.epochs().getLast();
+        return new LogTip(history.logId(), history.createdMillis(), epoch.id(), epoch.startMillis(), position);
+    }
+
+    boolean isOfAnotherLogThan(LogTip other) {
+        return logId != 0 && other.logId != 0 && logId != other.logId;
+    }
+
+    /** Whether a log with that history passes through this tip, or will. */
+    boolean liesOn(LogHistory history) {
+        return logId == 0 || history.covers(epochId, position);
+    }
+
+    boolean hasLaterEpochThan(LogTip other) {
+        return epochMillis != other.epochMillis ? epochMillis > other.epochMillis : epochId > other.epochId;
+    }
+
+    void write(ByteWriter out) {
+        out.fixed(logId)
+                .signed(createdMillis)
+                .fixed(epochId)
+                .signed(epochMillis)
+                .varint(position);
+    }
+
+    static LogTip read(ByteReader in) {
+        return new LogTip(in.fixed(), in.signed(), in.fixed(), in.signed(), in.varint());
+    }
+}

@@ -1,0 +1,158 @@
+package skycube.site.log;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import skycube.cube.Now;
+import skycube.site.log.raft.Gate;
+import skycube.site.log.raft.Incarnations;
+import skycube.site.log.raft.Mark;
+
+/**
+ * Decides whether this process may act as its node: a peer must confirm its hint, or both must record a new incarnation.
+ * See {@link Incarnations}. Any thread may answer a peer; one thread makes the other calls.
+ */
+final class Membership {
+    /** A running node calls each peer more often than this. */
+    private static final long SILENCE_MILLIS = 3_000;
+
+    private final String self;
+    private final Incarnations incarnations;
+    private final Gate gate;
+    private final List<PeerNode> peers;
+    private final Supplier<Now> time;
+    private final Map<String, Long> calledAt = new ConcurrentHashMap<>();
+
+    Membership(String self, Incarnations incarnations, Gate gate, List<PeerNode> peers, Supplier<Now> time) {
+        this.self = self;
+        this.incarnations = incarnations;
+        this.gate = gate;
+        this.peers = peers;
+        this.time = time;
+    }
+
+    boolean hasJoined() {
+        return incarnations.hasJoined();
+    }
+
+    StatusRequest introduce(Replica.Summary own) {
+        return new StatusRequest(self, incarnations.claimed(), own.tip());
+    }
+
+    /** Records the caller's incarnation. Call it before reading the mark that goes into the same reply. */
+    Standing answer(StatusRequest caller, Replica.Summary own) {
+        Now now = time.get();
+        if (caller.incarnation() != Incarnations.NONE
+                && isPeer(caller.node())
+                && !caller.tip().isOfAnotherLogThan(own.tip())) {
+            incarnations.record(caller.node(), caller.incarnation());
+            if (incarnations.of(caller.node()) == caller.incarnation()) {
+                calledAt.put(caller.node(), now.elapsed());
+            }
+        }
+        return new Standing(
+                incarnations.claimed(),
+                incarnations.hasJoined(),
+                incarnations.ofPeers(),
+                now.since(calledAt.getOrDefault(caller.node(), Now.LONG_AGO)) < SILENCE_MILLIS,
+                own.tip(),
+                caller.tip().liesOn(own.history()));
+    }
+
+    /** Takes over what the peers know of incarnations. Returns true if that ends this node's own. */
+    boolean resignIfReplaced() {
+        boolean isReplaced = false;
+        for (PeerNode peer : peers) {
+            Standing standing = peer.lastStatus().map(Status::standing).orElse(null);
+            if (standing != null && standing.hasJoined()) {
+                incarnations.record(peer.name(), standing.incarnation());
+                standing.recorded().forEach(incarnations::record);
+                isReplaced |= hasJoined() && standing.recordOf(self) > incarnations.claimed();
+            }
+        }
+        if (isReplaced) {
+            incarnations.resign();
+        }
+        return isReplaced;
+    }
+
+    /** Takes the next step towards joining, and says what it waits for until it has joined. */
+    Optional<String> tryToJoin(Mark own) throws IOException {
+        if (heard().stream().map(Status::standing).anyMatch(this::confirmsHint)) {
+            incarnations.resumeRecalled();
+            return Optional.empty();
+        }
+        List<Status> heard = heard();
+        if (heard.size() < peers.size()) {
+            return Optional.of(waitForPeers(incarnations.recalled() == Incarnations.NONE ? " and " : " or "));
+        } else if (heard.getFirst()
+                .standing()
+                .tip()
+                .isOfAnotherLogThan(heard.getLast().standing().tip())) {
+            return Optional.of("waiting for the other two nodes to agree: their folders hold different logs");
+        }
+        List<Standing> standings = heard.stream().map(Status::standing).toList();
+        long claimed = incarnations.claimed();
+        if (claimed == Incarnations.NONE || newestRecord() > claimed) {
+            if (standings.stream().anyMatch(peer -> peer.hearsRecordedCaller() && peer.recordOf(self) > claimed)) {
+                return Optional.of(
+                        "waiting for the last process of " + self
+                                + " to fall silent; if this lasts, another process runs as this node, and one of the two must be stopped");
+            }
+            incarnations.claimAfter(newestRecord(), time.get().wall());
+        } else if (standings.stream().allMatch(peer -> peer.recordOf(self) == claimed)) {
+            gate.raiseFloor(heard.stream().map(Status::mark).reduce(own, Mark::max));
+            incarnations.join();
+            return Optional.empty();
+        }
+        return Optional.of("waiting for both other nodes to record this node's start");
+    }
+
+    /** Joins on the operator's word, with that floor, whatever the peers have recorded. */
+    void force(Mark floor) throws IOException {
+        incarnations.claimAfter(
+                Math.max(newestRecord(), incarnations.claimed()), time.get().wall());
+        gate.setFloor(floor);
+        incarnations.join();
+    }
+
+    /** From now on the node is like one on an empty folder. */
+    void forgetPromises() throws IOException {
+        incarnations.resign();
+        gate.setFloor(Mark.NONE);
+    }
+
+    /** A peer that joined without a record of this node has a floor that covers whatever this node has forgotten. */
+    private boolean confirmsHint(Standing peer) {
+        long recorded = peer.recordOf(self);
+        return incarnations.recalled() != Incarnations.NONE
+                && gate.floor().isPresent()
+                && (recorded == incarnations.recalled() || (recorded == Incarnations.NONE && peer.hasJoined()));
+    }
+
+    private String waitForPeers(String conjunction) {
+        List<PeerNode> silent =
+                peers.stream().filter(peer -> peer.lastStatus().isEmpty()).toList();
+        return "waiting to hear from %s, because this node's disk may be older than what it once confirmed"
+                .formatted(silent.stream().map(PeerNode::describeTrouble).collect(Collectors.joining(conjunction)));
+    }
+
+    private long newestRecord() {
+        return heard().stream()
+                .mapToLong(status -> status.standing().recordOf(self))
+                .max()
+                .orElse(Incarnations.NONE);
+    }
+
+    private List<Status> heard() {
+        return peers.stream().flatMap(peer -> peer.lastStatus().stream()).toList();
+    }
+
+    private boolean isPeer(String name) {
+        return peers.stream().anyMatch(peer -> peer.name().equals(name));
+    }
+}
