@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Series;
@@ -38,6 +37,8 @@ final class Registrar {
     /** One whose hub died while it waited is cleared away by whichever hub sees it this much later. */
     private static final long LOOK_BACK_LIFE_MILLIS = 3_600_000;
 
+    private static final long CLEAR_MILLIS = 60_000;
+
     private final Parts parts;
     private final Registry registry;
     private final Links links;
@@ -48,6 +49,8 @@ final class Registrar {
     private final Set<Long> unconfirmedDeletions = new HashSet<>();
 
     /** @param polledAt the time of the hub's latest turn */
+    private long clearedAt;
+
     Registrar(Parts parts, Registry registry, Links links, Answers answers, Supplier<Now> polledAt) {
         this.parts = parts;
         this.registry = registry;
@@ -63,6 +66,12 @@ final class Registrar {
     }
 
     void poll(Now now) {
+        if (now.since(clearedAt) >= CLEAR_MILLIS) {
+            clearedAt = now.elapsed();
+            learn(registry.lookBacksBefore(time() - LOOK_BACK_LIFE_MILLIS)
+                    .map(Definition::tombstone)
+                    .toList());
+        }
         waits.poll(now);
     }
 
@@ -158,10 +167,7 @@ final class Registrar {
                 "",
                 time(),
                 false);
-        learn(Stream.concat(
-                        Stream.of(once),
-                        registry.lookBacksBefore(time() - LOOK_BACK_LIFE_MILLIS).map(Definition::tombstone))
-                .toList());
+        learn(List.of(once));
         return waits.await(() -> answers.isOver(once), timeoutMillis, now)
                 .thenCompose(_ -> answers.read(once, span.start(), null, polledAt.get()))
                 .whenComplete((_, _) ->

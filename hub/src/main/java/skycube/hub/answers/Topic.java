@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.Answer;
@@ -96,10 +95,11 @@ final class Topic {
                 : 0;
     }
 
-    /** Whether some window that is not final has that site in it. */
+    /** Whether a standing query has a window with that site that is not final. A look back waits only until its timeout. */
     boolean waitsFor(FleetSite site) {
-        Stream<Span> unopened = queries.stream().map(query -> query.windows().window(query.neededFrom()));
-        return Stream.concat(questions.keySet().stream(), unopened).anyMatch(window -> counts(site, window));
+        return queries.stream()
+                .filter(query -> !query.definition().isLookBack())
+                .anyMatch(query -> counts(site, query.windows().window(query.neededFrom())));
     }
 
     /** Whether that window, or a later one, has the site in it. */
