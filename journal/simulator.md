@@ -84,6 +84,65 @@ breaks. It then runs that seed without the bug.
 Our first try at the second, "a seal goes as far as the clock allows", was not caught in several minutes of seeds. We
 believe it harmless as planted: it moved only seals that the policy had already agreed to.
 
+## With an operator
+
+Following our documents lost records and split the hubs' finals, and no seed could have shown it, since nothing in a
+scenario ever changed. `--operators` draws an operator's actions among the faults. It is a family of its own, so that the
+other seeds still draw what they did.
+
+The judge does not predict whether a change will be accepted, because that would be a second copy of the product's rules.
+It reads each version as plain values, requires that each was asked for and not refused, and holds every final so far against
+the newest version. A change that was accepted too late then shows as an old final with the wrong sites.
+
+### What it found in the fleet
+
+| seeds | symptom | cause and cure |
+| --- | --- | --- |
+| 232, 357, 892 | a final was open again after a restart | Finals were not synced, since the ledger could give them again. But a write-off can come first, and a window without sites has no ledger. Sync before showing. |
+| 175, 528, 989 | `through` fell on a change of hub, in spite of `after` | A site with `data_loss` was left out of `after` for good. A revision now names the history of each site's log. |
+| 13 | two finals for a window from before the cluster began | A rebuilt log was taken to differ only from the old log's creation on. It differs everywhere. |
+| 118 | a hub on an emptied folder could never remove the lost one | Putting the file back waited for the lost hub, although it asked for nothing. So the next edit was no edit. |
+| 6451 | a site was never called retired | It waited for a look back whose hub had died, which only another look back cleared away. Look backs no longer count, and a timer clears them. |
+| by reading | a hub alone, with a slow clock, took a `since` that had passed | It judged the edit before any site's seal had come. |
+
+Other failures were the judge's. Each was a final or a bound that we had wrongly expected to survive: both hubs emptied after
+a write-off (51, 7793), or just after a change that no site had yet (665); a final of the old log copied after an answer from the new
+(145); and a window that a fast clock had opened before a retirement (2629). The first two are now among [the limits](../docs/fleet.md).
+So is a third, from a trial in which the operator removed a running hub during a partition: 5 of 300 seeds broke a promise.
+
+### With each mend taken out
+
+We took each mend out of a copy of the source and ran seeds 1 to 150, or those named.
+
+| defect | taken out | promise that broke | seeds that caught it | the first |
+| --- | --- | --- | ---: | ---: |
+| a WHERE without sites is final early | the wait for the window's end | no final is early | 74 | 1 |
+| a site is retired too soon | counting windows that have not ended | retired sites are not needed | 11 | 22 |
+| a hub's list of sites is stale | going by the fleet's sites | finals have the fleet's sites; finals are equal | 12 | 8 |
+| a region is edited at a hub | the refusal, and labelling by the fleet | answers mix nothing | 2 | 97 |
+| a region is edited at a site | the node's exit, and the hub's check of a chain | answers mix nothing | 17 of 5001 to 5150 | 5017 |
+| a write-off while the hubs are apart | the agreement | changes last; finals are equal | 14 of 5001 to 5500 | 5023; 5080 |
+| a level is edited at a site | the node's exit, the hub's check, and the rule in a view's id | answers mix nothing | 23 | 9 |
+| a level is edited everywhere | the exits of nodes and hubs, and the rule in a view's id | answers mix nothing | 16 | 9 |
+| a name is reused by a new log | the check for a fork | answers mix nothing, and two more | 63 | 7 |
+| a repeated DELETE takes a twin query | keeping a deleted name from its twin | queries are kept | 7 of 1 to 60, without `--operators` | 13 |
+| a `since` or `until` has passed | the deadline | finals have the fleet's sites, and one more | 24 | 9 |
+| a write-off overtakes a final | asking the other hub first | finals are equal | 5 | 13 |
+| a loss is accepted | dropping the old log's facts | answers mix nothing | 39 | 6 |
+| a loss is accepted | `data_loss` | losses are reported, and one more | 44 | 6 |
+
+An edited level has three guards, and we first took out only two: the rule in a view's id alone kept all 150 seeds right. A
+site's region was not caught at first either, in 300 seeds, because no query filtered by region at the sites. Seeds above 5,000
+now have one. Two mends were caught by none of 650 seeds: holding finals while a proposal is in doubt, and discarding those of a hub
+that is added again. Each has a scenario in `FleetChangesTest` that fails without it.
+
+The simulator has no folders, certificates, retention or long-term roll-up, so it cannot hold the defects about those: a node
+moved and back, a wrong certificate, foreign folders of sites and hubs, a backup copied over a folder, a renamed level in the
+roll-up, and retention shortened in turn.
+
+Two bugs can be planted from outside, and stay in `PlantedBugsTest`: a site that hides its new log (seed 52), and a hub that
+forgets its finals at a restart (seed 144).
+
 ## Cost
 
 `skycube simulate --seeds 401..2400` checked 2,292,191 answers, 426,986 of them degraded, in 4,973 virtual minutes. It
@@ -93,5 +152,5 @@ the simulator stands out.
 ## What it does not show
 
 The floors on usefulness are kept by holding a blurred answer back for up to 2 s while sites reply. That is enough in
-these scenarios, but it is not a proof: a slower reply lets a wide answer through. Write-offs, retention, a site's
-`since` and `until`, two hubs giving out one name, streams with `after`, and a single hub are not simulated.
+these scenarios, but it is not a proof: a slower reply lets a wide answer through. Retention and streams with `after`
+are not simulated, and a single hub only between a removal and an addition.

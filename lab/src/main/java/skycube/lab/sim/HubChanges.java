@@ -36,7 +36,7 @@ final class HubChanges {
     void replace(SimulatedHub hub, Runnable done) {
         stop(hub, () -> {
             String name = (tools.random.nextBoolean() ? "north" : "yonder")
-                    + hub.machine().life();
+                    + hub.machine().life() + "-" + tools.world.hubs().indexOf(hub);
             hub.replaceBy(name);
             tools.simulation.onDiskLost();
             hub.setFile(Topologies.withHubs(

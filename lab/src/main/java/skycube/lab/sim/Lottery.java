@@ -51,6 +51,12 @@ final class Lottery {
             Where.places("site = 's1'", place -> place.site().equals("s1")),
             Where.places("region = 'r1'", place -> place.region().equals("r1")));
 
+    /** A site applies this by the region in its own file. It came later, so the first seeds keep what they drew. */
+    private static final Where REGION_FILTER = Where.records(
+            "region = 'r0' OR status = 404", hit -> hit.place().region().equals("r0") || hit.status() == 404);
+
+    private static final long SEEDS_WITHOUT_REGION_FILTER = 5_000;
+
     private static final List<Kind> AROUND_HUBS = List.of(
             Kind.CUT_HUB_LINK,
             Kind.CUT_HUB_LINK,
@@ -146,7 +152,11 @@ final class Lottery {
         }
         List<Question> lookBacks =
                 random.nextInt(4) == 0 ? List.of(queries.getFirst().question()) : List.of();
-        return new Scenario(seed, sites, load, one(1 << 18, 64 << 20), queries, lookBacks, faults, actions);
+        long memoryBytes = one(1 << 18, 64 << 20);
+        if (seed > SEEDS_WITHOUT_REGION_FILTER) {
+            queries.add(standing(Question.by("site", Value.HITS).where(REGION_FILTER), true));
+        }
+        return new Scenario(seed, sites, load, memoryBytes, queries, lookBacks, faults, actions);
     }
 
     private Question plain() {

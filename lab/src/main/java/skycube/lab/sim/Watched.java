@@ -43,7 +43,10 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
             }
             if (earlier != null) {
                 revision.requireStillFinal(earlier);
-                if (!simulation.judge().hasWithdrawnFrom(earlier) && !mayBeOfOldLog(answer, earlier)) {
+                // The judge has held a final against any earlier final already.
+                if (!earlier.answer().isFinal()
+                        && !simulation.judge().hasWithdrawnFrom(earlier)
+                        && !mayBeOfOldLog(answer, earlier)) {
                     revision.requireNoRegressFrom(earlier);
                 }
             }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Place;
+import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.hub.fleet.ChangeOutcome;
@@ -23,6 +24,7 @@ import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.Timeline;
+import skycube.wire.Definition;
 import skycube.wire.Layout;
 import skycube.wire.Message;
 import skycube.wire.Messages;
@@ -63,6 +65,27 @@ class FleetChangesTest {
         assertThat(status(WEST, "s1").isRetired()).isFalse();
         runUntil(130);
         assertThat(status(WEST, "s1").isRetired()).isTrue();
+    }
+
+    @Test
+    void aLookBackWhoseHubDiedKeepsNoSiteFromRetiringAndIsClearedAway() {
+        site(2).nodes().forEach(SimulatedNode::kill);
+        var _ = hubs.hub(EAST)
+                .lookBack(
+                        "SELECT max(bytes) AS n FROM requests",
+                        new Span(at(0), at(5)),
+                        10_000,
+                        hubs.machine(EAST).machine().now());
+        hubs.run(1);
+        restart(EAST, file -> Topologies.withUntil(file, "s1", at(45)));
+        runUntil(35);
+        writeOff(WEST, "s2", 5);
+
+        runUntil(70);
+        assertThat(status(WEST, "s1").isRetired()).isTrue();
+        assertThat(site(0).catalog().live()).anyMatch(Definition::isLookBack);
+        runUntil(3_750);
+        assertThat(site(0).catalog().live()).noneMatch(Definition::isLookBack);
     }
 
     @Test

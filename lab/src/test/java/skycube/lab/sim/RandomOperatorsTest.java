@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** {@code skycube simulate --operators --seeds A..B} runs more, and explains one with {@code --trace}. */
 class RandomOperatorsTest {
     /** Later seeds that have caught a bug; journal/simulator.md says which. */
-    private static final long[] PAST_FINDS = {118, 175, 232, 357, 528, 892, 989, 2629};
+    private static final long[] PAST_FINDS = {118, 175, 232, 357, 528, 892, 989, 2629, 6451};
 
     @Test
     void everyPromiseHoldsWhateverAnOperatorDoes() {
-        List<Outcome> outcomes = LongStream.concat(LongStream.rangeClosed(1, 100), LongStream.of(PAST_FINDS))
-                .parallel()
-                .mapToObj(seed -> Simulation.run(Scenario.operated(seed)))
+        List<Outcome> outcomes = Stream.of(
+                        LongStream.rangeClosed(1, 100), LongStream.rangeClosed(5_001, 5_040), LongStream.of(PAST_FINDS))
+                .flatMapToLong(seeds -> seeds)
+                .boxed()
+                .toList()
+                .parallelStream()
+                .map(seed -> Simulation.run(Scenario.operated(seed)))
                 .toList();
 
         assertThat(outcomes.stream().flatMap(outcome -> outcome.report().stream()))
