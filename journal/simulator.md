@@ -110,6 +110,9 @@ a write-off (51, 7793), or just after a change that no site had yet (665); a fin
 (145); and a window that a fast clock had opened before a retirement (2629). The first two are now among [the limits](../docs/fleet.md).
 So is a third, from a trial in which the operator removed a running hub during a partition: 5 of 300 seeds broke a promise.
 
+With these cures, `skycube simulate --operators --seeds 5001..11000` checked 7,400,141 answers in 14,344 virtual minutes, and
+broke no promise.
+
 ### With each mend taken out
 
 We took each mend out of a copy of the source and ran seeds 1 to 150, or those named.
