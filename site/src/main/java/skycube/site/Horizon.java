@@ -7,7 +7,7 @@ import skycube.cube.Span;
  * seal moves it forward and nothing moves it back, so a longer retention never claims what has already expired.
  *
  * @param begunAt the time of the site's first seal, before which no record is booked
- * @param recordsFrom records booked before this may have been deleted
+ * @param recordsFrom records booked before this may have been deleted; 0 until the first of them is old enough
  * @param minutesFrom the roll-up's minutes before this have expired
  * @param hoursFrom the roll-up's hours before this have expired
  * @param rollUpBefore the minutes and hours that end by this time belong in the roll-up
@@ -27,13 +27,14 @@ public record Horizon(long begunAt, long recordsFrom, long minutesFrom, long hou
      * @param neededFrom records from this time on stay, whatever the retention
      */
     public Horizon afterSeal(long sealedBefore, long neededFrom, Retention retention) {
-        long records =
-                Math.max(recordsFrom, Span.sliceOf(Math.min(neededFrom, sealedBefore - retention.recordsMillis())));
+        long begun = begunAt == 0 ? sealedBefore : begunAt;
+        long due = Span.sliceOf(Math.min(neededFrom, sealedBefore - retention.recordsMillis()));
+        long records = due > begun ? Math.max(recordsFrom, due) : recordsFrom;
         long expiredHours = floor(records, HOUR_MILLIS);
         long minutes = floor(sealedBefore - retention.minutesMillis(), MINUTE_MILLIS);
         long hours = floor(sealedBefore - retention.hoursMillis(), HOUR_MILLIS);
         return new Horizon(
-                begunAt == 0 ? sealedBefore : begunAt,
+                begun,
                 records,
                 Math.max(minutesFrom, Math.min(minutes, expiredHours)),
                 Math.max(hoursFrom, Math.min(hours, expiredHours)),
