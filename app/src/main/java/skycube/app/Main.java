@@ -11,6 +11,7 @@ import java.util.ServiceLoader;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import skycube.wire.TopologyRefusedException;
 
 /** The {@code skycube} command. */
 @Command(
@@ -62,6 +63,10 @@ public final class Main {
                     if (problem instanceof Failure failure) {
                         command.getErr().println("skycube: " + failure.getMessage());
                         return failure.exitCode();
+                    }
+                    if (problem instanceof TopologyRefusedException) {
+                        command.getErr().println("skycube: " + problem.getMessage());
+                        return Failure.MISCONFIGURED;
                     }
                     problem.printStackTrace(command.getErr());
                     return Failure.BROKEN;

@@ -59,6 +59,8 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     private final Supplier<Now> time;
     private volatile @Nullable Heard heard;
     private volatile @Nullable Status conflicting;
+    private volatile @Nullable Status withOtherFields;
+    private volatile boolean isAddressWrong;
     private volatile Attention attention = Attention.URGENT;
     private volatile String trouble = "it has not answered";
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
@@ -87,6 +89,15 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     /** The reply to the last call, if the node has applied another log, or another fork. It then counts as unheard. */
     Optional<Status> conflictingStatus() {
         return Optional.ofNullable(conflicting);
+    }
+
+    boolean hasJoinedWithOtherFields() {
+        return withOtherFields instanceof Status status && status.standing().hasJoined();
+    }
+
+    /** Whether the last call was answered, but showed a wrong schema, folder or address at one end or the other. */
+    boolean isMismatched() {
+        return withOtherFields != null || conflicting != null || isAddressWrong;
     }
 
     /** Empty if the node is unreachable. */
@@ -194,10 +205,13 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
 
     private @Nullable Void onSilence(Throwable failure) {
         conflicting = null;
+        withOtherFields = null;
         Throwable root = failure;
         while (root.getCause() != null) {
             root = root.getCause();
         }
+        isAddressWrong = root instanceof StatusRuntimeException refused
+                && refused.getStatus().getCode() == RecipientCheck.WRONG_NODE;
         trouble = root instanceof StatusRuntimeException refused
                 ? describe(refused)
                 : Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
@@ -212,9 +226,14 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     }
 
     private void onStatus(Status status, Now asked, LogTip ownTip, LogHistory ownHistory) {
+        isAddressWrong = false;
         if (status.fieldsDigest() != fieldsDigest) {
-            throw new IllegalStateException("its schema has other fields");
+            trouble = "its schema has other fields; give all three nodes the same";
+            conflicting = null;
+            withOtherFields = status;
+            return;
         }
+        withOtherFields = null;
         Standing standing = status.standing();
         if (!standing.holdsCallersTip() && !standing.tip().liesOn(ownHistory)) {
             trouble = "its folder holds another "

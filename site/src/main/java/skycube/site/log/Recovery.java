@@ -103,6 +103,7 @@ final class Recovery {
         }
         LogTip tip = replica.summary().tip();
         if (!membership.hasJoined()) {
+            FieldAgreement.refuseIfSiteHasOthers(peers, config.schema());
             conflicts.refuseIfForeign(tip);
         }
         Optional<PeerNode> fork = conflicts.winningFork(tip, raft.leadingTerm().isPresent());
@@ -139,7 +140,7 @@ final class Recovery {
         if (notJoined.isPresent()) {
             boolean lacksPeer =
                     peers.stream().anyMatch(peer -> peer.lastStatus().isEmpty());
-            return lacksPeer ? Optional.of(notJoined.get() + "; " + howToOverride()) : notJoined;
+            return lacksPeer ? Optional.of(notJoined.get() + howToOverride()) : notJoined;
         }
         Replica.Summary summary = replica.summary();
         if (target == null) {
@@ -250,7 +251,7 @@ final class Recovery {
     }
 
     private String waitForEntries() {
-        return "%s. This node's disk lacks %s, so only a node that has it may lead; %s"
+        return "%s. This node's disk lacks %s, so only a node that has it may lead%s"
                 .formatted(waitForLeader(), gate.floor().orElseThrow().last(), howToOverride());
     }
 
@@ -259,9 +260,12 @@ final class Recovery {
                 + " segments of records, and copying them from the other nodes if need be";
     }
 
+    /** A peer that answers is not lost, and what it holds may be all that is missing. */
     private String howToOverride() {
-        return "if a node is lost for good, creating " + overrideFile()
-                + " goes on without it, which may lose saved records";
+        return peers.stream().anyMatch(PeerNode::isMismatched)
+                ? ""
+                : "; if a node is lost for good, creating " + overrideFile()
+                        + " goes on without it, which may lose saved records";
     }
 
     private String names(Predicate<PeerNode> test) {

@@ -129,7 +129,7 @@ public final class ReplicatedLog implements SiteLog {
     /**
      * Returns at once. The node then finds its peers and catches up, as {@link #health} tells.
      *
-     * @throws IllegalArgumentException if the folder holds records with other fields than the schema's
+     * @throws skycube.wire.TopologyRefusedException if the folder holds a log with other fields than the schema's
      */
     public static ReplicatedLog open(LogConfig config) {
         try {

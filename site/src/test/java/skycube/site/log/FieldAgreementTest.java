@@ -9,7 +9,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
+import skycube.wire.TopologyRefusedException;
 
 class FieldAgreementTest {
     private static final Schema NARROW =
@@ -21,13 +24,37 @@ class FieldAgreementTest {
     @Test
     void aFolderTakesOtherLevelsButNotOtherFields() throws IOException {
         FieldAgreement.claim(folder, Schema.CDN);
+        Files.createFile(folder.resolve("checkpoint"));
         FieldAgreement.claim(folder, new Schema("requests", Schema.CDN.fields(), List.of()));
-        assertThatThrownBy(() -> FieldAgreement.claim(folder, NARROW)).hasMessageContaining("status INTEGER");
+        assertThatThrownBy(() -> FieldAgreement.claim(folder, NARROW))
+                .isInstanceOf(TopologyRefusedException.class)
+                .hasMessageContaining("status INTEGER");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"records/1.records", "raft/group/current/log_inprogress_0", "raft/group/current/log_0-7"})
+    void recordsOrEntriesWithoutACheckpointFixTheFieldsToo(String file) throws IOException {
+        FieldAgreement.claim(folder, Schema.CDN);
+        Files.createDirectories(folder.resolve(file).getParent());
+        Files.createFile(folder.resolve(file));
+
+        assertThatThrownBy(() -> FieldAgreement.claim(folder, NARROW)).isInstanceOf(TopologyRefusedException.class);
+    }
+
+    @Test
+    void aWrongSchemaDoesNotFixTheFieldsOfAFolderWithoutALog() throws IOException {
+        FieldAgreement.claim(folder, NARROW);
+        Files.createFile(
+                Files.createDirectories(folder.resolve("raft/group/current")).resolve("raft-meta"));
+
+        FieldAgreement.claim(folder, Schema.CDN);
+        assertThat(folder.resolve("fields")).content().contains("status INTEGER");
     }
 
     @Test
     void aDamagedLabelIsWrittenAnew() throws IOException {
         FieldAgreement.claim(folder, Schema.CDN);
+        Files.createFile(folder.resolve("checkpoint"));
         Path file = folder.resolve("fields");
         String sound = Files.readString(file);
         Files.writeString(file, sound.replace("path", "bath"));

@@ -169,8 +169,28 @@ class LimitsTest {
             Files.createFile(folder.resolve("narrow" + odd.number));
             odd.start();
 
-            site.awaitHealth(odd, "its schema has other fields");
+            site.await("the node to stop", () -> !odd.isAlive());
+            assertThat(odd.exitCode()).isEqualTo(NodeMain.REFUSED_EXIT);
+            assertThat(odd.logFile()).content().contains("this site's log has other fields");
             site.assertHaveEveryReceiptOnce(site.others(odd));
+        }
+    }
+
+    @Test
+    void nodesThatWaitForOneWithOtherFieldsDoNotOfferToAcceptALoss() throws Exception {
+        try (var site = new TestSite(folder)) {
+            NodeProcess odd = site.nodes.getFirst();
+            for (NodeProcess node : site.nodes) {
+                node.powerOff();
+            }
+            odd.wipe();
+            Files.createFile(folder.resolve("narrow" + odd.number));
+            site.startAll();
+
+            for (NodeProcess node : site.nodes) {
+                site.awaitHealth(node, "its schema has other fields");
+                assertThat(node.health()).doesNotContain(Recovery.OVERRIDE);
+            }
         }
     }
 

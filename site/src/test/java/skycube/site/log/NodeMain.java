@@ -34,6 +34,7 @@ import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Definition;
+import skycube.wire.TopologyRefusedException;
 
 /**
  * A process that runs the log and nothing else. It answers numbered lines on its standard input, and ends with it.
@@ -240,6 +241,7 @@ final class NodeMain implements SiteLog.Listener {
 
     private static void halt(Throwable cause) {
         cause.printStackTrace();
-        Runtime.getRuntime().halt(cause instanceof ForeignLogException ? REFUSED_EXIT : FATAL_EXIT);
+        boolean isRefused = cause instanceof ForeignLogException || cause instanceof TopologyRefusedException;
+        Runtime.getRuntime().halt(isRefused ? REFUSED_EXIT : FATAL_EXIT);
     }
 }

@@ -174,6 +174,24 @@ class WrongFolderTest {
     }
 
     @Test
+    void theLeaderIsElectedAgainAfterBothFollowersWereEmptied() throws Exception {
+        try (var site = new TestSite(folder)) {
+            site.save(5);
+            NodeProcess leader = site.leader();
+            for (NodeProcess node : site.others(leader)) {
+                node.kill();
+                node.wipe();
+            }
+            site.awaitHealth(leader, "waiting for a leader");
+
+            for (NodeProcess node : site.others(leader)) {
+                node.start();
+            }
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    @Test
     void ofTwoProcessesThatRunAsOneNodeOnlyOneTakesPart() throws Exception {
         try (var site = new TestSite(folder)) {
             NodeProcess first = site.leader();
