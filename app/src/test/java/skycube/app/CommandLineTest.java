@@ -114,6 +114,30 @@ class CommandLineTest {
     }
 
     @Test
+    void aWriteOffPrintsTheTimeThatIsInForce() throws Exception {
+        replies.put("/v1/sites/gru/write-off", "{\"site\": \"gru\", \"from\": 0}");
+
+        assertThat(run("bin/skycube write-off gru --from 60000 --yes").out()).contains("after 1970-01-01T00:00:00Z");
+    }
+
+    @Test
+    void aWriteOffFromATimeInSecondsIsNotSent() throws Exception {
+        assertThat(run("bin/skycube write-off gru --from 1799161934 --yes").err())
+                .contains("looks like seconds", "2027-01-05T15:12:14Z");
+        assertThat(requests).isEmpty();
+    }
+
+    @Test
+    void anAcceptedLossIsReportedAsASuccess() throws Exception {
+        replies.put("/v1/sites/gru/accept-loss", "{\"data_losses\": [{\"from\": 0, \"to\": 60000}]}");
+
+        Ran ran = run("bin/skycube accept-loss gru --yes");
+
+        assertThat(ran.exitCode()).as(ran.err()).isZero();
+        assertThat(ran.out()).contains("to 1970-01-01T00:01:00Z");
+    }
+
+    @Test
     void aFolderWithAFileThatWouldBePassedOverIsNotApplied() throws Exception {
         write("queries/a.yaml", "sql: x");
         write("queries/b.yml", "sql: x");

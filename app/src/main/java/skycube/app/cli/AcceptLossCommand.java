@@ -32,8 +32,8 @@ public final class AcceptLossCommand implements Subcommand, Runnable {
             throw new Failure("Windows that are not final lose the records that " + site
                     + " no longer has, for good, if you add --yes");
         }
-        var reply = cluster.hubs().send("POST", "/v1/sites/" + Client.encode(site) + "/accept-loss", Json.object());
-        JsonNode losses = reply.json().get("data_losses");
+        JsonNode reply = cluster.hubs().send("POST", "/v1/sites/" + Client.encode(site) + "/accept-loss", Json.object()).json();
+        JsonNode losses = reply.get("data_losses");
         if (losses.isEmpty()) {
             throw new Failure(
                     Failure.REFUSED,
@@ -42,7 +42,7 @@ public final class AcceptLossCommand implements Subcommand, Runnable {
         }
         JsonNode loss = losses.get(losses.size() - 1);
         terminal.print(
-                reply.json(),
+                reply,
                 _ -> "The latest accepted loss of %s is in the windows from %s to %s."
                         .formatted(
                                 site,

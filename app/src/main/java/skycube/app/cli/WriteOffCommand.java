@@ -35,15 +35,18 @@ public final class WriteOffCommand implements Subcommand, Runnable {
 
     @Override
     public void run() {
-        String effect = "Windows that end after " + Instant.ofEpochMilli(from) + " become final without " + site;
         if (!confirmed) {
-            throw new Failure(effect + ", for good, if you add --yes");
+            throw new Failure(effect(from) + ", for good, if you add --yes");
         }
         var reply = cluster.hubs()
                 .send(
                         "POST",
                         "/v1/sites/" + Client.encode(site) + "/write-off",
                         Json.object().put("from", from));
-        terminal.print(reply.json(), _ -> effect + ".");
+        terminal.print(reply.json(), inForce -> effect(inForce.path("from").asLong()) + ".");
+    }
+
+    private String effect(long time) {
+        return "Windows that end after " + Instant.ofEpochMilli(time) + " become final without " + site;
     }
 }

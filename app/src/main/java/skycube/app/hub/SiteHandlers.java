@@ -47,9 +47,10 @@ record SiteHandlers(Desk desk, Node node) {
     void writeOff(Call call) throws IOException {
         String site = siteToChange(call, "writing a site off");
         Setting body = call.json("from");
-        long from = Problem.ifInvalid(() -> body.get("from").as(Times::instant));
+        long from = Problem.ifInvalid(() -> body.get("from").as(Times::plausibleInstant));
         requireMade(desk.await((hub, now) -> hub.writeOff(site, from, now)));
-        call.reply(200, Json.object().put("site", site).put("from", from));
+        FleetSite.WriteOff inForce = desk.hub().fleet().site(site).flatMap(FleetSite::writeOff).orElseThrow();
+        call.reply(200, Json.object().put("site", site).put("from", inForce.from()));
     }
 
     void acceptLoss(Call call) throws IOException {

@@ -1,5 +1,6 @@
 package skycube.app.topology;
 
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
@@ -40,6 +41,17 @@ public final class Times {
                 .findFirst()
                 .orElseThrow();
         return millis / unit.millis() + unit.name();
+    }
+
+    /** As {@link #instant}, but it refuses ten digits, which are far likelier to be seconds than a day in 1970. */
+    public static long plausibleInstant(String text) {
+        long millis = instant(text);
+        if (text.matches("[1-9]\\d{9}")) {
+            throw new IllegalArgumentException(
+                    "expected milliseconds since the epoch, but %s looks like seconds. For %s, give that or %s000"
+                            .formatted(text, Instant.ofEpochSecond(millis), text));
+        }
+        return millis;
     }
 
     /** Milliseconds since the epoch, given as such or in RFC 3339. */

@@ -64,8 +64,8 @@ final class TopologyReader {
         var place = new Place(newName(site), site.get("region").text());
         String home = site.get("home").as(Setting::checkName, hubNames.getFirst());
         site.get("home").require(hubNames.contains(home), "expected one of the hubs: " + String.join(", ", hubNames));
-        long since = site.get("since").as(Times::instant, Long.MIN_VALUE);
-        long until = site.get("until").as(Times::instant, Long.MAX_VALUE);
+        long since = site.get("since").as(Times::plausibleInstant, Long.MIN_VALUE);
+        long until = site.get("until").as(Times::plausibleInstant, Long.MAX_VALUE);
         site.get("until").require(since < until, "must be later than since");
         long lateness = site.get("lateness").as(Times::duration, DEFAULT_LATENESS_MILLIS);
         site.get("lateness").require(lateness <= MAX_LATENESS_MILLIS, "must be 1h at most");

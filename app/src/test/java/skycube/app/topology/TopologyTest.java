@@ -73,6 +73,7 @@ class TopologyTest {
             via: {west         | via: {north        | hubs[0].via.north: unknown key
             records: 2h        | records: 2 hours   | retention.records: expected a duration
             until: 1899        | until: 1699        | sites[0].until: must be later
+            1899000000000      | 1899000000         | sites[0].until: expected milliseconds since the epoch, but 1899000000 looks like seconds
             name: section      | name: site         | schema.dimensions[1].levels[0].name: "site" is reserved
             divide_by: 100     | divide_by: 0       | schema.dimensions[2].levels[0].divide_by: expected
             lateness: 30s      | home: east         | line 16

@@ -1,5 +1,6 @@
 package skycube.hub.fleet;
 
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -78,9 +79,20 @@ public final class FleetKeeper {
     public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {
         return changes.ask(
                 (fleet, agreedBy) ->
-                        fleet.with(siteOf(fleet, site).with(new FleetSite.WriteOff(Span.sliceOf(from), agreedBy))),
+                        fleet.with(writtenOff(siteOf(fleet, site), new FleetSite.WriteOff(Span.sliceOf(from), agreedBy))),
                 COMMAND_MILLIS,
                 now);
+    }
+
+    private static FleetSite writtenOff(FleetSite site, FleetSite.WriteOff asked) {
+        FleetSite next = site.with(asked);
+        long from = next.writeOff().orElseThrow().from();
+        if (from != asked.from()) {
+            throw new TopologyRefusedException(("%s is written off from %s already. Windows since then may be final without"
+                            + " it, so a write-off can only be moved to an earlier time")
+                    .formatted(site.name(), Instant.ofEpochMilli(from)));
+        }
+        return next;
     }
 
     /** Lets the site go on with the history of its log that this hub now refuses. Without one, it changes nothing. */

@@ -70,7 +70,8 @@ final class WriteOffs {
         tools.steps.when("a reply", () -> reply.isDone() || tools.now() > askedAt + REPLY_MILLIS, () -> {
             ChangeOutcome outcome = reply.getNow(new ChangeOutcome.Unsettled("no reply"));
             tools.steps.note("%s at %s, asked at %s: %s", asked, hub.name(), Timeline.format(askedAt), outcome);
-            if (outcome instanceof ChangeOutcome.Made) {
+            if (outcome instanceof ChangeOutcome.Made
+                    || (outcome instanceof ChangeOutcome.Refused(String why) && why.contains("is written off from"))) {
                 requireWrittenOff(name, from);
                 return;
             }

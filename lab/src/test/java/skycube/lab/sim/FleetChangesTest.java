@@ -187,6 +187,15 @@ class FleetChangesTest {
     }
 
     @Test
+    void aWriteOffCanBeRepeatedOrMovedToAnEarlierTimeButNotToALaterOne() {
+        assertThat(writeOff(EAST, "s1", 30)).isInstanceOf(ChangeOutcome.Made.class);
+
+        assertThat(writeOff(WEST, "s1", 30)).isInstanceOf(ChangeOutcome.Made.class);
+        assertThat(writeOff(WEST, "s1", 40)).isInstanceOf(ChangeOutcome.Refused.class);
+        assertThat(writeOff(WEST, "s1", 25)).isInstanceOf(ChangeOutcome.Made.class);
+    }
+
+    @Test
     void twoWriteOffsThatCrossBothHold() {
         var atWest = hubs.hub(WEST)
                 .writeOff("s2", at(25), hubs.machine(WEST).machine().now());
