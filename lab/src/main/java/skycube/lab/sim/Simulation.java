@@ -64,7 +64,7 @@ public final class Simulation {
         if (!scenario.lookBacks().isEmpty()) {
             new Historian(this, scenario.lookBacks()).start();
         }
-        if (scenario.seed() % 5 == 3) {
+        if (!scenario.actions().isEmpty() && scenario.seed() % 5 == 3) {
             new NameClash(world, scenario.seed()).start();
         }
         this.administrator = new Administrator(this, scenario);
