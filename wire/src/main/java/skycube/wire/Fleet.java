@@ -2,7 +2,10 @@ package skycube.wire;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -16,7 +19,7 @@ import skycube.cube.Schema;
  * A topology file only asks for a change.
  *
  * <pre>
- * version foundedAt schema hubs(name joinedIn)* sites* finalsMillis
+ * version foundedAt schema hubs(name joinedIn)* sites* finalsMillis history
  * </pre>
  *
  * @param version 0 for a draft, which a hub reads from its file and uses only until it has heard the others
@@ -24,10 +27,19 @@ import skycube.cube.Schema;
  * @param finalsMillis how long the hubs keep final answers
  */
 public record Fleet(
-        long version, long foundedAt, Schema schema, List<Hub> hubs, List<FleetSite> sites, long finalsMillis)
+        long version,
+        long foundedAt,
+        Schema schema,
+        List<Hub> hubs,
+        List<FleetSite> sites,
+        long finalsMillis,
+        SettingHistory history)
         implements Catalog.Entry {
     /** Retired sites count too, because the answers of their time name them. */
     public static final int MAX_SITES = 2_000;
+
+    public static final String HUBS = "hubs";
+    public static final String FINALS = "retention.finals";
 
     /** The last two keys only decide between hubs that each founded a new cluster at the same time. */
     private static final Comparator<Fleet> PRECEDENCE = Comparator.comparingLong(Fleet::version)
@@ -49,7 +61,8 @@ public record Fleet(
                 file.schema(),
                 file.hubs().stream().map(name -> new Hub(name, 1)).toList(),
                 file.sites().stream().map(FleetSite::of).toList(),
-                finalsMillis);
+                finalsMillis,
+                SettingHistory.EMPTY);
     }
 
     public boolean isDraft() {
@@ -58,19 +71,53 @@ public record Fleet(
 
     /** Turns a draft into version 1. */
     public Fleet founded(long time) {
-        return new Fleet(1, time, schema, hubs, sites, finalsMillis);
+        return new Fleet(1, time, schema, hubs, sites, finalsMillis, history);
     }
 
-    public Fleet withVersion(long next) {
-        return new Fleet(next, foundedAt, schema, hubs, sites, finalsMillis);
+    /** Makes this edit of the earlier version into the version with that number. */
+    public Fleet succeeding(Fleet earlier, long number) {
+        return new Fleet(
+                number,
+                foundedAt,
+                schema,
+                hubs,
+                sites,
+                finalsMillis,
+                earlier.history.after(earlier.settings(), settings()));
+    }
+
+    public Fleet withHistory(SettingHistory next) {
+        return new Fleet(version, foundedAt, schema, hubs, sites, finalsMillis, next);
+    }
+
+    /** The values that a topology file can ask to change, by their names. */
+    public SortedMap<String, String> settings() {
+        var values = new TreeMap<>(Map.of(HUBS, hubNames().toString(), FINALS, String.valueOf(finalsMillis)));
+        for (FleetSite site : sites) {
+            if (site.since() != Long.MIN_VALUE) {
+                values.put(sinceOf(site), String.valueOf(site.since()));
+            }
+            if (site.until() != Long.MAX_VALUE) {
+                values.put(untilOf(site), String.valueOf(site.until()));
+            }
+        }
+        return values;
+    }
+
+    public static String sinceOf(FleetSite site) {
+        return "the since of " + site.name();
+    }
+
+    public static String untilOf(FleetSite site) {
+        return "the until of " + site.name();
     }
 
     public Fleet withHubs(List<Hub> next) {
-        return new Fleet(version, foundedAt, schema, next, sites, finalsMillis);
+        return new Fleet(version, foundedAt, schema, next, sites, finalsMillis, history);
     }
 
     public Fleet withFinalsMillis(long next) {
-        return new Fleet(version, foundedAt, schema, hubs, sites, next);
+        return new Fleet(version, foundedAt, schema, hubs, sites, next, history);
     }
 
     /** Adds the site, or replaces the one of that name. */
@@ -82,7 +129,8 @@ public record Fleet(
                 schema,
                 hubs,
                 Stream.concat(others, Stream.of(site)).toList(),
-                finalsMillis);
+                finalsMillis,
+                history);
     }
 
     public Optional<FleetSite> site(String name) {
@@ -149,6 +197,7 @@ public record Fleet(
         out.list(hubs, hub -> out.text(hub.name).varint(hub.joinedIn))
                 .list(sites, site -> site.write(out))
                 .varint(finalsMillis);
+        history.write(out);
     }
 
     public static Fleet read(ByteReader in) {
@@ -158,7 +207,8 @@ public record Fleet(
                 SchemaFormat.read(in),
                 in.list(() -> new Hub(in.text(), in.varint())),
                 in.list(() -> FleetSite.read(in)),
-                in.varint());
+                in.varint(),
+                SettingHistory.read(in));
     }
 
     /** A site that this version lacks is like one that never begins. */

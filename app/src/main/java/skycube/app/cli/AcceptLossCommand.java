@@ -32,7 +32,9 @@ public final class AcceptLossCommand implements Subcommand, Runnable {
             throw new Failure("Windows that are not final lose the records that " + site
                     + " no longer has, for good, if you add --yes");
         }
-        JsonNode reply = cluster.hubs().send("POST", "/v1/sites/" + Client.encode(site) + "/accept-loss", Json.object()).json();
+        JsonNode reply = cluster.hubs()
+                .send("POST", "/v1/sites/" + Client.encode(site) + "/accept-loss", Json.object())
+                .json();
         JsonNode losses = reply.get("data_losses");
         if (losses.isEmpty()) {
             throw new Failure(

@@ -16,7 +16,9 @@ final class Moment implements CommandLine.ITypeConverter<Long> {
             return Span.sliceOf(
                     text.equals("now")
                             ? now
-                            : text.startsWith("-") ? now - Times.duration(text.substring(1)) : Times.plausibleInstant(text));
+                            : text.startsWith("-")
+                                    ? now - Times.duration(text.substring(1))
+                                    : Times.plausibleInstant(text));
         } catch (IllegalArgumentException e) {
             throw new CommandLine.TypeConversionException(
                     text.matches("\\d+") ? e.getMessage() : "expected " + FORMS + "; found \"" + text + "\"");

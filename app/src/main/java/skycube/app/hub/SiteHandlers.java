@@ -49,7 +49,8 @@ record SiteHandlers(Desk desk, Node node) {
         Setting body = call.json("from");
         long from = Problem.ifInvalid(() -> body.get("from").as(Times::plausibleInstant));
         requireMade(desk.await((hub, now) -> hub.writeOff(site, from, now)));
-        FleetSite.WriteOff inForce = desk.hub().fleet().site(site).flatMap(FleetSite::writeOff).orElseThrow();
+        FleetSite.WriteOff inForce =
+                desk.hub().fleet().site(site).flatMap(FleetSite::writeOff).orElseThrow();
         call.reply(200, Json.object().put("site", site).put("from", inForce.from()));
     }
 

@@ -80,7 +80,7 @@ final class FleetChanges {
             }
             // Finals wait while a proposal is in doubt, so none goes to a hub that may have died already.
             if (fleet.hubs().size() == 1 || links.hasHeardPeerSince(change.askedAt)) {
-                agreement.propose(next.withVersion(fleet.version() + 1));
+                agreement.propose(next.succeeding(fleet, fleet.version() + 1));
                 changes.forEach(each -> each.isProposed = each == change);
             }
             return Optional.empty();
@@ -97,6 +97,7 @@ final class FleetChanges {
                 change.isProposed
                         ? "no second machine confirmed it in time. It may still take effect, and asking again is safe"
                         : "nothing has changed, because both hubs must agree and the other is out of reach. Bring it"
-                                + " back, or replace or remove it in the topology, and ask again"));
+                                + " back, or replace or remove it in the topology, and ask again. If this hub's topology has"
+                                + " left it out already, the hub's status says why that has not removed it"));
     }
 }

@@ -25,6 +25,8 @@ public final class FleetKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(FleetKeeper.class);
     private static final byte[] LAST_FILE_KEY = {'T'};
     private static final long COMMAND_MILLIS = 8_000;
+    private static final String HOW_TO_ASK =
+            ". If you do want the file's values, restart this hub once with the fleet's, and then with the file's";
 
     private final String self;
     private final Fleet file;
@@ -33,8 +35,10 @@ public final class FleetKeeper {
     private final Links links;
     private final FleetAgreement agreement;
     private final FleetChanges changes;
-    private final TopologyRequest request;
     private final Set<String> acceptingLoss = new HashSet<>();
+    private TopologyRequest request;
+    private List<String> outdated = List.of();
+    private boolean isHistoryNoted;
     private boolean isRequestSettled;
     private boolean isRequestAsked;
     private Optional<String> refusal = Optional.empty();
@@ -51,8 +55,9 @@ public final class FleetKeeper {
         // An emptied folder has no earlier file to compare with, so its file asks for nothing.
         Optional<Fleet> last = active.get().isDraft() ? Optional.empty() : ActiveFleet.read(store, LAST_FILE_KEY);
         request = new TopologyRequest(last.orElse(file), file);
-        if (request.last().equals(file)) {
-            settleRequest();
+        if (request.last().withHistory(file.history()).equals(file)) {
+            isRequestSettled = true;
+            ActiveFleet.write(store, LAST_FILE_KEY, request.last());
         }
     }
 
@@ -63,13 +68,26 @@ public final class FleetKeeper {
     /** Sentences for an operator, on everything that keeps the file and the fleet apart. */
     public List<String> warnings(Now now) {
         List<String> differences = TopologyRequest.differences(file, active.get(), links.latestTime(now));
-        String why = refusal.map(reason -> "its edit was refused: " + reason)
-                .orElse(isRequestSettled ? "only an edit asks for a change" : "its edit waits for the other hub");
         return differences.isEmpty()
                 ? List.of()
                 : List.of(
-                        "the cluster does not go by this hub's topology file, since %s. In version %d of the fleet, %s"
-                                .formatted(why, active.get().version(), String.join("; ", differences)));
+                        "the cluster does not go by this hub's topology file, since %s. In version %d of the fleet, %s%s"
+                                .formatted(
+                                        whyFileDiffers(),
+                                        active.get().version(),
+                                        String.join("; ", differences),
+                                        isRequestSettled && refusal.isEmpty() ? HOW_TO_ASK : ""));
+    }
+
+    private String whyFileDiffers() {
+        if (refusal.isPresent()) {
+            return "its edit was refused: " + refusal.get();
+        } else if (!isRequestSettled) {
+            return "its edit waits for the other hub";
+        }
+        return outdated.isEmpty()
+                ? "only an edit asks for a change"
+                : "it is outdated: the cluster has already replaced its value for " + String.join(" and ", outdated);
     }
 
     public void logWarnings(Now now) {
@@ -78,8 +96,8 @@ public final class FleetKeeper {
 
     public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {
         return changes.ask(
-                (fleet, agreedBy) ->
-                        fleet.with(writtenOff(siteOf(fleet, site), new FleetSite.WriteOff(Span.sliceOf(from), agreedBy))),
+                (fleet, agreedBy) -> fleet.with(
+                        writtenOff(siteOf(fleet, site), new FleetSite.WriteOff(Span.sliceOf(from), agreedBy))),
                 COMMAND_MILLIS,
                 now);
     }
@@ -88,9 +106,10 @@ public final class FleetKeeper {
         FleetSite next = site.with(asked);
         long from = next.writeOff().orElseThrow().from();
         if (from != asked.from()) {
-            throw new TopologyRefusedException(("%s is written off from %s already. Windows since then may be final without"
-                            + " it, so a write-off can only be moved to an earlier time")
-                    .formatted(site.name(), Instant.ofEpochMilli(from)));
+            throw new TopologyRefusedException(
+                    ("%s is written off from %s already. Windows since then may be final without"
+                                    + " it, so a write-off can only be moved to an earlier time")
+                            .formatted(site.name(), Instant.ofEpochMilli(from)));
         }
         return next;
     }
@@ -124,8 +143,10 @@ public final class FleetKeeper {
         if (active.get().isDraft()) {
             foundIfNew(isPatient, now);
         } else if (active.hasSelf()) {
-            if (!isRequestSettled && !isRequestAsked) {
-                askForRequest(isPatient, now);
+            if (!isRequestSettled && !isRequestAsked && isFleetConfirmed(isPatient, now)) {
+                askForRequest(now);
+            } else if (isRequestSettled && !isHistoryNoted && isFleetConfirmed(isPatient, now)) {
+                settleRequest();
             }
             acceptDeclaredLosses(now);
         }
@@ -151,15 +172,16 @@ public final class FleetKeeper {
     }
 
     /** This hub's disk may be old, so its file is judged only against a fleet that others have confirmed. */
-    private void askForRequest(boolean isPatient, Now now) {
+    private boolean isFleetConfirmed(boolean isPatient, Now now) {
+        // Without the other hub, only a site's seal can show that this hub's clock is behind.
+        boolean knowsTime = !isPatient || links.sealedTime(now) != Long.MIN_VALUE;
+        return links.hasPeersCatalog() || (hasHeardSites(isPatient, now) && knowsTime);
+    }
+
+    private void askForRequest(Now now) {
         Fleet fleet = active.get();
         Optional<String> removed = fleet.otherHub(self)
                 .filter(other -> request.changesHubs(fleet) && file.hub(other).isEmpty());
-        // Without the other hub, only a site's seal can show that this hub's clock is behind.
-        boolean knowsTime = !isPatient || links.sealedTime(now) != Long.MIN_VALUE;
-        if (!links.hasPeersCatalog() && !(hasHeardSites(isPatient, now) && knowsTime)) {
-            return;
-        }
         if (removed.isPresent()) {
             remove(removed.get(), now);
             return;
@@ -170,6 +192,7 @@ public final class FleetKeeper {
                     if (outcome instanceof ChangeOutcome.Refused(String reason)) {
                         refusal = Optional.of(reason);
                     } else {
+                        outdated = request.outdatedIn(active.get());
                         settleRequest();
                     }
                 });
@@ -183,14 +206,18 @@ public final class FleetKeeper {
                     + ", which is running. Put it back, or stop it first if it is to be removed");
         } else {
             LOG.warn("Removing the hub {}, as the topology asks", other);
-            active.adopt(fleet.withHubs(fleet.hub(self).stream().toList()).withVersion(fleet.version() + 2), now);
+            List<Fleet.Hub> remaining = fleet.hub(self).stream().toList();
+            active.adopt(fleet.withHubs(remaining).succeeding(fleet, fleet.version() + 2), now);
+            // What is left of the request is to add the hub that replaces it, if there is one.
+            request = new TopologyRequest(request.last().withHubs(remaining), file);
         }
     }
 
     /** Notes that the hub has run with its file, so that the next start does not ask for the same edits again. */
     private void settleRequest() {
         isRequestSettled = true;
-        ActiveFleet.write(store, LAST_FILE_KEY, file);
+        isHistoryNoted = true;
+        ActiveFleet.write(store, LAST_FILE_KEY, file.withHistory(active.get().history()));
     }
 
     /** An operator who accepted a loss at the site need not accept it again here. */

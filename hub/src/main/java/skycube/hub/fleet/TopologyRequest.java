@@ -10,20 +10,24 @@ import skycube.wire.TopologyRefusedException;
 
 /**
  * What a hub's topology file asks for: the values that were edited since the hub last ran. A site or a time that the
- * file leaves out asks for nothing, so an outdated file cannot drop a site or call off its retirement.
+ * file leaves out asks for nothing, so an outdated file cannot drop a site or call off its retirement. Nor does a value
+ * that the fleet's history shows to be outdated.
  *
- * @param last the file that the hub last ran with, as a draft
+ * @param last the file that the hub last ran with, as a draft, with the fleet's history at that start
  * @param file the present file, as a draft
  */
 record TopologyRequest(Fleet last, Fleet file) {
     /** @throws TopologyRefusedException if an edit can never be made safely */
     Fleet applyTo(Fleet fleet) {
-        Fleet next = file.finalsMillis() == last.finalsMillis() ? fleet : fleet.withFinalsMillis(file.finalsMillis());
+        List<String> outdated = outdatedIn(fleet);
+        Fleet next = file.finalsMillis() == last.finalsMillis() || outdated.contains(Fleet.FINALS)
+                ? fleet
+                : fleet.withFinalsMillis(file.finalsMillis());
         for (FleetSite wanted : file.sites()) {
             Optional<FleetSite> before = last.site(wanted.name());
             if (!before.equals(Optional.of(wanted))) {
                 next = next.with(fleet.site(wanted.name())
-                        .map(present -> edited(present, before, wanted))
+                        .map(present -> edited(present, before, wanted, outdated))
                         .orElseGet(() -> added(wanted)));
             }
         }
@@ -35,7 +39,15 @@ record TopologyRequest(Fleet last, Fleet file) {
     }
 
     boolean changesHubs(Fleet fleet) {
-        return !file.hubNames().equals(last.hubNames()) && !file.hubNames().equals(fleet.hubNames());
+        return !file.hubNames().equals(last.hubNames())
+                && !file.hubNames().equals(fleet.hubNames())
+                && !outdatedIn(fleet).contains(Fleet.HUBS);
+    }
+
+    /** Names the edited values that ask for nothing because the fleet has replaced them. */
+    List<String> outdatedIn(Fleet fleet) {
+        return fleet.history()
+                .outdated(file.settings(), last.settings(), last.history().count(), fleet.settings());
     }
 
     /** Lists where the file is not what the cluster goes by. A site that is out of service may be left out. */
@@ -82,7 +94,8 @@ record TopologyRequest(Fleet last, Fleet file) {
         return wanted;
     }
 
-    private static FleetSite edited(FleetSite present, Optional<FleetSite> before, FleetSite wanted) {
+    private static FleetSite edited(
+            FleetSite present, Optional<FleetSite> before, FleetSite wanted, List<String> outdated) {
         boolean editsRegion =
                 before.filter(old -> old.place().equals(wanted.place())).isEmpty();
         if (editsRegion && !wanted.place().equals(present.place())) {
@@ -94,8 +107,10 @@ record TopologyRequest(Fleet last, Fleet file) {
                             wanted.place().region()));
         }
         boolean editsSince = wanted.since() != Long.MIN_VALUE
+                && !outdated.contains(Fleet.sinceOf(wanted))
                 && before.filter(old -> old.since() == wanted.since()).isEmpty();
         boolean editsUntil = wanted.until() != Long.MAX_VALUE
+                && !outdated.contains(Fleet.untilOf(wanted))
                 && before.filter(old -> old.until() == wanted.until()).isEmpty();
         return present.withTimes(
                 editsSince ? wanted.since() : present.since(), editsUntil ? wanted.until() : present.until());

@@ -42,6 +42,20 @@ class TopologyRequestTest {
                 .isEqualTo(nearlyFull);
     }
 
+    @Test
+    void aHubThatMissedAShorterRetentionAndItsReversalAsksForItOnlyAfterAnotherStart() {
+        Fleet usual = fileWith(0, 1);
+        Fleet brief = usual.withFinalsMillis(30_000);
+        Fleet second = brief.founded(0).succeeding(usual.founded(0), 2);
+        Fleet third = second.withFinalsMillis(usual.finalsMillis()).succeeding(second, 3);
+
+        assertThat(new TopologyRequest(usual, brief).applyTo(third)).isEqualTo(third);
+        assertThat(new TopologyRequest(usual.withHistory(third.history()), brief)
+                        .applyTo(third)
+                        .finalsMillis())
+                .isEqualTo(30_000);
+    }
+
     private static Fleet fileWith(int firstSite, int endSite) {
         List<Layout.Site> sites = IntStream.range(firstSite, endSite)
                 .mapToObj(i -> new Layout.Site(new Place("s" + i, "europe"), "east", 1_000, Long.MAX_VALUE))

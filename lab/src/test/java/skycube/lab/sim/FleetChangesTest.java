@@ -106,6 +106,39 @@ class FleetChangesTest {
     }
 
     @Test
+    void anOutdatedFileDoesNotMoveAnUntilBackButTheSameEditOfTheNewestFileDoes() {
+        Layout outdated = Topologies.withUntil(founded, "s1", at(200));
+        Layout newest = Topologies.withUntil(founded, "s1", at(220));
+        restartAndSettle(EAST, outdated);
+        restartAndSettle(EAST, newest);
+
+        restartAndSettle(WEST, outdated);
+        assertThat(status(EAST, "s1").member().until()).isEqualTo(at(220));
+        assertThat(warningOf(WEST)).contains("it is outdated", "the until of s1");
+
+        restartAndSettle(WEST, newest);
+        restartAndSettle(WEST, outdated);
+        assertThat(status(EAST, "s1").member().until()).isEqualTo(at(200));
+    }
+
+    @Test
+    void anOutdatedFileDoesNotRemoveAHubThatWasAddedAgain() {
+        Layout alone = Topologies.withHubs(founded, List.of("east"));
+        hubs.machine(WEST).kill();
+        Disk backup = hubs.machine(EAST).copyOfDisk();
+        hubs.run(20);
+        restartAndSettle(EAST, alone);
+        restartAndSettle(EAST, founded);
+
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).replaceDisk(backup);
+        restartAndSettle(EAST, alone);
+
+        assertThat(hubs.hub(EAST).fleet().hubNames()).hasSize(2);
+        assertThat(warningOf(EAST)).contains("it is outdated");
+    }
+
+    @Test
     void aSiteWhoseSinceHasPassedIsRefused() {
         var late = new Layout.Site(new Place("n0", "r0"), "east", at(10), Long.MAX_VALUE);
 
@@ -247,6 +280,7 @@ class FleetChangesTest {
         assertThat(hubs.hub(EAST).fleet().hubNames())
                 .as("its file asks for nothing")
                 .hasSize(2);
+        assertThat(warningOf(EAST)).contains("restart this hub once with the fleet's");
 
         restart(EAST, _ -> founded);
         runUntil(55);
@@ -339,6 +373,16 @@ class FleetChangesTest {
         hub.kill();
         hub.setFile(edit.apply(hub.file()));
         hub.start();
+    }
+
+    private void restartAndSettle(int hub, Layout file) {
+        restart(hub, _ -> file);
+        hubs.run(15);
+    }
+
+    private String warningOf(int hub) {
+        return String.join(
+                "; ", hubs.hub(hub).status(hubs.machine(hub).machine().now()).warnings());
     }
 
     private void startOn(SimulatedLog log) {

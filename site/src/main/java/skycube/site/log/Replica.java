@@ -20,6 +20,7 @@ import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.CheckpointFile;
 import skycube.wire.Catalog;
 import skycube.wire.LogHistory;
+import skycube.wire.SettingHistory;
 
 /** This node's copy of the replicated state. Entries are applied under its lock; the getters need none. */
 final class Replica {
@@ -32,6 +33,7 @@ final class Replica {
             LogHistory history,
             long epochTerm,
             SiteSettings settings,
+            SettingHistory settingHistory,
             long appliedBytes) {
         LogTip tip() {
             return LogTip.of(history, position);
@@ -51,8 +53,8 @@ final class Replica {
     /** Null before the first checkpoint is loaded, and after a failure has left an entry half applied. */
     private @Nullable LogState state;
 
-    private volatile Summary summary =
-            new Summary(EntryId.NONE, 0, 0, Catalog.EMPTY, LogHistory.EMPTY, 0, SiteSettings.INITIAL, 0);
+    private volatile Summary summary = new Summary(
+            EntryId.NONE, 0, 0, Catalog.EMPTY, LogHistory.EMPTY, 0, SiteSettings.INITIAL, SettingHistory.EMPTY, 0);
 
     /** @param onEpoch is told the sealed time at which each epoch begins */
     Replica(Schema schema, BiConsumer<String, Batch> onNamedBatch, LongConsumer onEpoch) {
@@ -127,6 +129,7 @@ final class Replica {
                 from.history(),
                 from.epochTerm(),
                 from.settings(),
+                from.settingHistory(),
                 summary.appliedBytes() + bytes);
     }
 }

@@ -286,7 +286,8 @@ public final class ReplicatedLog implements SiteLog {
 
     private void pollSettings() {
         if (recovery.caughtUp().isPresent()) {
-            settingsRequest.poll(settings(), surroundings.now());
+            Replica.Summary summary = replica.summary();
+            settingsRequest.poll(summary.settings(), summary.settingHistory(), surroundings.now());
         }
     }
 

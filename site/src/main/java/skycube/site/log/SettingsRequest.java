@@ -7,7 +7,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -17,29 +19,35 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Disk;
 import skycube.cube.Now;
 import skycube.site.log.state.SiteSettings;
+import skycube.wire.SettingHistory;
 
 /**
  * Asks the site for the settings in which this node's topology differs from the one that the node last ran with. So an
- * unchanged file asks for nothing, and neither does any file on an emptied folder. A request that the site has not
+ * unchanged file asks for nothing, and neither does any file on an emptied folder, nor a value that the site's
+ * {@link SettingHistory} shows to be outdated. A request that the site has not
  * committed when the node stops is made again at its next start. One thread polls.
  *
  * <pre>
- * version:1 SiteSettings checksum:4     the file of the last run's settings; version 1, and CRC-32C of all before it
+ * version:1 SiteSettings historyCount checksum:4     the file of the last run; version 2, and CRC-32C of all before it
  * </pre>
  */
 final class SettingsRequest {
     private static final Logger LOG = LoggerFactory.getLogger(SettingsRequest.class);
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final long RETRY_MILLIS = 500;
+
+    private record LastRun(SiteSettings settings, long historyCount) {}
 
     private final Path file;
     private final SiteSettings own;
-    private final SiteSettings wanted;
+    private final LastRun lastRun;
     private final Function<SiteSettings, CompletableFuture<?>> propose;
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
     private long proposedAt = Now.LONG_AGO;
     private long notedAt = Now.LONG_AGO;
-    private boolean isGranted;
+    /** The history's count when nothing was left to ask for. */
+    private OptionalLong grantedAt = OptionalLong.empty();
+
     private boolean isNoted;
     private Optional<SiteSettings> reported = Optional.empty();
 
@@ -48,27 +56,46 @@ final class SettingsRequest {
         this.file = file;
         this.own = own;
         this.propose = propose;
-        Optional<SiteSettings> lastRun = read(file);
-        wanted = own.differingFrom(lastRun.orElse(own));
-        isNoted = lastRun.isEmpty() ? tryToNote() : wanted.isEmpty();
-        if (!wanted.isEmpty()) {
-            LOG.info("The topology has changed since this node last ran, so it asks the site for {}", wanted);
+        Optional<LastRun> stored = read(file);
+        lastRun = stored.orElse(new LastRun(own, 0));
+        if (stored.isEmpty()) {
+            tryToNote(0);
         }
     }
 
     /** Call it only while the node has caught up with the log. */
-    void poll(SiteSettings inForce, Now now) {
-        isGranted |= wanted.differingFrom(inForce).isEmpty();
-        if (!isGranted && proposal.isDone() && now.since(proposedAt) >= RETRY_MILLIS) {
-            proposal = propose.apply(wanted);
-            proposedAt = now.elapsed();
-        } else if (isGranted && !isNoted && now.since(notedAt) >= RETRY_MILLIS) {
-            notedAt = now.elapsed();
-            isNoted = tryToNote();
+    void poll(SiteSettings inForce, SettingHistory history, Now now) {
+        if (grantedAt.isEmpty()) {
+            ask(inForce, history, now);
         }
-        if (isGranted && !reported.equals(Optional.of(inForce))) {
+        if (grantedAt.isPresent() && !isNoted && now.since(notedAt) >= RETRY_MILLIS) {
+            notedAt = now.elapsed();
+            isNoted = tryToNote(grantedAt.getAsLong());
+        }
+        if (grantedAt.isPresent() && !reported.equals(Optional.of(inForce))) {
             reported = Optional.of(inForce);
             report(inForce);
+        }
+    }
+
+    private void ask(SiteSettings inForce, SettingHistory history, Now now) {
+        List<String> outdated =
+                history.outdated(own.byName(), lastRun.settings.byName(), lastRun.historyCount, inForce.byName());
+        SiteSettings wanted =
+                own.differingFrom(lastRun.settings).differingFrom(inForce).without(outdated);
+        if (wanted.isEmpty()) {
+            grantedAt = OptionalLong.of(history.count());
+            if (!outdated.isEmpty()) {
+                LOG.warn(
+                        "This node's topology is outdated: the site has already replaced its value for {}",
+                        String.join(" and ", outdated));
+            }
+        } else if (proposal.isDone() && now.since(proposedAt) >= RETRY_MILLIS) {
+            if (proposedAt == Now.LONG_AGO) {
+                LOG.info("The topology has changed since this node last ran, so it asks the site for {}", wanted);
+            }
+            proposal = propose.apply(wanted);
+            proposedAt = now.elapsed();
         }
     }
 
@@ -85,8 +112,10 @@ final class SettingsRequest {
     }
 
     /** A full disk must not stop the node here, since a shorter retention is what makes room. */
-    private boolean tryToNote() {
-        byte[] body = own.write(new ByteWriter().oneByte(VERSION)).toArray();
+    private boolean tryToNote(long historyCount) {
+        byte[] body = own.write(new ByteWriter().oneByte(VERSION))
+                .varint(historyCount)
+                .toArray();
         try {
             Disk.makeFolder(requireNonNull(file.toAbsolutePath().getParent()));
             Disk.replace(
@@ -102,7 +131,7 @@ final class SettingsRequest {
         }
     }
 
-    private static Optional<SiteSettings> read(Path file) {
+    private static Optional<LastRun> read(Path file) {
         if (!Files.exists(file)) {
             return Optional.empty();
         }
@@ -112,7 +141,8 @@ final class SettingsRequest {
             if (end < 1 || bytes[0] != VERSION || ByteBuffer.wrap(bytes).getInt(end) != Disk.checksum(bytes, 0, end)) {
                 throw new IOException("expected version " + VERSION + " and a checksum that fits");
             }
-            return Optional.of(SiteSettings.read(new ByteReader(Arrays.copyOfRange(bytes, 1, end))));
+            var in = new ByteReader(Arrays.copyOfRange(bytes, 1, end));
+            return Optional.of(new LastRun(SiteSettings.read(in), in.varint()));
         } catch (IOException e) {
             LOG.warn("Cannot read {}, so this node's topology asks for no change: {}", file, e.toString());
             return Optional.empty();

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import skycube.cube.Now;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.log.state.SiteSettings.Key;
+import skycube.wire.SettingHistory;
 
 class SettingsRequestTest {
     private static final SiteSettings USUAL = SiteSettings.INITIAL;
@@ -22,12 +23,13 @@ class SettingsRequestTest {
     Path folder;
 
     private SiteSettings inForce = USUAL;
+    private SettingHistory history = SettingHistory.EMPTY;
     private boolean hasLeader = true;
 
     @Test
     void aFileAsksOnlyForWhatChangedInIt() {
         run(USUAL);
-        inForce = LENIENT;
+        change(LENIENT);
         run(SHORT);
 
         assertThat(inForce.millis()).containsEntry(Key.RECORDS, 20_000L).containsEntry(Key.LATENESS, 30_000L);
@@ -37,7 +39,7 @@ class SettingsRequestTest {
     void anUnchangedFileDoesNotUndoAnotherNodesChange() {
         run(USUAL);
         run(SHORT);
-        inForce = USUAL;
+        change(USUAL);
         run(SHORT);
 
         assertThat(inForce).isEqualTo(USUAL);
@@ -66,8 +68,8 @@ class SettingsRequestTest {
     void aGrantedRequestIsNotRepeatedWhenTheSiteChangesAgain() {
         run(USUAL);
         SettingsRequest running = run(SHORT);
-        inForce = USUAL;
-        running.poll(inForce, new Now(60_000, 0));
+        change(USUAL);
+        running.poll(inForce, history, new Now(60_000, 0));
 
         assertThat(inForce).isEqualTo(USUAL);
     }
@@ -83,13 +85,53 @@ class SettingsRequestTest {
         assertThat(inForce).isEqualTo(USUAL);
     }
 
+    @Test
+    void aNodeThatMissedTwoChangesDoesNotAskForTheFirst() {
+        SiteSettings newest = USUAL.with(new SiteSettings(Map.of(Key.RECORDS, 90_000L)));
+        run(USUAL);
+        change(SHORT);
+        change(newest);
+        run(SHORT);
+        run(SHORT);
+
+        assertThat(inForce).isEqualTo(newest);
+    }
+
+    @Test
+    void aNodeThatMissedAChangeAndItsReversalDoesNotAskForTheChange() {
+        run(USUAL);
+        change(SHORT);
+        change(USUAL);
+        run(SHORT);
+
+        assertThat(inForce).isEqualTo(USUAL);
+    }
+
+    @Test
+    void aNodeThatHasStartedWithTheNewestFileCanGoBackToAnEarlierValue() {
+        run(USUAL);
+        change(SHORT);
+        change(USUAL);
+        run(USUAL);
+        run(SHORT);
+        assertThat(inForce).isEqualTo(SHORT);
+
+        run(USUAL);
+        assertThat(inForce).isEqualTo(USUAL);
+    }
+
+    private void change(SiteSettings next) {
+        history = history.after(inForce.byName(), next.byName());
+        inForce = next;
+    }
+
     private SettingsRequest run(SiteSettings topology) {
         var request = new SettingsRequest(folder.resolve("settings"), topology, changes -> {
-            inForce = hasLeader ? inForce.with(changes) : inForce;
+            change(hasLeader ? inForce.with(changes) : inForce);
             return CompletableFuture.completedFuture(null);
         });
         for (long millis = 0; millis < 300; millis += 100) {
-            request.poll(inForce, new Now(millis, 0));
+            request.poll(inForce, history, new Now(millis, 0));
         }
         return request;
     }

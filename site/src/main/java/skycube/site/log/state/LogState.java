@@ -16,6 +16,7 @@ import skycube.site.SiteLog.Submission;
 import skycube.site.SiteLog.Trouble;
 import skycube.wire.Catalog;
 import skycube.wire.LogHistory;
+import skycube.wire.SettingHistory;
 
 /**
  * The replicated state: the same commands in the same order give the same positions, receipts and archive on every
@@ -29,6 +30,7 @@ public final class LogState {
     private LogHistory history = LogHistory.EMPTY;
     private long epochTerm;
     private SiteSettings settings = SiteSettings.INITIAL;
+    private SettingHistory settingHistory = SettingHistory.EMPTY;
     private long position;
     private long sealedBefore;
 
@@ -52,7 +54,7 @@ public final class LogState {
             case Command.Expire(long asOf, long keepFrom) -> expire(asOf, keepFrom);
             case Command.Remember(List<Catalog.Entry> entries) -> catalog = catalog.with(entries);
             case Command.BeginEpoch epoch -> begin(epoch);
-            case Command.Configure(SiteSettings changes) -> settings = settings.with(changes);
+            case Command.Configure(SiteSettings changes) -> configure(settings.with(changes));
         }
         return Optional.empty();
     }
@@ -84,10 +86,14 @@ public final class LogState {
         return settings;
     }
 
+    public SettingHistory settingHistory() {
+        return settingHistory;
+    }
+
     /** Writes all but the archive. */
     public void write(ByteWriter out) {
         out.varint(position).varint(sealedBefore);
-        settings.write(out);
+        settingHistory.write(settings.write(out));
         producers.write(out);
         Catalog.write(catalog.entries(), out);
         history.write(out.varint(epochTerm));
@@ -98,11 +104,20 @@ public final class LogState {
         state.position = in.varint();
         state.sealedBefore = in.varint();
         state.settings = state.settings.with(SiteSettings.read(in));
+        state.settingHistory = SettingHistory.read(in);
         state.producers.read(in);
         state.catalog = Catalog.EMPTY.with(Catalog.read(in));
         state.epochTerm = in.varint();
         state.history = LogHistory.read(in);
         return state;
+    }
+
+    /** The initial settings were never in force if they are replaced before the first seal. */
+    private void configure(SiteSettings next) {
+        if (position > 0) {
+            settingHistory = settingHistory.after(settings.byName(), next.byName());
+        }
+        settings = next;
     }
 
     private void begin(Command.BeginEpoch epoch) {

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -78,6 +81,19 @@ public record SiteSettings(Map<Key, Long> millis) {
     public SiteSettings differingFrom(SiteSettings other) {
         return new SiteSettings(millis.entrySet().stream()
                 .filter(entry -> !entry.getValue().equals(other.millis.get(entry.getKey())))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    }
+
+    /** The values by their names in the topology. */
+    public SortedMap<String, String> byName() {
+        var values = new TreeMap<String, String>();
+        millis.forEach((key, value) -> values.put(key.inTopology, format(value)));
+        return values;
+    }
+
+    public SiteSettings without(List<String> names) {
+        return new SiteSettings(millis.entrySet().stream()
+                .filter(entry -> !names.contains(entry.getKey().inTopology))
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 

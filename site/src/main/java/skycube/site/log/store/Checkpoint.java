@@ -19,7 +19,7 @@ import skycube.site.log.state.LogState;
  */
 public record Checkpoint(long term, long index, Index records, LogState state) {
     private static final byte[] HEAD = {'S', 'K', 'Y', 'C', 'H', 'K', 0};
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
     /** The state before any entry. */
     public static Checkpoint origin(Archive archive) {
