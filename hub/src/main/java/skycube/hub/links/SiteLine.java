@@ -227,7 +227,7 @@ public final class SiteLine {
         return found
                 + (fork.isDeclared()
                         ? "The loss was accepted at the site, which counts again as soon as both hubs have agreed on that"
-                        : "Start its nodes on their own folders, or if those are gone run `skycube accept-loss "
+                        : "Stop all three of its nodes and then start them on their own folders, or if those are gone run `skycube accept-loss "
                                 + site.name() + "`");
     }
 

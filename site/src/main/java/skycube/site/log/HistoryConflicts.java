@@ -4,6 +4,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import skycube.site.log.state.LogState;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 import skycube.wire.LogHistory;
 
 /**
@@ -61,6 +67,21 @@ final class HistoryConflicts {
                                 || (status.leads() && forked.size() == peers.size()))
                         .isPresent())
                 .findFirst();
+    }
+
+    /**
+     * Whether an operator has given up what only this node's fork holds: at the site, or at a hub, which notes it in the
+     * fleet. Without that, the other fork may have begun by a slip, and this one may be the only copy of the right log.
+     */
+    static boolean isLossAccepted(LogHistory own, LogState other) {
+        Set<Long> acceptedAtHubs = other.catalog().entries().stream()
+                .flatMap(entry -> entry instanceof Fleet fleet ? fleet.sites().stream() : Stream.empty())
+                .flatMap(site -> site.losses().stream())
+                .map(FleetSite.DataLoss::epoch)
+                .collect(Collectors.toSet());
+        return other.history().epochs().reversed().stream()
+                .takeWhile(epoch -> !own.epochs().contains(epoch))
+                .anyMatch(epoch -> epoch.lossAccepted() || acceptedAtHubs.contains(epoch.id()));
     }
 
     /**

@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
 import skycube.cube.Disk;
+import skycube.cube.Now;
 import skycube.site.SiteLog.Health;
 import skycube.site.SiteLog.Role;
 import skycube.site.log.raft.EntryId;
@@ -34,6 +35,9 @@ final class Recovery {
 
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
+    /** A node in a fork fetches a peer's checkpoint this often, to see whether the loss has been accepted. */
+    private static final long COMPARE_MILLIS = 2_000;
+
     private final LogConfig config;
     private final Engine engine;
     private final Replica replica;
@@ -44,6 +48,7 @@ final class Recovery {
     private final List<PeerNode> peers;
     private @Nullable EntryId target;
     private @Nullable Raft lastRun;
+    private long comparedAt = Now.LONG_AGO;
     private volatile @Nullable Raft caughtUpRun;
     private volatile String wait = "starting";
 
@@ -90,7 +95,7 @@ final class Recovery {
         return leader(raft).isPresent() ? new Health(Role.FOLLOWER, "") : new Health(Role.NOT_SERVING, waitForLeader());
     }
 
-    void poll(FullDisks disks) throws IOException {
+    void poll(FullDisks disks, Now now) throws IOException {
         gate.setAside(disks.mustStepAside());
         if (membership.resignIfReplaced() || gate.isAside()) {
             caughtUpRun = null;
@@ -110,7 +115,7 @@ final class Recovery {
         if (gate.isAside()) {
             say("this node has stepped aside because its disk is full; it catches up by itself once there is room");
         } else if (fork.isPresent()) {
-            adoptFork(fork.get());
+            adoptFork(fork.get(), now);
         } else if (Files.exists(overrideFile())) {
             override(raft);
         } else if (membership.hasJoined() && Terms.isLossAcceptedBetween(raft.term(), peersTerm())) {
@@ -172,9 +177,13 @@ final class Recovery {
     }
 
     /** If the node is killed half way, it still has its own checkpoint, and so comes here again. */
-    private void adoptFork(PeerNode winner) throws IOException {
+    private void adoptFork(PeerNode winner, Now now) throws IOException {
         caughtUpRun = null;
-        say("adopting the log of " + winner.name() + ", because the site went on without this folder's last entries");
+        say(waitForAcceptedLoss(winner));
+        if (now.since(comparedAt) < COMPARE_MILLIS) {
+            return;
+        }
+        comparedAt = now.elapsed();
         byte[] bytes;
         Checkpoint checkpoint;
         try {
@@ -190,6 +199,10 @@ final class Recovery {
                 || LogTip.of(adopted.history(), adopted.position()).liesOn(own.history())) {
             return; // The checkpoint is from before the fork, or the conflict is over.
         }
+        if (!Files.deleteIfExists(overrideFile()) && !HistoryConflicts.isLossAccepted(own.history(), adopted)) {
+            return;
+        }
+        say("adopting the log of " + winner.name() + ", because the site went on without this folder's last entries");
         LOG.warn(
                 "This folder had reached position {} in a fork of the log that the site has given up. What only that fork held is lost",
                 own.position());
@@ -243,6 +256,13 @@ final class Recovery {
             engine.stop();
             membership.force(new Mark(Terms.afterAcceptedLoss(best.term()), best.last()));
         }
+    }
+
+    private String waitForAcceptedLoss(PeerNode other) {
+        return ("this folder has entries that the log of %s lacks, and keeps them until their loss is accepted. If the other"
+                        + " nodes were started on old folders by mistake, stop all three nodes, and then start each on its right"
+                        + " folder. If the site was taken back on purpose, run `skycube accept-loss`, or create %s")
+                .formatted(other.name(), overrideFile());
     }
 
     private String waitForLeader() {

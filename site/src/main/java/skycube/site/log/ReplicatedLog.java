@@ -147,7 +147,7 @@ public final class ReplicatedLog implements SiteLog {
         var log = new ReplicatedLog(config, surroundings);
         log.loops.start("log-recovery", TICK, () -> {
             log.engine.tend();
-            log.recovery.poll(log.fullDisks());
+            log.recovery.poll(log.fullDisks(), surroundings.now());
             log.pollSettings();
         });
         log.loops.start("log-ticker", TICK, log::tick);

@@ -150,7 +150,40 @@ class WrongFolderTest {
             awaitCheckpoints(site);
 
             node.returnToMachine("fork");
+            for (NodeProcess each : site.nodes) {
+                each.powerOff();
+            }
+            site.startAll();
+            site.awaitHealth(node, "keeps them until their loss is accepted");
+            Files.createFile(node.folder.resolve(Recovery.OVERRIDE));
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    @Test
+    void rightFoldersThatComeBackInTurnAreNotGivenUpForOldCopies() throws Exception {
+        try (var site = new TestSite(folder, "-DcheckpointBytes=1")) {
+            site.save(2);
+            keepAll(site, "old");
             restartAll(site);
+            site.save(20);
+            awaitCheckpoints(site);
+            keepAll(site, "right");
+            for (NodeProcess each : site.nodes) {
+                each.returnToMachine("old");
+            }
+            restartAll(site);
+            awaitCheckpoints(site);
+
+            for (NodeProcess each : site.nodes) {
+                each.returnToMachine("right");
+                each.powerOff();
+                each.start();
+                if (each != site.nodes.getLast()) {
+                    site.awaitHealth(each, "keeps them until their loss is accepted");
+                    site.assertStandstill(List.of(each));
+                }
+            }
             site.assertEveryNodeHasEveryReceiptOnce();
         }
     }
@@ -228,6 +261,13 @@ class WrongFolderTest {
 
             site.heal();
             site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    private static void keepAll(TestSite site, String name) throws Exception {
+        site.nodes.forEach(NodeProcess::kill);
+        for (NodeProcess node : site.nodes) {
+            node.keepMachine(name);
         }
     }
 
