@@ -153,6 +153,15 @@ public sealed interface Message {
     /** @param proposed the digest of the version that will not be adopted */
     record Rejection(long proposed, String reason) implements AboutFleet {}
 
+    /**
+     * Between hubs: how far the sender has heard each site's log, so that a hub which has heard less refuses a restored log
+     * too. It is sent when a session begins, and whenever the sender begins to refuse a log.
+     */
+    record LogsHeard(List<LogHeard> logs) implements Message {}
+
+    /** @param lossEpoch names the site's newest accepted loss that the sender has acted on, or is 0 */
+    record LogHeard(String site, LogHistory history, long position, long lossEpoch) {}
+
     /** Between hubs: a message of a site, or one for it. */
     record Relayed(String site, Message message) implements Message {}
 

@@ -15,6 +15,8 @@ import skycube.wire.Message.FinalWanted;
 import skycube.wire.Message.Full;
 import skycube.wire.Message.Gone;
 import skycube.wire.Message.Hello;
+import skycube.wire.Message.LogHeard;
+import skycube.wire.Message.LogsHeard;
 import skycube.wire.Message.Lost;
 import skycube.wire.Message.Orders;
 import skycube.wire.Message.Origin;
@@ -84,6 +86,14 @@ public final class Messages {
             case Proposal(long base, Fleet next) -> pack(out.oneByte(17).fixed(base), next::write);
             case Rejection(long proposed, String reason) ->
                 out.oneByte(18).fixed(proposed).text(reason);
+            case LogsHeard(var logs) ->
+                out.oneByte(19)
+                        .list(
+                                logs,
+                                log -> log.history()
+                                        .write(out.text(log.site())
+                                                .varint(log.position())
+                                                .fixed(log.lossEpoch())));
         };
     }
 
@@ -109,8 +119,16 @@ public final class Messages {
             case 16 -> new Refused(in.text());
             case 17 -> new Proposal(in.fixed(), Fleet.read(unpack(in)));
             case 18 -> new Rejection(in.fixed(), in.text());
+            case 19 -> new LogsHeard(in.list(() -> readLogHeard(in)));
             default -> throw new CorruptException("no message has the tag " + tag + " here");
         };
+    }
+
+    private static LogHeard readLogHeard(ByteReader in) {
+        String site = in.text();
+        long position = in.varint();
+        long lossEpoch = in.fixed();
+        return new LogHeard(site, LogHistory.read(in), position, lossEpoch);
     }
 
     private static Hello readHello(ByteReader in) {

@@ -87,7 +87,10 @@ final class Evaluator {
 
     /** Has the question evaluated again if it was only too early for its final answer. */
     void resumeIfDeferred(Question question, long endedBy) {
-        if (question.isFinalDeferred() && !fleet.isDraft() && question.window().end() <= Math.min(heldAfter, endedBy)) {
+        if (question.isFinalDeferred()
+                && !fleet.isDraft()
+                && question.window().end() <= Math.min(heldAfter, endedBy)
+                && !isDisputed(question)) {
             question.setFinalDeferred(false);
             question.touch();
         }
@@ -217,9 +220,16 @@ final class Evaluator {
     /** A site's seal shows that a window has ended. A window without sites has only the time to go by. */
     private boolean mayBeFinal(Question question, Evaluation.Roll roll, long endedBy) {
         long end = question.window().end();
-        question.setFinalDeferred(
-                end > heldAfter || fleet.isDraft() || (roll.witnesses().isEmpty() && end > endedBy));
+        question.setFinalDeferred(end > heldAfter
+                || fleet.isDraft()
+                || isDisputed(question)
+                || (roll.witnesses().isEmpty() && end > endedBy));
         return !question.isFinalDeferred() && (fleet.hubs().size() == 1 || !question.isUnsettledAtPeer());
+    }
+
+    private boolean isDisputed(Question question) {
+        return question.topic().sites().stream()
+                .anyMatch(site -> links.line(site.name()).isDisputedIn(question.window()));
     }
 
     private Evaluation.Roll callRoll(Question question, @Nullable Board board, Now now) {

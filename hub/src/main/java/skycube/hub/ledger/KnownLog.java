@@ -19,7 +19,7 @@ import skycube.wire.Message.Origin;
  * @param lossEpoch names the newest {@link FleetSite.DataLoss} that the ledger has acted on, or is 0
  */
 public record KnownLog(LogHistory history, long position, long lossEpoch) {
-    static final KnownLog NONE = new KnownLog(LogHistory.EMPTY, 0, 0);
+    public static final KnownLog NONE = new KnownLog(LogHistory.EMPTY, 0, 0);
 
     /**
      * A log that may lack records which a hub has counted.

@@ -25,6 +25,7 @@ import skycube.cube.Span;
 import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.KnownLog;
 import skycube.hub.ledger.Ledger;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
@@ -100,6 +101,10 @@ public final class Links {
     private final Deque<SiteLine> withFrames = new ArrayDeque<>();
     private boolean owesAcknowledgements;
     private Fleet fleet;
+    /** The sessions with the other hub on which a {@link Message.LogsHeard} was last sent, and received. */
+    private @Nullable Session logsSentOn;
+
+    private @Nullable Session logsHeardOn;
 
     public Links(Hub.Parts parts, Ledger ledger, Crew crew) {
         this.parts = parts;
@@ -179,8 +184,9 @@ public final class Links {
         return sessions().anyMatch(session -> session.peerHasStored(entry));
     }
 
+    /** It also waits for what the other hub has heard of the sites' logs. */
     public boolean hasPeersCatalog() {
-        return peer.session() != null && requireNonNull(peer.session()).hasTheirCatalog();
+        return peer.session() instanceof Session session && session.hasTheirCatalog() && session == logsHeardOn;
     }
 
     public boolean hasCatalogOf(String site) {
@@ -298,6 +304,7 @@ public final class Links {
     /** Keeps the sessions alive and their catalogs in step. */
     public void poll(Catalog catalog, long neededFrom, Now now) {
         peer.poll(catalog, now);
+        tellLogsHeard(now);
         long behind = sitesBehind(now);
         for (Caller caller : List.copyOf(callers.values())) {
             // A site that the fleet lacks is told nothing, so it lets none of its records expire.
@@ -317,6 +324,29 @@ public final class Links {
             session.offer(catalog, now);
             session.keepAlive(Dialing.HUB_PULSE_MILLIS, now);
         });
+    }
+
+    private void tellLogsHeard(Now now) {
+        if (peer.session() instanceof Session session && session != logsSentOn) {
+            var logs = new ArrayList<Message.LogHeard>();
+            for (String site : lines.keySet()) {
+                KnownLog known = ledger.knownLog(site);
+                logs.add(new Message.LogHeard(site, known.history(), known.position(), known.lossEpoch()));
+            }
+            session.send(new Message.LogsHeard(logs), now);
+            logsSentOn = session;
+        }
+    }
+
+    private void onLogsHeard(List<Message.LogHeard> logs) {
+        logsHeardOn = peer.session();
+        for (Message.LogHeard log : logs) {
+            if (lines.get(log.site()) instanceof SiteLine line
+                    && !log.history().epochs().isEmpty()) {
+                line.onPeersLog(
+                        new KnownLog(log.history(), log.position(), log.lossEpoch()), ledger.knownLog(log.site()));
+            }
+        }
     }
 
     /**
@@ -347,7 +377,11 @@ public final class Links {
                     "the cluster has no such site. Add it to a hub's topology with a `since` in the future, and"
                             + " restart that hub while the other runs");
         }
+        boolean wasForked = line.fork().isPresent();
         Optional<String> refusal = line.refuse(facts, fleet.schema(), ledger.knownLog(site));
+        if (!wasForked && line.fork().isPresent()) {
+            logsSentOn = null;
+        }
         if (refusal.isPresent()) {
             return refusal;
         }
@@ -370,6 +404,7 @@ public final class Links {
                 var _ = onFacts(site, facts, true, arrivedAt, now);
             }
             case Message.AboutFleet about -> fleetMessages.add(about);
+            case Message.LogsHeard(var logs) -> onLogsHeard(logs);
             case Taken taken -> peer.onTaken(taken, now);
             default -> {
                 peer.onBulk(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -13,12 +14,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Schema;
+import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.hub.asks.OrderBook;
@@ -60,6 +63,11 @@ public final class SiteLine {
 
     private FleetSite site;
     private @Nullable Refusal refusal;
+    /** What the other hub last said that it had heard of the site's log. */
+    private KnownLog peersLog = KnownLog.NONE;
+
+    private long disputedFrom = Long.MAX_VALUE;
+    private @Nullable Facts firstFrame;
     private Chain chain = Chain.NONE;
     private FrameCodec.@Nullable Decoder decoder;
     /** The frames before these numbers are in the inbox, and on disk. */
@@ -95,7 +103,40 @@ public final class SiteLine {
     }
 
     void update(FleetSite newVersion) {
+        if (!newVersion.losses().equals(site.losses())) {
+            disputedFrom = Long.MAX_VALUE;
+        }
         site = newVersion;
+    }
+
+    /** Whether the two hubs have facts of that window from different histories of the log, and no loss is accepted yet. */
+    public boolean isDisputedIn(Span window) {
+        return window.end() > disputedFrom && site.existsIn(window) && !site.isWrittenOffIn(window);
+    }
+
+    /** A chain that lacks what the other hub has heard is dropped, so the site's next one will be refused. */
+    void onPeersLog(KnownLog theirs, KnownLog own) {
+        peersLog = theirs;
+        if (theirs.lossEpoch() == own.lossEpoch()) {
+            own.forkOf(theirs.history(), theirs.position())
+                    .ifPresent(fork -> disputedFrom = Math.min(disputedFrom, fork.from()));
+        }
+        if (firstFrame != null && forkOf(firstFrame, own).isPresent()) {
+            dropChain();
+        }
+    }
+
+    private Optional<KnownLog.Fork> forkOf(Facts first, KnownLog own) {
+        boolean isPeersLogOfUse = peersLog.lossEpoch() == own.lossEpoch()
+                && !peersLog.history().epochs().isEmpty();
+        return (isPeersLogOfUse ? Stream.of(own, peersLog) : Stream.of(own))
+                .flatMap(
+                        known -> known
+                                .forkOf(
+                                        first.origin().orElseThrow().log(),
+                                        first.progress().position())
+                                .stream())
+                .min(Comparator.comparingLong(KnownLog.Fork::from));
     }
 
     /** The history of the site's log that is refused because it lacks records, if there is one. */
@@ -106,6 +147,7 @@ public final class SiteLine {
     /** Stops following the present chain, so that the site must begin another. */
     public void dropChain() {
         chain = Chain.NONE;
+        firstFrame = null;
         decoder = null;
         refusal = null;
         inbox.clear();
@@ -215,8 +257,7 @@ public final class SiteLine {
                             .formatted(site.place().region(), SchemaFormat.describe(schema));
             return Optional.of(new Refusal(facts.chain(), reason, Optional.empty()));
         }
-        return known.forkOf(origin.log(), facts.progress().position())
-                .map(fork -> new Refusal(facts.chain(), explain(fork), Optional.of(fork)));
+        return forkOf(facts, known).map(fork -> new Refusal(facts.chain(), explain(fork), Optional.of(fork)));
     }
 
     private String explain(KnownLog.Fork fork) {
@@ -245,6 +286,7 @@ public final class SiteLine {
                 leaderChangedAt = now.elapsed();
             }
             begin(facts.chain());
+            firstFrame = new Facts(chain, 0, facts.role(), facts.progress(), facts.origin(), new byte[0]);
             chainBeganAt = now.elapsed();
         }
         if (!facts.chain().equals(chain) || decoder == null) {

@@ -12,6 +12,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Place;
 import skycube.cube.Span;
 import skycube.hub.Answer;
@@ -331,6 +333,31 @@ class FleetChangesTest {
                 .filteredOn(Answer.Coverage::dataLoss)
                 .hasSize(1);
         assertThat(answer(EAST, "all", 120).sites()).noneMatch(Answer.Coverage::dataLoss);
+    }
+
+    @ParameterizedTest(name = "its disk is emptied: {0}")
+    @ValueSource(booleans = {false, true})
+    void aHubThatWasDownDuringARestoreLearnsOfTheLossFromTheOther(boolean isEmptied) {
+        hubs.machine(WEST).kill();
+        if (isEmptied) {
+            hubs.machine(WEST).replaceDisk(new Disk());
+        }
+        runUntil(22);
+        SimulatedLog copy = site(1).log().copy();
+        runUntil(41);
+        startOn(copy);
+        runUntil(70);
+
+        hubs.machine(WEST).start();
+        runUntil(120);
+        assertThat(status(WEST, "s1").refusal()).isPresent();
+        assertThat(answer(WEST, "all", 40).isFinal()).isFalse();
+        assertThat(answer(EAST, "all", 40).isFinal()).isFalse();
+        hubs.call(WEST, (hub, now) -> hub.acceptLoss("s1", now));
+        runUntil(220);
+
+        assertThat(sitesOfFinal(WEST, 40)).contains("s1");
+        assertThat(answer(WEST, "all", 40).sites()).anyMatch(Answer.Coverage::dataLoss);
     }
 
     @Test
