@@ -134,7 +134,9 @@ class FleetChangesTest {
 
         hubs.machine(EAST).kill();
         hubs.machine(EAST).replaceDisk(backup);
-        restartAndSettle(EAST, alone);
+        hubs.machine(EAST).setFile(alone);
+        hubs.machine(EAST).start();
+        hubs.run(15);
 
         assertThat(hubs.hub(EAST).fleet().hubNames()).hasSize(2);
         assertThat(warningOf(EAST)).contains("it is outdated");
