@@ -31,6 +31,8 @@ win would make two supervised processes push each other out for ever. The price 
 
 ## Forks
 
+Since [a later check](operator-slips.md), what follows happens only once the loss has been accepted.
+
 A node on a fork that lost is not refused, since it is the node's own old folder. It takes the winner's checkpoint as any
 lagging node does, and the segments that differ are copied. Panes were a trap: they are checked by their seal's position,
 and a fork can have the same position. So each epoch tells the cube to drop what it has stored beyond the epoch's start.
