@@ -26,10 +26,10 @@ import skycube.site.log.state.MemoryRecords;
  * get past them. A plain build replays the seeds; {@code JAZZER_FUZZ=1} searches for more.
  */
 class FileFuzzTest {
-    /** A checkpoint of version 3 and a segment of version 1: a seal, and a named producer's batch of one record. */
+    /** A checkpoint of version 4 and a segment of version 1: a seal, and a named producer's batch of one record. */
     private static final String CHECKPOINT =
-            "U0tZQ0hLAAMBA4Cg8cKxNAAAAIDEpK6xNAABgKDxwrE0AQACAQKAoPHCsTR+IPtDeYQOEPcBgKDxwrE0CH4AAAKAoPHCsTQE"
-                    + "AIC4mSkBgIiyoAICgIC/34ABA9APAQFwAQAAAAAAAAACgKDxwrE0DAACAQCAoPHCsTQAAAEAAAAAAAAAAAEBcQhTRUxFQ1QgMQABAIgnAAAAAAAAAAAAAAAAAAAAAHr5JQQ=";
+            "U0tZQ0hLAAQBA4Cg8cKxNAAAAIDEpK6xNAABgKDxwrE0AQACAQKAoPHCsTR+IPtDeYQOEPcBgKDxwrE0CH4AAAKAoPHCsTQE"
+                    + "AIC4mSkBgIiyoAICgIC/34ABA9APAQEIbGF0ZW5lc3MCNXMBAXABAAAAAAAAAAKAoPHCsTQMAAIBAICg8cKxNAAAAQAAAAAAAAAAAQFxCFNFTEVDVCAxAAEAiCcAAAAAAAAAAAAAAAAAAAAAZoDZLw==";
 
     private static final String SEGMENT =
             "U0tZUkVDAAEAAAAAAAAAAgAAAaMYXFAAAAABoxhcUAAAAAGjGFxQAAAAAAAAAABG2bFz4RfBzDa3AQEFgMDiheNoAAEBFgAA"
@@ -58,6 +58,7 @@ class FileFuzzTest {
                         booked.batch().texts(Schema.CDN.fields().getFirst()).text(0)));
         assertThat(domains).containsExactly("example.com");
         assertThat(checkpoint.state().catalog().live()).hasSize(1);
+        assertThat(checkpoint.state().settingHistory().count()).isEqualTo(1);
     }
 
     @MethodSource("seeds")
