@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.site.PaneSource;
@@ -60,7 +61,7 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     private volatile @Nullable Heard heard;
     private volatile @Nullable Status conflicting;
     private volatile @Nullable Status withOtherFields;
-    private volatile boolean isAddressWrong;
+    private volatile boolean isWrongNodeOrVersion;
     private volatile Attention attention = Attention.URGENT;
     private volatile String trouble = "it has not answered";
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
@@ -95,9 +96,9 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
         return withOtherFields instanceof Status status && status.standing().hasJoined();
     }
 
-    /** Whether the last call was answered, but showed a wrong schema, folder or address at one end or the other. */
+    /** Whether the last call was answered, but showed a wrong schema, folder, address or version at one end or the other. */
     boolean isMismatched() {
-        return withOtherFields != null || conflicting != null || isAddressWrong;
+        return withOtherFields != null || conflicting != null || isWrongNodeOrVersion;
     }
 
     /** Empty if the node is unreachable. */
@@ -210,8 +211,9 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
         while (root.getCause() != null) {
             root = root.getCause();
         }
-        isAddressWrong = root instanceof StatusRuntimeException refused
-                && refused.getStatus().getCode() == RecipientCheck.WRONG_NODE;
+        isWrongNodeOrVersion = root instanceof CorruptException
+                || (root instanceof StatusRuntimeException refused
+                        && refused.getStatus().getCode() == RecipientCheck.WRONG_NODE);
         trouble = root instanceof StatusRuntimeException refused
                 ? describe(refused)
                 : Objects.requireNonNullElse(root.getMessage(), root.getClass().getSimpleName());
@@ -226,7 +228,7 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     }
 
     private void onStatus(Status status, Now asked, LogTip ownTip, LogHistory ownHistory) {
-        isAddressWrong = false;
+        isWrongNodeOrVersion = false;
         if (status.fieldsDigest() != fieldsDigest) {
             trouble = "its schema has other fields; give all three nodes the same";
             conflicting = null;

@@ -2,6 +2,7 @@ package skycube.site.log;
 
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.site.log.raft.EntryId;
 import skycube.site.log.raft.Mark;
 
@@ -25,8 +26,12 @@ record Status(
         boolean isDiskFull,
         long keptFrom,
         Standing standing) {
+    /** "SKYLOG", and the version of all that a site's nodes say to each other. */
+    private static final long MAGIC_AND_VERSION = 0x534b_594c_4f47_0002L;
+
     byte[] encode() {
         var out = new ByteWriter()
+                .fixed(MAGIC_AND_VERSION)
                 .fixed(fieldsDigest)
                 .signed(wallMillis)
                 .signed(unsettledMillis)
@@ -39,6 +44,9 @@ record Status(
 
     static Status decode(byte[] bytes) {
         var in = new ByteReader(bytes);
+        if (in.fixed() != MAGIC_AND_VERSION) {
+            throw new CorruptException("it runs another version of Skycube; give all three nodes the same");
+        }
         return new Status(
                 in.fixed(),
                 in.signed(),
