@@ -43,10 +43,12 @@ newest write, and hide the gap. So each write adds a marker of its own and delet
 gap or mix leaves two. That costs a put and a delete of 17 bytes a write; we did not time it. Finals are in the same store.
 Cursors have random file names and last 35 s, so a copy adds files and replaces none with another's.
 
-A site node's folder needed no change: its segments are written again from the log, and Raft's files are cut down to an
-unbroken run. `OperatorSlipsTest` copies a backup over one under load. By reading, one case remains: the backup ends in
-entries that were never committed, and a newer file happens to begin at exactly the next index. Nothing checks that the two
-belong together.
+A site node's segments are written again from the log, and Raft's files are cut down to an unbroken run.
+`OperatorSlipsTest` copies a backup over such a folder under load. By reading, one case remained: the older copy ends in
+entries that were never committed, and a newer file happens to begin at exactly the next index. Ratis's entries do not name
+their predecessors, but its folder keeps two rules that a mix breaks. No file follows an open one, and no entry has a later term
+than the stored one, which a backup overwrites. `RaftFolder` now drops what breaks either. A mix could still pass if the
+older copy's last file is closed and the stored term is as late as the newer file's.
 
 ## A hub on a full disk
 

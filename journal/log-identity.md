@@ -37,6 +37,20 @@ A node on a fork that lost is not refused, since it is the node's own old folder
 lagging node does, and the segments that differ are copied. Panes were a trap: they are checked by their seal's position,
 and a fork can have the same position. So each epoch tells the cube to drop what it has stored beyond the epoch's start.
 
+## Entries beyond the checkpoint
+
+A folder was at first judged by its checkpoint alone. A copy made in the half second before an epoch's first checkpoint, or a
+foreign folder with a damaged one, then brought entries that Raft took for the site's.
+
+| option | verdict |
+| --- | --- |
+| The log's id in a file of its own | It can be damaged or lag as well, and says nothing about forks. |
+| Drop all entries beyond the checkpoint's epoch at each start | A power loss just after an election would lose receipts. |
+| Read the epochs in those entries, and drop the entries if a peer has applied an epoch that is not among them (chosen) | That peer holds all of them that were ever committed, so the node need not know whose they are. |
+
+The folder's term stays, and may be later than the leader's. The node then refused that leader, and nothing made the others
+hold an election. A leader now takes up a peer's later term.
+
 ## What failed
 
 - The first test of a returning lost node expected the survivor with a hint to pass its gate while its only peer was empty.
@@ -46,8 +60,7 @@ and a fork can have the same position. So each epoch tells the cube to drop what
 
 ## Known gaps
 
-- A folder is judged by its checkpoint. One is written within half a second of each epoch's start, so a copy made in that
-  moment, or a foreign folder whose checkpoint is also damaged, may not be recognised before it votes.
+- A folder of an earlier log or of a fork, whose checkpoint is also damaged, is overwritten like an old copy and not kept.
 - Two processes that share one hint and have copies of one folder at the same path, as two containers with one `/dev/shm`
   could, are one incarnation.
 - Two nodes that both return to old machines with their old hints confirm each other. That is two disks rolled back at once.

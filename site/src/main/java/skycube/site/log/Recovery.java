@@ -44,6 +44,7 @@ final class Recovery {
     private final Gate gate;
     private final Membership membership;
     private final HistoryConflicts conflicts;
+    private final UnappliedEpochs unapplied;
     private final SegmentFolder segments;
     private final List<PeerNode> peers;
     private @Nullable EntryId target;
@@ -66,6 +67,7 @@ final class Recovery {
         this.gate = gate;
         this.membership = membership;
         this.conflicts = new HistoryConflicts(peers, config.folder());
+        this.unapplied = new UnappliedEpochs(config.schema(), peers);
         this.segments = segments;
         this.peers = peers;
     }
@@ -116,10 +118,14 @@ final class Recovery {
             say("this node has stepped aside because its disk is full; it catches up by itself once there is room");
         } else if (fork.isPresent()) {
             adoptFork(fork.get(), now);
+        } else if (!membership.hasJoined() && unapplied.mayBeOfAnotherHistory(raft, replica.summary())) {
+            LOG.warn(
+                    "The entries after this folder's checkpoint may be of another history, so they will come from the peers");
+            engine.stop();
+            Raft.dropEntries(config.raftFolder());
         } else if (Files.exists(overrideFile())) {
             override(raft);
-        } else if (membership.hasJoined() && Terms.isLossAcceptedBetween(raft.term(), peersTerm())) {
-            // The peer refuses all earlier terms, and Raft alone would not tell a leader that has a quorum without it.
+        } else if (membership.hasJoined() && mustTakeUpPeersTerm(raft)) {
             engine.stop();
             gate.raiseFloor(new Mark(peersTerm(), EntryId.NONE));
         } else if (raft.wantsCheckpoint()) {
@@ -166,6 +172,19 @@ final class Recovery {
         return target != null && summary.applied().reaches(target) && summary.position() > 0
                 ? Optional.empty()
                 : Optional.of("catching up with the leader");
+    }
+
+    /**
+     * A peer refuses all terms before its own, and Raft alone would not tell a leader that has a quorum without it. Its
+     * term is later after an accepted loss, or if its folder was of another history.
+     */
+    private boolean mustTakeUpPeersTerm(Raft raft) {
+        long term = raft.term();
+        boolean leadsQuorum = raft.leadingTerm().isPresent()
+                && peers.stream()
+                        .flatMap(peer -> peer.status().stream())
+                        .anyMatch(status -> status.mark().term() == term);
+        return leadsQuorum ? peersTerm() > term : Terms.isLossAcceptedBetween(term, peersTerm());
     }
 
     private long peersTerm() {

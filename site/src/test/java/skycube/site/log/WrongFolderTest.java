@@ -79,6 +79,53 @@ class WrongFolderTest {
         }
     }
 
+    /** Without its checkpoint the folder names no log, and its entries have the site's terms or later ones. */
+    @ParameterizedTest(name = "after {0} more elections")
+    @ValueSource(ints = {0, 2})
+    void theEntriesOfAnotherLogAreDroppedIfItsCheckpointIsDamaged(int elections) throws Exception {
+        try (var site = new TestSite(folder)) {
+            for (int i = 0; i < elections; i++) {
+                restartAll(site);
+            }
+            site.save(20);
+            for (NodeProcess each : site.nodes) {
+                each.kill();
+                each.keepMachine("earlier");
+                each.powerOff();
+                each.wipe();
+            }
+            site.forgetReceipts();
+            site.startAll();
+            site.save(40);
+
+            NodeProcess node = site.others(site.leader()).getFirst();
+            node.returnToMachine("earlier");
+            Files.writeString(node.folder.resolve("checkpoint"), "damaged");
+            node.start();
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    /** Only one node has the last records, and a peer's checkpoint names an epoch that this node has only as an entry. */
+    @Test
+    void theEntriesOfTheSitesOwnLogAreKeptIfItsCheckpointIsDamaged() throws Exception {
+        try (var site = new TestSite(folder)) {
+            NodeProcess node = site.leader();
+            List<NodeProcess> others = site.others(node);
+            awaitCheckpoints(site);
+            others.getFirst().kill();
+            site.save(5);
+            for (NodeProcess each : site.nodes) {
+                each.powerOff();
+            }
+            others.getLast().wipe();
+            Files.writeString(node.folder.resolve("checkpoint"), "damaged");
+
+            site.startAll();
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
     @ParameterizedTest(name = "it kept running: {0}")
     @ValueSource(booleans = {false, true})
     void theLostNodeThatReturnsAfterAnAcceptedLossAdoptsTheSitesLog(boolean keptRunning) throws Exception {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.ClientId;
@@ -143,6 +144,17 @@ public final class Raft implements Closeable {
     public Mark mark() {
         EntryId last = EntryId.of(division.getRaftLog().getLastEntryTermIndex());
         return new Mark(division.getInfo().getCurrentTerm(), last.max(machine.checkpoint()));
+    }
+
+    /** Reads the entries after the checkpoint whose term is later than that one. No leader may be writing meanwhile. */
+    public void readEntriesAfterTerm(long term, Consumer<byte[]> reader) throws IOException {
+        RaftLog log = division.getRaftLog();
+        for (long index = machine.checkpoint().index() + 1; index < log.getNextIndex(); index++) {
+            if (log.getTermIndex(index).getTerm() > term && log.get(index).hasStateMachineLogEntry()) {
+                reader.accept(
+                        log.get(index).getStateMachineLogEntry().getLogData().toByteArray());
+            }
+        }
     }
 
     /** False once Ratis has closed itself or its log, which it does on errors without telling anybody. */

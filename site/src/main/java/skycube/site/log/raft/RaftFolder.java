@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Properties;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
@@ -30,6 +31,9 @@ import skycube.cube.Disk;
 /**
  * Ratis's own files. Before each start they are cut down to what is sound: an unbroken run of entries that continues
  * the checkpoint. Dropping entries is safe only because the {@link Gate} never relies on the disk.
+ *
+ * <p>If one copy of the folder was put over another, their files may meet at an index by chance. Ratis closes a file
+ * before it opens the next, and stores a term before any entry of it. A file that breaks either rule is of the other copy.
  */
 final class RaftFolder {
     private static final Logger LOG = LoggerFactory.getLogger(RaftFolder.class);
@@ -56,14 +60,15 @@ final class RaftFolder {
         // The members never change, and their addresses are the topology's to say.
         Files.deleteIfExists(folder.resolve("raft-meta.conf"));
         // The vote is left out: the gate refuses to vote again in any term that this node may have known.
-        long term =
-                Math.max(Math.max(storedTerm(), leastTerm), last.max(checkpoint).term());
+        long term = Math.max(
+                Math.max(storedTerm().orElse(0), leastTerm),
+                last.max(checkpoint).term());
         Disk.replace(folder.resolve("raft-meta"), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
     }
 
     /** The stored term stays. */
     void dropAll() throws IOException {
-        drop(segments().reversed().stream().map(LogSegmentPath::getPath).toList(), "the site has given up this fork");
+        drop(segments().reversed().stream().map(LogSegmentPath::getPath).toList(), "the site's log goes on without it");
         sync();
     }
 
@@ -77,7 +82,7 @@ final class RaftFolder {
             return;
         }
         for (Path file : Disk.list(folder)) {
-            if (file.getFileName().toString().startsWith("log_inprogress_")) {
+            if (isOpen(file)) {
                 openSegment = file;
                 openSegmentIdentity = identity(file);
             }
@@ -89,9 +94,11 @@ final class RaftFolder {
         var kept = new ArrayList<Path>();
         EntryId last = EntryId.NONE;
         boolean contradicts = false;
+        boolean isLastOpen = false;
+        long storedTerm = storedTerm().orElse(Long.MAX_VALUE);
         for (LogSegmentPath segment : segments()) {
             long start = firstIndex(segment.getPath());
-            if (kept.isEmpty() || start != last.index() + 1) {
+            if (kept.isEmpty() || isLastOpen || start != last.index() + 1) {
                 if (start > checkpoint.index() + 1 || start <= last.index()) {
                     drop(List.of(segment.getPath()), "it does not continue the entries before it");
                     continue;
@@ -102,9 +109,12 @@ final class RaftFolder {
             Sound sound = read(segment, start, checkpoint);
             if (sound.entries == 0) {
                 drop(List.of(segment.getPath()), "it has no sound entry");
+            } else if (sound.last.term() > storedTerm) {
+                drop(List.of(segment.getPath()), "its term is later than the folder's");
             } else {
                 kept.add(closeOff(segment.getPath(), start, sound));
                 last = sound.last;
+                isLastOpen = isOpen(segment.getPath());
                 contradicts |= sound.contradictsCheckpoint;
             }
         }
@@ -120,6 +130,10 @@ final class RaftFolder {
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparingLong(segment -> firstIndex(segment.getPath())))
                 .toList();
+    }
+
+    private static boolean isOpen(Path segment) {
+        return segment.getFileName().toString().startsWith("log_inprogress_");
     }
 
     private static long firstIndex(Path segment) {
@@ -163,13 +177,13 @@ final class RaftFolder {
         }
     }
 
-    private long storedTerm() {
+    private OptionalLong storedTerm() {
         try {
             var properties = new Properties();
             properties.load(new StringReader(Files.readString(folder.resolve("raft-meta"))));
-            return Long.parseLong(properties.getProperty("term"));
+            return OptionalLong.of(Long.parseLong(properties.getProperty("term")));
         } catch (IOException | IllegalArgumentException _) {
-            return 0;
+            return OptionalLong.empty();
         }
     }
 
