@@ -26,7 +26,7 @@ final class Administrator {
         steps = new Steps(world.timeline());
         // It has a source of its own, so that a scenario without actions draws nothing for it.
         var random = new SplittableRandom(scenario.seed() ^ "administrator".hashCode());
-        files = new HubFiles(world, simulation.judge(), steps, random);
+        files = new HubFiles(simulation, steps, random);
         var tools = new Tools(simulation, steps, files, random);
         writeOffs = new WriteOffs(tools);
         sites = new SiteChanges(tools, writeOffs);
@@ -44,19 +44,26 @@ final class Administrator {
     }
 
     /**
-     * Whether losing that disk now would go beyond what the documents promise: it is needed to notice that a site has
+     * Whether losing that disk now would go beyond what the documents promise: no other hub could tell that a site has
      * lost records, or it has the last copy of a change.
      */
     boolean needsDiskOf(SimulatedHub hub) {
-        if (restores.isUnderWay()) {
+        int otherHub = 1 - world.hubs().indexOf(hub);
+        if (restores.isUnderWay()
+                && !simulation.excuses().staysInTouch(otherHub, world.timeline().now())) {
             return true;
         }
         Fleet newest = simulation.judge().newest().orElse(null);
         return newest != null
                 && newest.version() > 1
                 && world.sites().stream().noneMatch(site -> site.catalog().has(newest))
-                && world.hubs().stream()
-                        .noneMatch(other -> other != hub && other.fleet().equals(Optional.of(newest)));
+                && world.hubs().stream().noneMatch(other -> other != hub && isSecondCopy(other, newest));
+    }
+
+    /** Both hubs store a change before it holds, so a hub of the fleet that has lost no disk must have it. */
+    private static boolean isSecondCopy(SimulatedHub hub, Fleet newest) {
+        return hub.fleet().equals(Optional.of(newest))
+                || (hub.disksLost() == 0 && newest.hubNames().contains(hub.name()));
     }
 
     long busyUntil() {

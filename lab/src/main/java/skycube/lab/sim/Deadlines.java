@@ -23,7 +23,7 @@ record Deadlines(Watched watched, int hub) {
     /** @param latest the newest answer as of {@code now}, or later */
     void check(Span window, @Nullable Revision latest, long now) {
         try {
-            watched.sites().forEach(site -> {
+            watched.sitesOwing(window, hub).forEach(site -> {
                 checkFresh(window, latest, site, now);
                 if (latest != null) {
                     checkMissing(latest, site, now);

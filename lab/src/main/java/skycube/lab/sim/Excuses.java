@@ -1,49 +1,67 @@
 package skycube.lab.sim;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import skycube.lab.sim.world.Timeline;
 
 /**
- * When the contract's time limits bind, given the faults. Its promises of truth always do.
- *
- * @param operatedFrom from this time on an operator stops and restarts nodes, and only the limit on backfill binds
+ * When the contract's time limits bind, given the faults. Its promises of truth always do. What an operator stops is
+ * excused exactly as if it had failed.
  */
-record Excuses(List<Fault> faults, long operatedFrom) {
+final class Excuses {
     /** The limits hold again "from 15 s after the return". */
     static final long GRACE_MILLIS = 15_000;
 
+    private final Timeline timeline;
+    private final List<Fault> faults;
+    private final long healedAt;
+
+    Excuses(Timeline timeline, List<Fault> drawn) {
+        this.timeline = timeline;
+        faults = new ArrayList<>(drawn);
+        healedAt = drawn.stream().mapToLong(Fault::to).max().orElse(Timeline.EPOCH);
+    }
+
+    void add(Fault fault) {
+        faults.add(fault);
+    }
+
+    /** An operator does now what that fault would do. The result must be run when that is over. */
+    Runnable begin(Fault.Kind kind, int target) {
+        var open = new Fault(kind, target, timeline.now(), Long.MAX_VALUE, 0);
+        faults.add(open);
+        return () -> faults.set(faults.indexOf(open), new Fault(kind, target, open.from(), timeline.now(), 0));
+    }
+
     /** Whether that site's batches had to reach that hub all through that time. */
     boolean mustReach(int site, int hub, long from, long to) {
-        return to < operatedFrom
-                && during(from, to)
-                                .mapToInt(fault -> fault.weight(site, hub).ordinal())
-                                .sum()
-                        < Fault.Weight.EXCUSED.ordinal();
+        return during(from, to)
+                        .mapToInt(fault -> fault.weight(site, hub).ordinal())
+                        .sum()
+                < Fault.Weight.EXCUSED.ordinal();
     }
 
     /** Whether nothing at all was wrong with that site, or with a hub. */
     boolean isHealthy(int site, long from, long to) {
-        return to < operatedFrom && during(from, to).noneMatch(fault -> fault.concerns(site));
+        return during(from, to).noneMatch(fault -> fault.concerns(site));
     }
 
     boolean isCalm(long from, long to) {
-        return to < operatedFrom && during(from, to).findAny().isEmpty();
+        return during(from, to).findAny().isEmpty();
     }
 
     /** Whether every link had room. A flood's backlog takes it up for a while after. */
     boolean hasRoom(long from, long to) {
-        return to < operatedFrom
-                && during(from, to)
-                        .noneMatch(fault -> fault.kind().part() == Fault.Part.SITE_RATE
-                                || fault.kind() == Fault.Kind.FLOOD
-                                || fault.kind() == Fault.Kind.STARVE_HUB_LINK);
+        return during(from, to)
+                .noneMatch(fault -> fault.kind().part() == Fault.Part.SITE_RATE
+                        || fault.kind() == Fault.Kind.FLOOD
+                        || fault.kind() == Fault.Kind.STARVE_HUB_LINK);
     }
 
     /** Whether the site was cut off all through that time, while the hub was well. */
     boolean isCutOff(int site, int hub, long from, long to) {
-        return to < operatedFrom
-                && faults.stream()
+        return faults.stream()
                         .anyMatch(fault -> fault.kind() == Fault.Kind.OUTAGE
                                 && fault.target() == site
                                 && fault.from() <= from
@@ -53,8 +71,16 @@ record Excuses(List<Fault> faults, long operatedFrom) {
                                 !fault.kind().part().isOfSite() && fault.weight(site, hub) != Fault.Weight.NONE);
     }
 
+    /** Whether that hub runs from then on, with its link to the other hub sound. */
+    boolean staysInTouch(int hub, long from) {
+        return during(from, Long.MAX_VALUE)
+                .noneMatch(fault -> fault.kind().part() == Fault.Part.HUB_LINK
+                        || (fault.kind().part() == Fault.Part.HUB && fault.target() == hub));
+    }
+
+    /** The end of the scenario's last fault. */
     long healedAt() {
-        return faults.stream().mapToLong(Fault::to).max().orElse(Timeline.EPOCH);
+        return healedAt;
     }
 
     private Stream<Fault> during(long from, long to) {

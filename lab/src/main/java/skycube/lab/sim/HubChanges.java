@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.List;
+import java.util.function.Consumer;
 import skycube.lab.sim.judge.Setting;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
@@ -19,7 +20,8 @@ final class HubChanges {
         SimulatedHub other = otherThan(hub);
         stop(
                 hub,
-                () -> changeHubs(other, List.of(other.name()), () -> {
+                done,
+                end -> changeHubs(other, List.of(other.name()), () -> {
                     tools.files.release(other);
                     hub.onRemoved();
                     tools.simulation.onDiskLost();
@@ -27,14 +29,14 @@ final class HubChanges {
                         tools.steps.note("starts %s on its old disk", hub.name());
                         hub.start();
                         tools.steps.after(
-                                tools.random.nextInt(20_000), () -> tools.files.take(other, () -> add(hub, done)));
+                                tools.random.nextInt(20_000), () -> tools.files.take(other, () -> add(hub, end)));
                     });
                 }));
     }
 
     /** One name sorts between the first two and the other after them, since the hub with the lesser name dials. */
     void replace(SimulatedHub hub, Runnable done) {
-        stop(hub, () -> {
+        stop(hub, done, end -> {
             String name = (tools.random.nextBoolean() ? "north" : "yonder")
                     + hub.machine().life() + "-" + tools.world.hubs().indexOf(hub);
             hub.replaceBy(name);
@@ -45,19 +47,25 @@ final class HubChanges {
                 tools.steps.note("starts %s, and restarts the sites' nodes", name);
                 hub.start();
                 tools.simulation.producers().forEach(this::restartInTurn);
-                tools.steps.after(10_000, done);
+                tools.steps.after(10_000, end);
             });
         });
     }
 
-    /** Goes on once it has both hubs' files to itself. */
-    private void stop(SimulatedHub hub, Runnable then) {
+    /** Goes on once it has both hubs' files to itself. The hub counts as lost until the procedure has ended. */
+    private void stop(SimulatedHub hub, Runnable done, Consumer<Runnable> procedure) {
         tools.files.take(
                 hub,
                 () -> tools.files.take(otherThan(hub), () -> {
                     tools.steps.note("stops %s", hub.name());
                     hub.kill();
-                    tools.steps.after(tools.random.nextInt(10_000), then);
+                    Runnable endOutage = tools.files.beginOutage(hub);
+                    tools.steps.after(
+                            tools.random.nextInt(10_000),
+                            () -> procedure.accept(() -> {
+                                endOutage.run();
+                                done.run();
+                            }));
                 }));
     }
 
@@ -83,7 +91,7 @@ final class HubChanges {
     }
 
     private void restartInTurn(Producer site) {
-        site.onSiteStopped();
+        tools.steps.after(6_300, tools.begin(Fault.Kind.KILL_LEADER, site));
         int turn = 0;
         for (SimulatedNode node : site.history().site().nodes()) {
             tools.steps.after(3_000L * turn++, () -> {

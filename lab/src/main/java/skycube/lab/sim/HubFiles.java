@@ -19,6 +19,7 @@ import skycube.wire.Layout;
 final class HubFiles {
     private final World world;
     private final FleetJudge judge;
+    private final Excuses excuses;
     private final Steps steps;
     private final SplittableRandom random;
     private final Set<SimulatedHub> taken = new HashSet<>();
@@ -26,9 +27,10 @@ final class HubFiles {
     /** The files that were right at some time. */
     private final List<Layout> past = new ArrayList<>();
 
-    HubFiles(World world, FleetJudge judge, Steps steps, SplittableRandom random) {
-        this.world = world;
-        this.judge = judge;
+    HubFiles(Simulation simulation, Steps steps, SplittableRandom random) {
+        this.world = simulation.world();
+        this.judge = simulation.judge();
+        this.excuses = simulation.excuses();
         this.steps = steps;
         this.random = random;
         past.add(world.layout());
@@ -40,7 +42,9 @@ final class HubFiles {
                 .forEach(hub -> hub.onRefusal(refusal -> {
                     steps.note("%s exits: %s", hub.name(), String.valueOf(refusal.getMessage()));
                     exits.merge(hub, 1, Integer::sum);
+                    Runnable endOutage = beginOutage(hub);
                     steps.after(random.nextInt(500, 8_000), () -> {
+                        endOutage.run();
                         hub.setFile(rightFileFor(hub));
                         hub.start();
                     });
@@ -111,7 +115,15 @@ final class HubFiles {
     void restart(SimulatedHub hub, Layout file) {
         hub.kill();
         hub.setFile(file);
-        steps.after(random.nextInt(2_000), hub::start);
+        Runnable endOutage = beginOutage(hub);
+        steps.after(random.nextInt(2_000), () -> {
+            endOutage.run();
+            hub.start();
+        });
+    }
+
+    Runnable beginOutage(SimulatedHub hub) {
+        return excuses.begin(Fault.Kind.KILL_HUB, world.hubs().indexOf(hub));
     }
 
     private void restartWith(SimulatedHub hub, UnaryOperator<Layout> choice) {

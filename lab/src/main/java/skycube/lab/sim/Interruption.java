@@ -41,6 +41,7 @@ final class Interruption implements Network.Tap {
                 new Fault(KINDS.get(tools.random.nextInt(KINDS.size())), tools.random.nextInt(2), at, at + millis, 0);
         tools.steps.note("%s proposes, and then comes %s", from, fault);
         saboteur.schedule(fault);
+        tools.simulation.excuses().add(fault);
         tools.steps.after(fault.to() - now, () -> {});
     }
 

@@ -40,8 +40,8 @@ final class Producer {
     private SiteLog.@Nullable Receipt unheard;
 
     private int floodPerSecond;
-    /** Whether an operator has stopped its site, after which a backlog may be late. */
-    private boolean wasStopped;
+    /** A log that takes another's place does not know how far this producer is, so this backlog may be late. */
+    private boolean isBehindNewLog;
 
     Producer(World world, SimulatedSite site, Load load) {
         this.timeline = world.timeline();
@@ -58,9 +58,9 @@ final class Producer {
         return history;
     }
 
-    /** Its site may come back with another log, so a batch whose reply was lost gives way to a new one. */
-    void onSiteStopped() {
-        wasStopped = true;
+    /** A batch whose reply was lost gives way to a new one, since the other log would give it another receipt. */
+    void onLogReplaced() {
+        isBehindNewLog = true;
         if (unheard != null) {
             unheard = null;
             sequence++;
@@ -109,7 +109,9 @@ final class Producer {
         unheard = null;
         sequence++;
         backlog.remove();
-        if (!backlog.isEmpty()) {
+        if (backlog.isEmpty()) {
+            isBehindNewLog = false;
+        } else {
             timeline.after(random.nextInt(50), this::send);
         }
     }
@@ -122,7 +124,7 @@ final class Producer {
         Promise.RECORDS_COUNT_ONCE.require(
                 receipt.equals(unheard), "%s gave %s, then %s", place.site(), unheard, receipt);
         Promise.PUNCTUAL_RECORDS_ARE_NOT_LATE.require(
-                receipt.late() == 0 || wasStopped, "%s gave %s", place.site(), receipt);
+                receipt.late() == 0 || isBehindNewLog, "%s gave %s", place.site(), receipt);
     }
 
     private static Batch batch(List<Hit> hits) {

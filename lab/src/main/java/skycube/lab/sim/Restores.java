@@ -12,6 +12,8 @@ import skycube.wire.Fleet;
 final class Restores {
     private final Tools tools;
     private boolean isUnderWay;
+    /** A site counts as down from its restore until the loss is accepted, or the right folders are back. */
+    private Runnable endOutage = () -> {};
 
     Restores(Tools tools) {
         this.tools = tools;
@@ -28,6 +30,7 @@ final class Restores {
                 || (kind == Action.Kind.START_ON_WRONG_FOLDERS && tools.random.nextBoolean());
         SimulatedLog copy = isEmpty ? new SimulatedLog() : site.log().copy();
         Runnable end = () -> {
+            endOutage.run();
             isUnderWay = false;
             tools.release(producer);
             done.run();
@@ -72,12 +75,14 @@ final class Restores {
         tools.steps.note(
                 "takes %s back from position %d to %d",
                 site.history().name(), site.history().site().log().position(), copy.position());
+        endOutage = tools.begin(Fault.Kind.KILL_SITE, site);
         site.history().onRestore(copy, tools.now());
         startOn(copy, site, then);
     }
 
     private void startOn(SimulatedLog log, Producer site, Runnable then) {
         tools.stop(site);
+        site.onLogReplaced();
         site.history().site().replaceLog(log);
         tools.simulation.onDiskLost();
         tools.steps.after(tools.random.nextInt(500, 15_000), () -> {

@@ -13,6 +13,8 @@ import skycube.lab.sim.world.World;
 /** A client that follows one window at a time, changes hub after every answer, and passes {@code after}. */
 final class Roamer {
     private static final long AFTER_MILLIS = 15_000;
+    /** No fault has this target. A query that concerns no site still needs its hub to run. */
+    private static final int NO_SITE = -1;
 
     private final Watched watched;
     private final World world;
@@ -79,7 +81,7 @@ final class Roamer {
         boolean overdue = seen != null
                 && askingSince < since
                 && excuses.hasRoom(since, now)
-                && (watched.sites().findAny().isPresent() || excuses.isCalm(since, now))
+                && excuses.mustReach(NO_SITE, hub, since, now)
                 && watched.sites().allMatch(site -> excuses.mustReach(site, hub, since, now));
         Promise.AFTER_IS_ANSWERED.require(
                 !overdue, "%s has nothing after %s", watched.describe(asked, hub), Deadlines.summary(seen));

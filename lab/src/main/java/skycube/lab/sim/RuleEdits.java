@@ -44,8 +44,9 @@ final class RuleEdits {
     /** The site's nodes have a wrong file now, and get the right one in a while. */
     static void mendLater(Tools tools, Producer site) {
         site.history().onOtherRules();
-        site.onSiteStopped();
+        Runnable endOutage = tools.begin(Fault.Kind.KILL_SITE, site);
         tools.steps.after(tools.random.nextInt(3_000, 40_000), () -> {
+            endOutage.run();
             tools.steps.note("gives %s the right file", site.history().name());
             site.history().site().nodes().forEach(node -> node.restartWith(rightFile(tools, site)));
         });

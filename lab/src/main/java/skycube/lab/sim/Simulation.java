@@ -52,9 +52,7 @@ public final class Simulation {
     private Simulation(Scenario scenario, Seams seams, Audience audience) {
         this.scenario = scenario;
         this.world = new World(scenario.layout(), scenario.memoryBytes(), new SplittableRandom(scenario.seed()), seams);
-        this.excuses = new Excuses(
-                scenario.faults(),
-                scenario.actions().stream().mapToLong(Action::at).min().orElse(Long.MAX_VALUE));
+        this.excuses = new Excuses(world.timeline(), scenario.faults());
         this.audience = audience;
         this.judge = new FleetJudge(world, histories);
         world.sites().forEach(this::addProducer);

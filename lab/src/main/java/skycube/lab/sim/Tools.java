@@ -1,6 +1,10 @@
 package skycube.lab.sim;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -21,6 +25,7 @@ final class Tools {
     final HubFiles files;
     final SplittableRandom random;
     private final Set<Producer> claimed = new HashSet<>();
+    private final Map<Producer, Runnable> outages = new HashMap<>();
     private boolean areHubsClaimed;
 
     Tools(Simulation simulation, Steps steps, HubFiles files, SplittableRandom random) {
@@ -69,12 +74,18 @@ final class Tools {
     void stop(Producer site) {
         steps.note("stops %s", site.history().name());
         site.history().site().nodes().forEach(SimulatedNode::kill);
-        site.onSiteStopped();
+        outages.put(site, begin(Fault.Kind.KILL_SITE, site));
     }
 
     void start(Producer site) {
         steps.note("starts %s", site.history().name());
         site.history().site().nodes().forEach(SimulatedNode::start);
+        requireNonNull(outages.remove(site)).run();
+    }
+
+    /** See {@link Excuses#begin}. */
+    Runnable begin(Fault.Kind kind, Producer site) {
+        return simulation.excuses().begin(kind, simulation.producers().indexOf(site));
     }
 
     /** The right file for that site's nodes, whether or not the fleet lists it. */

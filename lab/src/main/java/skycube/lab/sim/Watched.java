@@ -30,6 +30,13 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
         return oracle.sites().stream().mapToInt(simulation.histories()::indexOf);
     }
 
+    /** Those of {@link #sites} that this hub's fleet has had in that window for the last 15 s. */
+    IntStream sitesOwing(Span window, int hub) {
+        return sites().filter(site -> simulation
+                .judge()
+                .hasBeenIn(window, simulation.histories().get(site).name(), hub));
+    }
+
     Revision check(Answer answer, int hub, @Nullable Revision earlier) {
         Span window = answer.window();
         boolean mustBeOfUse = simulation.isSkewed()
@@ -38,28 +45,20 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
                 && sites().allMatch(site -> simulation.excuses().mustReach(site, hub, window.start(), now()));
         try {
             Revision revision = oracle.check(answer, mustBeOfUse, now());
+            sitesOwing(window, hub)
+                    .forEach(site -> revision.requireNamed(
+                            simulation.histories().get(site).name()));
             if (answer.isFinal()) {
                 simulation.judge().onFinal(definition.id(), query.question(), revision, hub);
             }
             if (earlier != null) {
-                revision.requireStillFinal(earlier);
-                // The judge has held a final against any earlier final already.
-                if (!earlier.answer().isFinal()
-                        && !simulation.judge().hasWithdrawnFrom(earlier)
-                        && !mayBeOfOldLog(answer, earlier)) {
-                    revision.requireNoRegressFrom(earlier);
-                }
+                revision.requireNoRegressFrom(earlier, simulation.judge().withdrawnSites(earlier, revision));
             }
             simulation.onChecked(definition.name(), answer);
             return revision;
         } catch (Violation violation) {
             throw violation.in(describe(window, hub) + " " + answer.sites());
         }
-    }
-
-    /** A window that was final before a site lost data stays so, also for a hub that has since shown it with the loss. */
-    private static boolean mayBeOfOldLog(Answer answer, Revision earlier) {
-        return answer.isFinal() && earlier.answer().sites().stream().anyMatch(Answer.Coverage::dataLoss);
     }
 
     String describe(Span window, int hub) {

@@ -416,7 +416,7 @@ class FleetChangesTest {
 
     private void startOn(SimulatedLog log) {
         site(1).nodes().forEach(SimulatedNode::kill);
-        hubs.producer(1).onSiteStopped();
+        hubs.producer(1).onLogReplaced();
         hubs.producer(1).history().onRestore(log, hubs.world().timeline().now());
         site(1).replaceLog(log);
         hubs.run(1);

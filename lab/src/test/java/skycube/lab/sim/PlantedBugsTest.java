@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -28,6 +29,22 @@ class PlantedBugsTest {
     @EnumSource
     void seedsWithAnOperatorCatch(FleetBug bug) {
         requireCaught(bug, bug.breaks(), seeds().mapToObj(Scenario::operated).filter(bug::canShowIn));
+    }
+
+    @Test
+    void theTimeLimitsStillBindOnceAnOperatorHasActed() {
+        Bug bug = Bug.A_SITE_DIALS_ONLY_ITS_HOME;
+
+        requireCaught(
+                bug,
+                bug.breaks(),
+                seeds().mapToObj(Scenario::operated).filter(bug::canShowIn).filter(PlantedBugsTest::isOperatedFirst));
+    }
+
+    private static boolean isOperatedFirst(Scenario scenario) {
+        long firstAction =
+                scenario.actions().stream().mapToLong(Action::at).min().orElseThrow();
+        return scenario.faults().stream().allMatch(fault -> fault.from() > firstAction);
     }
 
     private static LongStream seeds() {

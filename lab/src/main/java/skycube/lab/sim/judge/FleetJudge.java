@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.hub.Answer;
@@ -42,6 +44,8 @@ public final class FleetJudge {
 
     private record WriteOff(String site, long from, long agreedAt) {}
 
+    private record Replaced(SimulatedHub hub, Fleet fleet, long at) {}
+
     private final World world;
     private final List<History> histories;
     private final Set<Setting> permitted;
@@ -52,8 +56,8 @@ public final class FleetJudge {
     private final Set<String> givenUp = new HashSet<>();
 
     private final Map<SimulatedHub, Fleet> lastSeen = new HashMap<>();
+    private final List<Replaced> replaced = new ArrayList<>();
     private @Nullable Fleet newest;
-    private long withdrawnAt;
 
     /** @param histories grows when a site is added */
     public FleetJudge(World world, List<History> histories) {
@@ -85,16 +89,64 @@ public final class FleetJudge {
         settings.stream().filter(setting -> !everAgreed.contains(setting)).forEach(permitted::remove);
     }
 
-    /**
-     * Whether that answer may have a site's part that a change has taken away. A retirement can do so only if the answer
-     * came before its window began, as it can from a hub whose clock is ahead.
-     */
-    public boolean hasWithdrawnFrom(Revision earlier) {
-        long start = earlier.answer().window().start();
-        boolean isRetiredBefore = newest().stream()
-                .flatMap(fleet -> fleet.sites().stream())
-                .anyMatch(site -> site.until() <= start && earlier.through(site.name()) >= 0);
-        return earlier.readAt() <= withdrawnAt + SHOWN_LATE_MILLIS || (isRetiredBefore && earlier.readAt() < start);
+    /** Whether every version that this hub has gone by in the last 15 s counts the site in that window. */
+    public boolean hasBeenIn(Span window, String site, int hub) {
+        look();
+        return versionsSince(world.timeline().now(), world.hubs().get(hub))
+                .allMatch(fleet -> fleet.site(site)
+                        .filter(member -> isBetweenTimes(member, window) && !isWrittenOff(member, window))
+                        .isPresent());
+    }
+
+    /** The sites of the earlier answer whose records an operator's change has taken out of the later one. */
+    public Set<String> withdrawnSites(Revision earlier, Revision later) {
+        List<Fleet> versions = world.hubs().stream()
+                .flatMap(hub -> versionsSince(earlier.readAt(), hub))
+                .toList();
+        return earlier.answer().sites().stream()
+                .map(Answer.Coverage::site)
+                .filter(site -> isWithdrawn(
+                        site,
+                        versions.stream()
+                                .flatMap(fleet -> fleet.site(site).stream())
+                                .toList(),
+                        earlier,
+                        later))
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isWithdrawn(String site, List<FleetSite> versions, Revision earlier, Revision later) {
+        Span window = later.answer().window();
+        if (later.answer().writtenOff().contains(site)) {
+            return versions.stream().anyMatch(member -> isWrittenOff(member, window));
+        }
+        boolean isCovered = later.through(site) >= 0;
+        if (!isCovered && !later.answer().missing().contains(site)) {
+            return versions.stream().anyMatch(member -> !isBetweenTimes(member, window));
+        }
+        if (earlier.hasDataLoss(site) && isCovered && later.answer().isFinal() && !later.hasDataLoss(site)) {
+            return true; // The window was final at the other hub before the loss, and a final never changes.
+        }
+        boolean isLossNew = versions.stream().map(FleetSite::losses).distinct().count() > 1
+                || (later.hasDataLoss(site) && !earlier.hasDataLoss(site));
+        return isLossNew && (!isCovered || later.hasDataLoss(site));
+    }
+
+    /** The versions on which an answer may rest that this hub has shown at that time or later. */
+    private Stream<Fleet> versionsSince(long time, SimulatedHub hub) {
+        return Stream.concat(
+                Stream.ofNullable(lastSeen.get(hub)),
+                replaced.stream()
+                        .filter(old -> old.hub() == hub && old.at() >= time - SHOWN_LATE_MILLIS)
+                        .map(Replaced::fleet));
+    }
+
+    private static boolean isBetweenTimes(FleetSite site, Span window) {
+        return window.end() > site.since() && window.start() < site.until();
+    }
+
+    private static boolean isWrittenOff(FleetSite site, Span window) {
+        return site.writeOff().filter(off -> window.end() > off.from()).isPresent();
     }
 
     public void onFinal(long query, Question question, Revision revision, int hub) {
@@ -109,7 +161,7 @@ public final class FleetJudge {
         }
         if (first == null || !describe(first).equals(describe(shown))) {
             FINALS_ARE_EQUAL.require(
-                    first == null || isBeyondRecall(first),
+                    first == null || isBeyondRecall(first, shown),
                     "it was %s, and is %s",
                     first == null ? "" : describe(first),
                     describe(shown));
@@ -123,31 +175,28 @@ public final class FleetJudge {
         newest().ifPresent(fleet -> requireSites(shown, fleet));
     }
 
-    /** Every disk that held it is lost or out of the fleet, and some site can no longer give its part of it. */
-    private boolean isBeyondRecall(Final known) {
-        Fleet fleet = newest().orElseThrow();
-        long end = known.revision().answer().window().end();
-        return known.holders().entrySet().stream()
-                        .allMatch(holder -> holder.getKey().disksLost() > holder.getValue())
-                && fleet.sites().stream()
-                        .filter(site -> known.question().where().covers().test(site.place()))
-                        .anyMatch(site -> !site.losses().isEmpty()
-                                || site.writeOff()
-                                        .filter(off -> end > off.from())
-                                        .isPresent());
+    /** Every disk that held it is lost or out of the fleet, and the other final says whose records it lacks. */
+    private boolean isBeyondRecall(Final known, Final other) {
+        boolean isLossReported = known.revision().answer().sites().stream()
+                .map(Answer.Coverage::site)
+                .anyMatch(site -> other.revision().answer().writtenOff().contains(site)
+                        || other.revision().hasDataLoss(site));
+        return isLossReported
+                && known.holders().entrySet().stream()
+                        .allMatch(holder -> holder.getKey().disksLost() > holder.getValue());
     }
 
     private void look() {
         for (SimulatedHub hub : world.hubs()) {
             hub.fleet().ifPresent(fleet -> {
-                if (!fleet.equals(lastSeen.put(hub, fleet))) {
+                Fleet before = lastSeen.put(hub, fleet);
+                if (!fleet.equals(before)) {
+                    if (before != null) {
+                        replaced.add(new Replaced(hub, before, world.timeline().now()));
+                    }
                     onVersion(fleet);
                 }
             });
-        }
-        if (newest instanceof Fleet fleet
-                && lastSeen.values().stream().anyMatch(seen -> seen != fleet && withdraws(seen, fleet))) {
-            withdrawnAt = world.timeline().now();
         }
     }
 
@@ -164,7 +213,6 @@ public final class FleetJudge {
             Setting.allOf(newest)
                     .forEach(setting -> CHANGES_LAST.require(
                             names.contains(setting.name()), "version %d has dropped %s", fleet.version(), setting));
-            withdrawnAt = withdraws(newest, fleet) ? world.timeline().now() : withdrawnAt;
         }
         newest = fleet;
         fleet.sites()
@@ -174,15 +222,6 @@ public final class FleetJudge {
         finals.values().forEach(known -> requireSites(known, fleet));
     }
 
-    private static boolean withdraws(Fleet earlier, Fleet later) {
-        return later.sites().stream()
-                .anyMatch(site -> earlier.site(site.name())
-                        .filter(old -> !old.writeOff().equals(site.writeOff())
-                                || !old.losses().equals(site.losses())
-                                || old.since() < site.since())
-                        .isPresent());
-    }
-
     private void requireSites(Final known, Fleet fleet) {
         Answer answer = known.revision().answer();
         Span window = answer.window();
@@ -190,8 +229,7 @@ public final class FleetJudge {
         for (History history : histories) {
             if (known.question().where().covers().test(history.place())
                     && fleet.site(history.name()).orElse(null) instanceof FleetSite site
-                    && window.end() > site.since()
-                    && window.start() < site.until()) {
+                    && isBetweenTimes(site, window)) {
                 expected.add(site.name());
             }
         }
@@ -217,7 +255,8 @@ public final class FleetJudge {
     private static String describe(Final known) {
         Answer answer = known.revision().answer();
         List<String> sites = answer.sites().stream()
-                .map(site -> site.site() + ":" + site.through() + (site.dataLoss() ? " with loss" : ""))
+                .map(site -> site.site() + ":" + site.through() + (site.late() > 0 ? ", " + site.late() + " late" : "")
+                        + (site.dataLoss() ? " with loss" : ""))
                 .toList();
         return "%s without %s, with rows of hash %08x"
                 .formatted(

@@ -52,7 +52,7 @@ public final class History {
         logs.add(present().restoredAs(copy, now));
     }
 
-    /** The site is being added, retired or written off, so an answer that is not final need not name it. */
+    /** The site is being added, retired or written off, so only the fleet says which answers must name it. */
     public void onMembershipChange() {
         mayBeLeftOut = true;
     }

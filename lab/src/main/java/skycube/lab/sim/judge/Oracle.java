@@ -46,12 +46,7 @@ public final class Oracle {
         var revision = new Revision(question, answer, now);
         revision.requireWellFormed();
         List<History> sites = sites();
-        sites.forEach(site -> COVERAGE_IS_HONEST.require(
-                site.mayBeLeftOut()
-                        || revision.through(site.name()) >= 0
-                        || answer.missing().contains(site.name()),
-                "%s is neither covered nor missing",
-                site.name()));
+        sites.stream().filter(site -> !site.mayBeLeftOut()).forEach(site -> revision.requireNamed(site.name()));
         var failures = new ArrayList<Violation>();
         for (List<Receipts> logs : combinations(sites)) {
             try {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -95,18 +96,36 @@ public final class Revision {
         }
     }
 
-    public void requireStillFinal(Revision earlier) {
-        REVISIONS_NEVER_REGRESS.require(answer.isFinal() || !earlier.answer.isFinal(), "it is no longer final");
+    public void requireNamed(String site) {
+        Promise.COVERAGE_IS_HONEST.require(
+                through.containsKey(site) || answer.missing().contains(site),
+                "%s is neither covered nor missing",
+                site);
     }
 
-    /** The contract's four rules. */
-    public void requireNoRegressFrom(Revision earlier) {
+    boolean hasDataLoss(String site) {
+        return answer.sites().stream().anyMatch(entry -> entry.site().equals(site) && entry.dataLoss());
+    }
+
+    /**
+     * The contract's four rules, and that final stays final.
+     *
+     * @param withdrawn sites whose records an operator has taken out in between; the rows may then change in any way
+     */
+    public void requireNoRegressFrom(Revision earlier, Set<String> withdrawn) {
+        REVISIONS_NEVER_REGRESS.require(answer.isFinal() || !earlier.answer.isFinal(), "it is no longer final");
         earlier.through.forEach((site, position) -> {
+            if (withdrawn.contains(site)) {
+                return;
+            }
             REVISIONS_NEVER_REGRESS.require(
                     through(site) >= position, "%s was through %d, and is through %d", site, position, through(site));
             REVISIONS_NEVER_REGRESS.require(
                     isComplete(site) || !earlier.isComplete(site), "%s is no longer complete", site);
         });
+        if (!withdrawn.isEmpty()) {
+            return;
+        }
         boolean sameCoverage = through.equals(earlier.through);
         REVISIONS_NEVER_REGRESS.require(
                 answer.exact() || !earlier.answer.exact() || !sameCoverage,
