@@ -159,6 +159,42 @@ roll-up, and retention shortened in turn.
 Two bugs can be planted from outside, and stay in `PlantedBugsTest`: a site that hides its new log (seed 52), and a hub that
 forgets its finals at a restart (seed 144).
 
+## Folders, certificates and retention
+
+Four seeded tests over the real classes draw the slips that the simulator cannot hold. A seed fixes what is done, but real
+processes do not replay exactly.
+
+| test | draws | judged by |
+| --- | --- | --- |
+| `RandomFoldersTest` | three log processes: a node moved and back, a backup copied over, an earlier log's folder with a sound or a damaged checkpoint, an edited retention; meanwhile the other two are killed, paused or lose power in turn | every receipt is at every node, once |
+| `RandomSlipsTest` | eight whole nodes: another cluster's folder at a site node and at a hub, another site's certificate, a backup copied over a hub; meanwhile a node is dead or a link is cut | the audit of receipts and of both hubs' finals |
+| `RandomRetentionTest` | three cubes on a virtual clock: changes of retention, restarts in turn, full and lost disks | every node answers for every minute |
+| `RocksStoreTest` | random snapshots of a hub's store, each copied over each other | the store is refused, or is a state that it once had |
+
+We took each mend out of a copy of the classes, and ran the tests on that.
+
+| defect | taken out | test | seeds that failed | symptom |
+| --- | --- | --- | --- | --- |
+| a node is moved and back | a peer's confirming the hint, and the checks of incarnations | folders | 1, 2 and 3, of 3 | Seed 2 lost 18 batches with receipts on the move back. Seeds 1 and 3 lost 2 and 8 to a foreign folder's hint. |
+| a foreign folder at a site | the log's id and epochs in a node's status | folders | 1 and 3, of 3 | The nodes hold different batches, after the folder with the damaged checkpoint. |
+| the same | that, and the cluster's id in the folder's label | slips | 1, 2 and 3, of 3 | The node serves on the foreign folder. No final was wrong. |
+| a foreign folder at a hub | the cluster's id in the label | slips | 3, of 3 | Two finals have no rows instead of two. |
+| a backup is copied over a hub | `WriteChain`'s checks | store | its one seed | The store opens with writes 1, 2 and 13, and none between. |
+| retention is changed in turn | copying the roll-up | retention | all 10 | A node says that a minute has expired which the site must keep. |
+| the same | asking the site for the edited value | folders | 1 and 2, of 2 | The edit never takes effect. |
+
+These were **not** found:
+
+- **A wrong certificate.** Without the check of a renewal, 3 seeds passed. A hub's log showed that it refused the reports anyway,
+  because their region was not the named site's. `NodeCredentialsTest` tests the check directly.
+- A backup copied over a hub, by the whole cluster: 3 seeds passed without `WriteChain`'s checks. Only the store's test finds it.
+- Letting records expire on one node's word: 10 seeds passed, since one fault at a time leaves a copy. `RollUpCopiesTest` has that case.
+- Keeping the [entries beyond a damaged checkpoint](log-identity.md#entries-beyond-the-checkpoint): 2 seeds passed. The case in
+  `WrongFolderTest` loses 19 batches without the mend.
+
+With all mends in place, seeds 1 to 4 of `RandomFoldersTest` and 1 to 3 of `RandomSlipsTest` passed. The build runs seed 1 of each,
+which took 83 s and 66 s beside several other clusters.
+
 ## Cost
 
 `skycube simulate --seeds 401..2400` checked 2,292,191 answers, 426,986 of them degraded, in 4,973 virtual minutes. It
