@@ -50,18 +50,11 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loo
 
     private static void reportSettings(SiteSettings settings, Metrics metrics) {
         Retention retention = settings.retention();
-        metrics.gauge(
-                "skycube_site_retention_records_seconds",
-                "How long the site keeps records.",
-                retention.recordsMillis() / 1e3);
-        metrics.gauge(
-                "skycube_site_retention_minutes_seconds",
-                "How long it keeps the roll-up's minutes.",
-                retention.minutesMillis() / 1e3);
-        metrics.gauge(
-                "skycube_site_retention_hours_seconds",
-                "How long it keeps the roll-up's hours.",
-                retention.hoursMillis() / 1e3);
+        String name = "skycube_site_retention_seconds";
+        String help = "How long the site keeps its records, and the minutes and the hours of its roll-up.";
+        metrics.gauge(name, help, retention.recordsMillis() / 1e3, "of", "records");
+        metrics.gauge(name, help, retention.minutesMillis() / 1e3, "of", "minutes");
+        metrics.gauge(name, help, retention.hoursMillis() / 1e3, "of", "hours");
         metrics.gauge(
                 "skycube_site_lateness_seconds",
                 "How long after its time a record may be sent.",
