@@ -40,6 +40,11 @@ Compressed files are compared by their text, at most 32 MiB of it between two ba
 by a fingerprint. The inode remains only to notice a log that repeats a file which still exists, and to keep two equal
 files apart once an operator has said that they are two.
 
+"No ordinary reason" was a wrong guess, which the test with a real nginx found in a later run. Its default format has whole
+seconds, so two files that begin in the same second can begin with the same line, and the shipper stopped at an ordinary
+rotation. The first 512 bytes after the first record are now sampled whole too. A file that parts from a text there, while
+another file still holds that text, is another log.
+
 ## A batch belongs to a site
 
 Only the site that saved a batch can recognise it. URLs do not tell sites apart, since a site's addresses change and

@@ -39,6 +39,26 @@ final class Doubts {
                         + original.listed().path() + ". It may be a copy, or another log with equal lines");
     }
 
+    /**
+     * Whether the file is another log that merely begins with the same few records as a text that was read. An older or
+     * an edited copy would have taken the place of the file that holds that text.
+     */
+    boolean beginsAlikeByChance(LogFile file, Match match, List<LogFile> all) throws IOException {
+        FileProgress progress = match.progress();
+        if (match.kind() != Kind.BRANCHES || !progress.isInOpening(match.sameUntil())) {
+            return false;
+        }
+        for (LogFile other : all) {
+            boolean holdsText = other.isCompressed()
+                    ? progress.finishedArchive() == other.fingerprint()
+                    : progress.compareWith(other.content()).kind() == Kind.COMPLETE;
+            if (holdsText && other != file && other.hasName()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Files part ways after a common header all the time, but not after a common record. */
     private static boolean isExact(Match match) {
         return switch (match.kind()) {

@@ -14,11 +14,13 @@ import skycube.cube.ByteWriter;
  * How far one text has been read, with a sample of its lines by which any file that holds the text is recognised.
  *
  * <p>The sample has every line up to the first record, because headers are the same in many files and a record, with
- * its time, is not. From there it has the line at each power of two of the offset, and the last line read.
+ * its time, seldom is. It has every line of the next {@value #OPENING_BYTES} bytes too, for files that begin in the same
+ * second. From there it has the line at each power of two of the offset, and the last line read.
  */
 final class FileProgress {
     static final int KEY_BYTES = 256;
     static final int MAX_HEADER_LINES = 256;
+    static final int OPENING_BYTES = 512;
 
     private static final long NO_RECORD = Long.MAX_VALUE;
 
@@ -66,6 +68,11 @@ final class FileProgress {
 
     boolean hasRecordBefore(long offset) {
         return firstRecordEnd <= offset;
+    }
+
+    /** Whether the offset lies among the first few records, which two files can have in common by chance. */
+    boolean isInOpening(long offset) {
+        return offset >= firstRecordEnd && offset - firstRecordEnd < OPENING_BYTES;
     }
 
     List<SampledLine> linesBefore(long offset) {
@@ -148,7 +155,9 @@ final class FileProgress {
 
     /** Takes in lines that were read at that offset, which is not before {@link #end}. */
     void add(long offset, byte[] lines, Predicate<byte[]> isRecord) {
-        if (sample.size() > headerLines && !holdsPowerOfTwo(sample.getLast())) {
+        if (sample.size() > headerLines
+                && !holdsPowerOfTwo(sample.getLast())
+                && !isInOpening(sample.getLast().offset())) {
             sample.removeLast();
         }
         for (int at = 0; at < lines.length && isInHeader(offset + at); at = Lines.end(lines, at)) {
@@ -157,6 +166,9 @@ final class FileProgress {
             if (isRecord.test(Arrays.copyOfRange(lines, at, Lines.end(lines, at)))) {
                 firstRecordEnd = end();
             }
+        }
+        while (end() >= offset && end() < offset + lines.length && isInOpening(end())) {
+            addLineAt((int) (end() - offset), offset, lines);
         }
         for (long power = 1; power < offset + lines.length; power *= 2) {
             if (power >= offset) {

@@ -87,7 +87,7 @@ final class UnsentLines {
             return Pause.BATCH_FULL;
         }
         if (doubt.isPresent()) {
-            return resolve(doubt.get(), match, file, batch);
+            return resolve(doubt.get(), match, file, batch, all);
         }
         FileProgress progress = advance(match, file, lines);
         batch.writeBytes(lines);
@@ -107,11 +107,12 @@ final class UnsentLines {
     }
 
     /** The file gets a progress of its own, which it keeps by its inode until its lines tell it from the other. */
-    private Outcome resolve(String doubt, Match match, LogFile file, ByteArrayOutputStream batch) throws IOException {
+    private Outcome resolve(String doubt, Match match, LogFile file, ByteArrayOutputStream batch, List<LogFile> all)
+            throws IOException {
         if (batch.size() > 0) {
             return Pause.BATCH_FULL; // The lines that are not in doubt go first.
         }
-        boolean sends = whenUnsure.decide(doubt, CHOICES);
+        boolean sends = doubts.beginsAlikeByChance(file, match, all) || whenUnsure.decide(doubt, CHOICES);
         var unread = new Match(new FileProgress(match.progress().key(), List.of(), file.inode()), Kind.COMPLETE, 0);
         table.add(unread.progress());
         if (sends) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -209,6 +210,27 @@ class FileIdentityTest extends ShippingFixture {
         ship();
 
         assertThat(site.records()).hasSize(223);
+    }
+
+    /** Times in whole seconds make equal requests equal lines, also in two files that begin in the same second. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 300", "3, 300"})
+    void aNewLogThatBeginsWithTheSameFewRecordsAsTheRotatedOneIsSentWhole(int common, int more) throws Exception {
+        String same = "{\"ts\":1}\n".repeat(common);
+        Files.writeString(log, same);
+        write(log, 300);
+        ship();
+        Files.move(log, rotated(1));
+        Files.writeString(log, same);
+        write(log, more);
+        ship();
+        write(log, 5);
+        write(rotated(1), 5);
+
+        ship();
+
+        written.addAll((same + same).lines().toList());
+        assertThat(site.records()).containsExactlyInAnyOrderElementsOf(written);
     }
 
     /** Unlike the seeded tests, this lets a rotation fall between two system calls of one look. */
