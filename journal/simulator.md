@@ -178,7 +178,7 @@ We took each mend out of a copy of the classes, and ran the tests on that.
 | a node is moved and back | a peer's confirming the hint, and the checks of incarnations | folders | 1, 2 and 3, of 3 | Seed 2 lost 18 batches with receipts on the move back. Seeds 1 and 3 lost 2 and 8 to a foreign folder's hint. |
 | a foreign folder at a site | the log's id and epochs in a node's status | folders | 1 and 3, of 3 | The nodes hold different batches, after the folder with the damaged checkpoint. |
 | the same | that, and the cluster's id in the folder's label | slips | 1, 2 and 3, of 3 | The node serves on the foreign folder. No final was wrong. |
-| a foreign folder at a hub | the cluster's id in the label | slips | 3, of 3 | Two finals have no rows instead of two. |
+| a foreign folder at a hub | the cluster's id in the label | slips | 1 and 2, of 2 | Finals lack the site that the other cluster wrote off. |
 | a backup is copied over a hub | `WriteChain`'s checks | store | its one seed | The store opens with writes 1, 2 and 13, and none between. |
 | retention is changed in turn | copying the roll-up | retention | all 10 | A node says that a minute has expired which the site must keep. |
 | the same | asking the site for the edited value | folders | 1 and 2, of 2 | The edit never takes effect. |
@@ -186,14 +186,16 @@ We took each mend out of a copy of the classes, and ran the tests on that.
 These were **not** found:
 
 - **A wrong certificate.** Without the check of a renewal, 3 seeds passed. A hub's log showed that it refused the reports anyway,
-  because their region was not the named site's. `NodeCredentialsTest` tests the check directly.
+  because their region was not the named site's. With both sites in one region 2 seeds passed, also without the hub's check of the
+  log's history, and we do not know why. `NodeCredentialsTest` tests the check directly.
 - A backup copied over a hub, by the whole cluster: 3 seeds passed without `WriteChain`'s checks. Only the store's test finds it.
 - Letting records expire on one node's word: 10 seeds passed, since one fault at a time leaves a copy. `RollUpCopiesTest` has that case.
 - Keeping the [entries beyond a damaged checkpoint](log-identity.md#entries-beyond-the-checkpoint): 2 seeds passed. The case in
   `WrongFolderTest` loses 19 batches without the mend.
 
-With all mends in place, seeds 1 to 4 of `RandomFoldersTest` and 1 to 3 of `RandomSlipsTest` passed. The build runs seed 1 of each,
-which took 83 s and 66 s beside several other clusters.
+With all mends in place, seeds 1 to 4 of `RandomFoldersTest` and 1 and 2 of `RandomSlipsTest` passed. The build runs seed 1 of each,
+which took 66 s and 65 s beside several other clusters. The second test at first had two regions and a smaller foreign cluster, and then
+only 1 seed of 3 found the foreign hub folder. Its runs of 3 seeds above are of that version.
 
 ## Cost
 

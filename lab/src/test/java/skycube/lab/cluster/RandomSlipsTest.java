@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.app.Failure;
 import skycube.app.security.Secrets;
+import skycube.cube.Place;
 import skycube.cube.Span;
 import skycube.lab.audit.Audit;
 import skycube.lab.audit.Findings;
@@ -80,7 +81,7 @@ class RandomSlipsTest {
         random = new SplittableRandom(seed);
         Path foreignData = runAnotherCluster(folder.resolve("foreign"));
         Path own = folder.resolve("own");
-        try (Cluster started = Cluster.start(Blueprint.local(SITES.size()), own)) {
+        try (Cluster started = Cluster.start(blueprint(), own)) {
             cluster = started;
             Clients clients = cluster.clients();
             List<Standing> queries = Standing.register(clients.hubs(), List.of(QUERY));
@@ -213,9 +214,9 @@ class RandomSlipsTest {
         hub.start();
     }
 
-    /** Its nodes have the same names. Its first site saves some records, and is then written off. */
+    /** It has the same sites and nodes. Its first site saves some records, and is then written off. */
     private static Path runAnotherCluster(Path folder) throws Exception {
-        try (Cluster other = Cluster.start(Blueprint.local(1), folder)) {
+        try (Cluster other = Cluster.start(blueprint(), folder)) {
             long now = System.currentTimeMillis();
             try (Load load = TRAFFIC.load(other.clients(), "s0", folder).start(now, now + 1_000)) {
                 load.join();
@@ -227,6 +228,13 @@ class RandomSlipsTest {
             assertThat(reply.isOk()).as(reply.toString()).isTrue();
             return other.data();
         }
+    }
+
+    /** Both sites are in one region, so that a hub cannot tell them apart by that. */
+    private static Blueprint blueprint() {
+        Blueprint blueprint = Blueprint.local(0);
+        SITES.forEach(site -> blueprint.addSite(new Place(site, "europe")));
+        return blueprint;
     }
 
     private String anyOf(List<String> names) {
