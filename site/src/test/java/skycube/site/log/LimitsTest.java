@@ -74,11 +74,12 @@ class LimitsTest {
         try (var site = new TestSite(folder, "-DcheckpointBytes=1")) {
             NodeProcess leader = site.leader();
             site.save(5);
-            leader.setDiskFull(true);
+            NodeProcess peer = fillWithAPeer(site, leader);
             Path draft = leader.folder.resolve("checkpoint.draft");
             site.await("the draft's name to be free", () -> tryToLink(draft, "/dev/full"));
 
-            site.awaitHealth(leader, "its disk is full");
+            awaitFailedWrite(site, leader);
+            peer.setDiskFull(false);
             assertThat(site.offer(leader, 1, 4)).startsWith("DISK_FULL");
             site.save(5);
             Files.delete(draft);
@@ -92,9 +93,10 @@ class LimitsTest {
         try (var site = new TestSite(folder)) {
             site.saveMegabytes(1);
             for (NodeProcess node : List.of(site.others(site.leader()).getFirst(), site.leader())) {
-                node.setDiskFull(true);
+                NodeProcess peer = fillWithAPeer(site, node);
                 node.limitFileSize("500000");
-                site.awaitHealth(node, "its disk is full");
+                awaitFailedWrite(site, node);
+                peer.setDiskFull(false);
                 site.save(3);
                 node.limitFileSize("unlimited");
                 node.setDiskFull(false);
@@ -213,6 +215,27 @@ class LimitsTest {
                             .build()))
                     .isFalse();
         }
+    }
+
+    /** Alone with a full disk the node would step aside, and write nothing. Returns the follower that is full too. */
+    private static NodeProcess fillWithAPeer(TestSite site, NodeProcess node) throws Exception {
+        NodeProcess peer = site.others(site.leader()).stream()
+                .filter(other -> other != node)
+                .findFirst()
+                .orElseThrow();
+        peer.setDiskFull(true);
+        site.awaitHealth(peer, "stepped aside");
+        node.setDiskFull(true);
+        return peer;
+    }
+
+    /** A site with two full disks refuses records, but still stores queries. */
+    private static void awaitFailedWrite(TestSite site, NodeProcess node) throws Exception {
+        site.await("a write to fail", () -> {
+            node.ask("remember " + System.currentTimeMillis());
+            return node.health().contains("the log is not running");
+        });
+        assertThat(node.logFile()).content().contains("leaves the log until there is room");
     }
 
     private static boolean answers(ManagedChannel channel) {
