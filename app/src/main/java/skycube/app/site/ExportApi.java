@@ -4,7 +4,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
@@ -22,16 +25,20 @@ final class ExportApi {
     private static final int MAX_EXPORTS = 4;
 
     private static final int WRITE_BYTES = 64 << 10;
+    private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(5);
+    private static final Duration CATCH_UP_POLL = Duration.ofMillis(2);
 
     private final Schema schema;
     private final Supplier<Records> records;
+    private final LongSupplier leadersPosition;
     private final Progress progress;
     private final Semaphore places = new Semaphore(MAX_EXPORTS);
 
     /** @param records throws a {@link Problem} while the node cannot serve */
-    ExportApi(Schema schema, Supplier<Records> records, Progress progress) {
+    ExportApi(Schema schema, Supplier<Records> records, LongSupplier leadersPosition, Progress progress) {
         this.schema = schema;
         this.records = records;
+        this.leadersPosition = leadersPosition;
         this.progress = progress;
     }
 
@@ -55,7 +62,7 @@ final class ExportApi {
 
     private void stream(Call call, long from, long to) throws IOException {
         Records saved = records.get();
-        Progress.Mark mark = progress.mark().orElseThrow(() -> new Problem(503, "this node is still catching up"));
+        Progress.Mark mark = catchUp();
         requireKept(saved, from);
         call.replyHeader("Skycube-Through", Long.toString(mark.position()))
                 .replyHeader("Skycube-Sealed-Before", Long.toString(mark.sealedBefore()));
@@ -66,6 +73,19 @@ final class ExportApi {
         saved.scan(slices, mark.position(), batch -> write(batch, from, to, json));
         requireKept(saved, from); // Some may have expired meanwhile, and a part must not pass for the whole.
         json.flush();
+    }
+
+    /** A follower applies a batch a moment after its receipt was given, and an export must not lack it. */
+    private Progress.Mark catchUp() {
+        long wanted = leadersPosition.getAsLong();
+        long began = System.nanoTime();
+        while (System.nanoTime() - began < CATCH_UP_LIMIT.toNanos()) {
+            if (progress.mark().orElse(null) instanceof Progress.Mark mark && mark.position() >= wanted) {
+                return mark;
+            }
+            LockSupport.parkNanos(CATCH_UP_POLL.toNanos());
+        }
+        throw new Problem(503, "this node is still catching up; try another");
     }
 
     private void write(Booked booked, long from, long to, JsonGenerator json) {

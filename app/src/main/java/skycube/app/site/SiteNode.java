@@ -87,7 +87,7 @@ final class SiteNode {
 
     Routes routes() {
         var records = new RecordsApi(node.site().name(), intake, this::role, log::expect);
-        var export = new ExportApi(schema, this::recordsIfServing, progress);
+        var export = new ExportApi(schema, this::recordsIfServing, log::leadersPosition, progress);
         var sql = new SqlApi(schema, () -> catalog.site(node.site().layout()), cube, this::role, pages);
         return new Routes()
                 .health(this::health)

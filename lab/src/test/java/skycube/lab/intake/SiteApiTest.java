@@ -82,6 +82,15 @@ class SiteApiTest {
     }
 
     @Test
+    void anExportAtAnyNodeHasTheBatchWhoseReceiptHasJustCome() throws Exception {
+        for (int i = 0; i < 30; i++) {
+            Reply receipt = post(i % 3, bytes(line(now(), "/fresh" + i)), named("hasty", i));
+
+            assertThat(exported(i / 3 % 3, receipt, "/fresh" + i)).hasSize(1);
+        }
+    }
+
+    @Test
     void aRetryGetsItsReceiptEvenAfterItsOnlyRecordHasGrownTooOld() throws Exception {
         long tooOldAt = now() + 8_000;
         byte[] body = bytes(line(tooOldAt - Duration.ofDays(7).toMillis(), "/old"));
@@ -215,7 +224,6 @@ class SiteApiTest {
 
     /** The records with that path among those that the node exports for the minute that the receipt left open. */
     private static List<JsonNode> exported(int node, Reply receipt, String path) throws Exception {
-        awaitApplied(node, receipt);
         long from = receipt.body().path("sealed_before").asLong();
         try (InputStream in = operators.get(node).open("/v1/records?from=%d&to=%d".formatted(from, now() + 60_000))) {
             var found = new ArrayList<JsonNode>();

@@ -33,7 +33,9 @@ enum PeerCall {
     /** The start and end of a minute or an hour, and an offset, for a chunk of its file of the roll-up. */
     ROLL_UP(_ -> Duration.ofSeconds(10)),
     /** Settings, which the leader is to commit. Unlike a batch, they are taken while a disk is full. */
-    CONFIGURE(_ -> Duration.ofSeconds(5));
+    CONFIGURE(_ -> Duration.ofSeconds(5)),
+    /** Nothing, for the position that the node has applied. */
+    POSITION(_ -> Duration.ofSeconds(1));
 
     private static final String SERVICE = "skycube.log.v1";
 

@@ -12,6 +12,7 @@ import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
@@ -190,6 +191,10 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
 
     CompletableFuture<byte[]> configure(SiteSettings changes) {
         return PeerCall.CONFIGURE.make(channel, changes.write(new ByteWriter()).toArray());
+    }
+
+    long position() throws IOException {
+        return new ByteReader(ask(PeerCall.POSITION, new ByteWriter())).varint();
     }
 
     void close() {

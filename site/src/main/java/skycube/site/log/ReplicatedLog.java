@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 import skycube.cube.Disk;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -219,6 +220,18 @@ public final class ReplicatedLog implements SiteLog {
         return recovery.caughtUp().flatMap(recovery::leader).map(PaneSource.class::cast);
     }
 
+    /** Asks the leader how far it is. That covers every receipt so far, unless it is away and this node's must do. */
+    public long leadersPosition() {
+        try {
+            Optional<PeerNode> leader = recovery.caughtUp().flatMap(recovery::leader);
+            return leader.isPresent()
+                    ? leader.get().position()
+                    : replica.summary().position();
+        } catch (IOException _) {
+            return replica.summary().position();
+        }
+    }
+
     /** The other two nodes' copies of the long-term roll-up. */
     public List<RollUpSource> peersRollUps() {
         return List.copyOf(peers);
@@ -395,6 +408,9 @@ public final class ReplicatedLog implements SiteLog {
                 CompletableFuture.completedFuture(
                         config.rollUp().readRollUp(new Span(in.varint(), in.varint()), in.varint()));
             case CONFIGURE -> proposeSettings(SiteSettings.read(in));
+            case POSITION ->
+                CompletableFuture.completedFuture(
+                        new ByteWriter().varint(replica.summary().position()).toArray());
         };
     }
 
