@@ -179,7 +179,8 @@ class SegmentStoreTest {
         assertThat(oldest).as("the last checkpoint still names it").exists();
         node.checkpoint();
         assertThat(oldest).doesNotExist();
-        assertAnswers(new Node("a").store, new Span(keepFrom, Long.MAX_VALUE), node.store.sealPosition(sealed));
+        long lastPosition = history.size() - 1; // Settings take no position.
+        assertAnswers(new Node("a").store, new Span(keepFrom, Long.MAX_VALUE), lastPosition);
     }
 
     private void extendHistory(SplittableRandom random, int count) {
