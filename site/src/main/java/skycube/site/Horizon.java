@@ -29,7 +29,7 @@ public record Horizon(long begunAt, long recordsFrom, long minutesFrom, long hou
     public Horizon afterSeal(long sealedBefore, long neededFrom, Retention retention) {
         long begun = begunAt == 0 ? sealedBefore : begunAt;
         long due = Span.sliceOf(Math.min(neededFrom, sealedBefore - retention.recordsMillis()));
-        long records = due > begun ? Math.max(recordsFrom, due) : recordsFrom;
+        long records = due >= begun ? Math.max(recordsFrom, due) : recordsFrom;
         long expiredHours = floor(records, HOUR_MILLIS);
         long minutes = floor(sealedBefore - retention.minutesMillis(), MINUTE_MILLIS);
         long hours = floor(sealedBefore - retention.hoursMillis(), HOUR_MILLIS);

@@ -13,7 +13,7 @@ class HorizonTest {
     void aSiteThatIsYoungerThanItsRetentionCallsNoSpanExpired() {
         Horizon first = Horizon.NONE.afterSeal(BEGUN, BEGUN, RETENTION);
 
-        assertThat(first.afterSeal(BEGUN + DAY, BEGUN + DAY, RETENTION).recordsFrom())
+        assertThat(first.afterSeal(BEGUN + DAY - 5_000, BEGUN + DAY, RETENTION).recordsFrom())
                 .isZero();
         assertThat(first.afterSeal(BEGUN + DAY + 5_000, BEGUN + DAY, RETENTION).recordsFrom())
                 .isEqualTo(BEGUN + 5_000);
