@@ -47,7 +47,11 @@ public record Action(Kind kind, int site, int hub, long at) {
         /** The whole site is started on empty folders, and the loss is accepted at a hub. */
         REBUILD_SITE,
         /** The whole site is started on old or empty folders by mistake, and then on the right ones again. */
-        START_ON_WRONG_FOLDERS
+        START_ON_WRONG_FOLDERS,
+        /** For a while the site's leader has the certificate of another site, which is often a quiet one. */
+        WRONG_CERTIFICATE,
+        /** All nodes are stopped. The sites are started on empty folders, and the hubs on their old ones. */
+        REBUILD_ALL_SITES
     }
 
     @Override

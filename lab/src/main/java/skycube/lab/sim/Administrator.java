@@ -107,6 +107,8 @@ final class Administrator {
             case REPLACE_HUB -> () -> tools.withHubsInPlace(done -> hubs.replace(hub, done));
             case RESTORE_SITE, RESTORE_SITE_AND_DECLARE, REBUILD_SITE, START_ON_WRONG_FOLDERS ->
                 tools.alone(site, () -> tools.withHubsInPlace(done -> restores.run(action.kind(), site, done)));
+            case WRONG_CERTIFICATE -> () -> new WrongCertificate(tools).giveToLeaderOf(site);
+            case REBUILD_ALL_SITES -> restores::rebuildAllSites;
         };
         steps.note("begins %s", action.kind());
         procedure.run();

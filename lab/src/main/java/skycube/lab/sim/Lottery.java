@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -69,6 +70,10 @@ final class Lottery {
             Kind.HUB_CLOCK,
             Kind.CUT_FROM_HOME,
             Kind.OUTAGE);
+
+    /** Kinds that were added later are left to {@link #slipped}, so that these seeds keep what they drew. */
+    private static final List<Action.Kind> FLEET_ACTIONS =
+            List.copyOf(EnumSet.range(Action.Kind.ADD_SITE, Action.Kind.START_ON_WRONG_FOLDERS));
 
     private final long seed;
     private final SplittableRandom random;
@@ -148,7 +153,7 @@ final class Lottery {
             long at = faults.isEmpty() || random.nextBoolean()
                     ? start()
                     : one(faults).from() + random.nextInt(10_000);
-            actions.add(new Action(one(Action.Kind.values()), random.nextInt(1, sites), random.nextInt(2), at));
+            actions.add(new Action(one(FLEET_ACTIONS), random.nextInt(1, sites), random.nextInt(2), at));
         }
         List<Question> lookBacks =
                 random.nextInt(4) == 0 ? List.of(queries.getFirst().question()) : List.of();
@@ -157,6 +162,14 @@ final class Lottery {
             queries.add(standing(Question.by("site", Value.HITS).where(REGION_FILTER), true));
         }
         return new Scenario(seed, sites, load, memoryBytes, queries, lookBacks, faults, actions);
+    }
+
+    /** The queries and faults of {@link #operated}, with one slip in the place of its actions. */
+    Scenario slipped() {
+        Scenario base = operated();
+        Action.Kind kind = seed % 2 == 1 ? Action.Kind.WRONG_CERTIFICATE : Action.Kind.REBUILD_ALL_SITES;
+        var slip = new Action(kind, random.nextInt(sites), 0, start());
+        return new Scenario(seed, sites, base.load(), base.memoryBytes(), base.queries(), base.lookBacks(), base.faults(), List.of(slip));
     }
 
     private Question plain() {

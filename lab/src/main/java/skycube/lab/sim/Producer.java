@@ -40,6 +40,7 @@ final class Producer {
     private SiteLog.@Nullable Receipt unheard;
 
     private int floodPerSecond;
+    private boolean isQuiet;
     /** A log that takes another's place does not know how far this producer is, so this backlog may be late. */
     private boolean isBehindNewLog;
 
@@ -73,8 +74,13 @@ final class Producer {
         floodPerSecond = recordsPerSecond;
     }
 
+    /** A quiet site gets no new records, so only seals advance its position. */
+    void setQuiet(boolean quiet) {
+        isQuiet = quiet;
+    }
+
     private void produce() {
-        if (seams.isIdle(place.site(), timeline.now())) {
+        if (isQuiet || seams.isIdle(place.site(), timeline.now())) {
             return;
         }
         var hits = new ArrayList<Hit>();

@@ -2,6 +2,7 @@ package skycube.lab.sim;
 
 import java.util.List;
 import skycube.hub.Hub;
+import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Setting;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedLog;
@@ -10,6 +11,9 @@ import skycube.wire.Fleet;
 
 /** Starts a whole site on old or empty folders, and then accepts the loss or goes back to the right folders. */
 final class Restores {
+    /** A hub may stay down for 15 s, and then has twice the contract's 15 s to hear a site. */
+    private static final long REASON_MILLIS = 45_000;
+
     private final Tools tools;
     private boolean isUnderWay;
     /** A site counts as down from its restore until the loss is accepted, or the right folders are back. */
@@ -61,6 +65,62 @@ final class Restores {
                         }));
             });
         });
+    }
+
+    /** Every site must then be refused with a reason, and count again once its loss is accepted. */
+    void rebuildAllSites() {
+        List<Producer> sites = tools.simulation.producers();
+        var empty = new SimulatedLog();
+        tools.steps.when(
+                "the hubs to hear every site",
+                () -> sites.stream().allMatch(site -> areHubsBeyond(empty, site)),
+                () -> {
+                    isUnderWay = true;
+                    tools.world.hubs().forEach(this::restartOnItsDisk);
+                    sites.forEach(this::rebuild);
+                    tools.steps.when(
+                            "every loss to be accepted",
+                            () -> sites.stream().allMatch(site -> lossesOf(site) > 0),
+                            () -> isUnderWay = false);
+                });
+    }
+
+    private void restartOnItsDisk(SimulatedHub hub) {
+        Runnable endExcuse = tools.simulation
+                .excuses()
+                .begin(Fault.Kind.KILL_HUB, tools.world.hubs().indexOf(hub));
+        hub.kill();
+        tools.steps.after(tools.random.nextInt(500, 15_000), () -> {
+            hub.start();
+            endExcuse.run();
+        });
+    }
+
+    /** Half of the new logs get no records at first, so they stay behind the old position as a real one would. */
+    private void rebuild(Producer site) {
+        var empty = new SimulatedLog();
+        Runnable endExcuse = tools.begin(Fault.Kind.KILL_SITE, site);
+        site.setQuiet(tools.random.nextBoolean());
+        site.history().onRestore(empty, tools.now());
+        startOn(empty, site, () -> {
+            requireReasonSoon(site);
+            whenRefused(
+                    site,
+                    () -> acceptLoss(site, 0, () -> {
+                        site.setQuiet(false);
+                        endExcuse.run();
+                    }));
+        });
+    }
+
+    private void requireReasonSoon(Producer site) {
+        long untilHealed = Math.max(0, tools.simulation.excuses().healedAt() - tools.now());
+        tools.steps.after(
+                untilHealed + REASON_MILLIS,
+                () -> Promise.PROCEDURES_END.require(
+                        lossesOf(site) > 0 || tools.world.hubs().stream().anyMatch(hub -> isRefusedAt(hub, site)),
+                        "%s runs on a new log, and no hub says why it does not count",
+                        site.history().name()));
     }
 
     /** The documents admit that only a hub that had heard more than the site now has can notice the loss. */

@@ -48,6 +48,11 @@ public record Scenario(
         return new Lottery(seed).operated();
     }
 
+    /** An odd seed gives a leader another site's certificate. An even one empties all sites, and not the hubs. */
+    public static Scenario slipped(long seed) {
+        return new Lottery(seed).slipped();
+    }
+
     /** Three sites to which nothing happens. */
     public static Scenario calm(Load load, StandingQuery... queries) {
         return new Scenario(0, 3, load, 64 << 20, List.of(queries), List.of(), List.of());

@@ -32,6 +32,11 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
             description = "Draws other scenarios, in which an operator changes the fleet and slips.")
     private boolean operators;
 
+    @Option(
+            names = "--slips",
+            description = "Draws other scenarios, with a wrong certificate or with all sites emptied under old hubs.")
+    private boolean slips;
+
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
     private boolean trace;
 
@@ -41,11 +46,14 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         if (!range.matches()) {
             throw new Failure("--seeds takes a number, or two such as 1..1000");
         }
+        if (operators && slips) {
+            throw new Failure("give --operators or --slips, but not both");
+        }
         long first = Long.parseLong(range.group(1));
         long last = range.group(2) == null ? first : Long.parseLong(range.group(2));
         // Thousands of nodes would each log their chains and refusals, under the real time. It works since none has a
         // logger yet.
-        System.setProperty("org.slf4j.simpleLogger.log.skycube", trace ? "info" : operators ? "off" : "warn");
+        System.setProperty("org.slf4j.simpleLogger.log.skycube", trace ? "info" : operators || slips ? "off" : "warn");
         List<Outcome> outcomes = LongStream.rangeClosed(first, last)
                 .parallel()
                 .mapToObj(this::run)
@@ -67,7 +75,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     }
 
     private Outcome run(long seed) {
-        Scenario scenario = operators ? Scenario.operated(seed) : Scenario.of(seed);
+        Scenario scenario = slips ? Scenario.slipped(seed) : operators ? Scenario.operated(seed) : Scenario.of(seed);
         if (trace) {
             System.out.println(scenario);
         }

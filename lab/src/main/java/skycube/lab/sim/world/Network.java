@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -27,6 +28,9 @@ public final class Network {
     private final Map<String, Bottleneck> inward = new TreeMap<>();
     /** From whom and to whom, for each cut that is in force. */
     private final List<List<String>> cuts = new ArrayList<>();
+
+    /** The name in a machine's certificate, if that was ever replaced. */
+    private final Map<Machine, String> certificates = new HashMap<>();
 
     private final List<Socket> sockets = new ArrayList<>();
     private final List<Tap> taps = new ArrayList<>();
@@ -70,6 +74,11 @@ public final class Network {
                 .forEach(socket -> socket.breakAfter(0));
     }
 
+    /** Hubs take the machine's later connections for that site's. They still cross the machine's own link. */
+    public void certify(Machine machine, String site) {
+        certificates.put(machine, site);
+    }
+
     /** The most that any connection has waiting to be sent. */
     public long longestQueueBytes() {
         return sockets.stream()
@@ -98,7 +107,7 @@ public final class Network {
 
     Connection.Dialer dialer(Machine owner) {
         return hub -> {
-            var socket = new Socket(this, owner, hub, true);
+            var socket = new Socket(this, owner, hub, way(owner.name(), hub), true);
             sockets.add(socket);
             timeline.after(0, () -> shakeHands(socket, requireNonNull(hubs.get(hub)), 0));
             return socket;
@@ -136,7 +145,9 @@ public final class Network {
         if (!hub.name().equals(socket.peer())) {
             socket.breakAfter(roundTripMillis);
         } else if (answers && hub.isRunning()) {
-            var accepted = new Socket(this, hub, socket.owner().name(), false);
+            Machine caller = socket.owner();
+            String certified = certificates.getOrDefault(caller, caller.name());
+            var accepted = new Socket(this, hub, certified, way(hub.name(), caller.name()), false);
             sockets.add(accepted);
             timeline.after(2 * roundTripMillis, () -> socket.join(accepted));
         } else if ((answers && !hub.isUp()) || waitedMillis >= DIAL_TIMEOUT_MILLIS) {

@@ -27,12 +27,12 @@ final class Socket implements Connection {
 
     private boolean closed;
 
-    Socket(Network network, Machine owner, String peer, boolean dialed) {
+    Socket(Network network, Machine owner, String peer, Bottleneck way, boolean dialed) {
         this.network = network;
         this.owner = owner;
         this.life = owner.life();
         this.peer = peer;
-        this.way = network.way(owner.name(), peer);
+        this.way = way;
         this.known = dialed;
     }
 
