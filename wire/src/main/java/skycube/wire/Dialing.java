@@ -14,12 +14,14 @@ public final class Dialing {
     private static final long REDIAL_MILLIS = 300;
 
     private final Connection.Dialer dialer;
+    private final String self;
     private final String hub;
     private @Nullable Session session;
     private long redialAt = Now.LONG_AGO;
 
-    public Dialing(Connection.Dialer dialer, String hub) {
+    public Dialing(Connection.Dialer dialer, String self, String hub) {
         this.dialer = dialer;
+        this.self = self;
         this.hub = hub;
     }
 
@@ -39,7 +41,7 @@ public final class Dialing {
             hangUp(now);
         }
         if (session == null && now.elapsed() >= redialAt) {
-            session = new Session(dialer.dial(hub), term, catalog, reachesOtherHub, now);
+            session = new Session(dialer.dial(hub), self, term, catalog, reachesOtherHub, now);
         }
     }
 

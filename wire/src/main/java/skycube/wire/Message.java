@@ -11,10 +11,11 @@ public sealed interface Message {
     /**
      * Opens a {@link Session}, in both directions.
      *
+     * @param sender the name of the site or hub that speaks, which a hub compares with the one in its certificate
      * @param term a site leader's term; 0 from a hub
      * @param reachesOtherHub whether a site is connected to the cluster's other hub, which shows that hub to be alive
      */
-    record Hello(long term, long catalogDigest, boolean reachesOtherHub) implements Message {}
+    record Hello(String sender, long term, long catalogDigest, boolean reachesOtherHub) implements Message {}
 
     /** Keeps a session alive, when there is nothing else to say. */
     record Pulse() implements Message {}

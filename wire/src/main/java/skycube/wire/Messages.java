@@ -38,7 +38,7 @@ import skycube.wire.Message.Taken;
  * {@link Hello} carries the protocol's version. Lists of definitions and orders are compressed.
  */
 public final class Messages {
-    private static final int VERSION = 7;
+    private static final int VERSION = 8;
 
     private Messages() {}
 
@@ -55,8 +55,13 @@ public final class Messages {
 
     private static ByteWriter write(Message message, ByteWriter out) {
         return switch (message) {
-            case Hello(long term, long digest, boolean reachesOtherHub) ->
-                out.oneByte(0).varint(VERSION).varint(term).fixed(digest).flag(reachesOtherHub);
+            case Hello(String sender, long term, long digest, boolean reachesOtherHub) ->
+                out.oneByte(0)
+                        .varint(VERSION)
+                        .text(sender)
+                        .varint(term)
+                        .fixed(digest)
+                        .flag(reachesOtherHub);
             case Pulse() -> out.oneByte(1);
             case Definitions(var all) -> pack(out.oneByte(2), body -> Catalog.write(all, body));
             case Stored(long messages) -> out.oneByte(3).varint(messages);
@@ -136,7 +141,7 @@ public final class Messages {
         if (version != VERSION) {
             throw new CorruptException("expected version " + VERSION + " of the link protocol, found " + version);
         }
-        return new Hello(in.varint(), in.fixed(), in.flag());
+        return new Hello(in.text(), in.varint(), in.fixed(), in.flag());
     }
 
     private static ByteWriter write(Facts facts, ByteWriter out) {

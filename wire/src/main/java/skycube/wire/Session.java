@@ -35,11 +35,11 @@ public final class Session {
     private long sentAt;
 
     /** The arguments after the first are those of the {@link Hello}. */
-    public Session(Connection connection, long term, Catalog catalog, boolean reachesOtherHub, Now now) {
+    public Session(Connection connection, String self, long term, Catalog catalog, boolean reachesOtherHub, Now now) {
         this.connection = connection;
         this.openedAt = now.elapsed();
         this.greetedWith = catalog;
-        send(new Hello(term, catalog.digest(), reachesOtherHub), now);
+        send(new Hello(self, term, catalog.digest(), reachesOtherHub), now);
     }
 
     public Connection connection() {

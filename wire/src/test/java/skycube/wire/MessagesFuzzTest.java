@@ -33,7 +33,7 @@ final class MessagesFuzzTest {
     private static final Span WINDOW = new Span(1_799_000_040_000L, 1_799_000_100_000L);
     private static final Name GROUP = new Name(new Key().text("img.example.com").toArray());
     private static final List<Message> MESSAGES = List.of(
-            new Message.Hello(3, -7, true),
+            new Message.Hello("fra", 3, -7, true),
             new Message.Refused("no such site"),
             new Message.Proposal(5, FLEET),
             new Message.Rejection(5, "too late"),

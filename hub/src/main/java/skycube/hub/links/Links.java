@@ -203,8 +203,11 @@ public final class Links {
             }
             Session session = isPeer
                     ? peer.sessionOn(from, catalog, now)
-                    : callers.computeIfAbsent(from, _ -> new Caller(new Session(from, 0, catalog, false, now))).session;
+                    : callers.computeIfAbsent(
+                                    from, _ -> new Caller(new Session(from, parts.name(), 0, catalog, false, now)))
+                            .session;
             Message message = Messages.decode(bytes);
+            requireOwnCertificate(from, message);
             if (session == null) {
                 from.close();
             } else if (session.handle(message)) {
@@ -229,6 +232,14 @@ public final class Links {
             LOG.warn("Hanging up on {}: {}", from.peer(), e.getMessage());
             from.close();
             onClose(from, now);
+        }
+    }
+
+    /** Chains of different sites have equal names, so one site's frames could pass for the next in another's chain. */
+    private static void requireOwnCertificate(Connection from, Message message) {
+        if (message instanceof Message.Hello hello && !hello.sender().equals(from.peer())) {
+            throw new CorruptException("it is a node of %s with a certificate of %s. Give that node its own certificate"
+                    .formatted(hello.sender(), from.peer()));
         }
     }
 

@@ -67,7 +67,7 @@ public final class Peer {
             hangUp(now);
             name = other;
             dialing = other.filter(hub -> self.compareTo(hub) < 0 && file.hubs().contains(hub))
-                    .map(hub -> new Dialing(dialer, hub))
+                    .map(hub -> new Dialing(dialer, self, hub))
                     .orElse(null);
         }
     }
@@ -130,7 +130,7 @@ public final class Peer {
         }
         if (session == null || session.connection() != connection) {
             hangUp(now);
-            use(new Session(connection, 0, catalog, false, now));
+            use(new Session(connection, self, 0, catalog, false, now));
         }
         return session;
     }

@@ -12,15 +12,19 @@ class RandomOperatorsTest {
     /** Later seeds that have caught a bug; journal/simulator.md says which. */
     private static final long[] PAST_FINDS = {118, 145, 175, 232, 357, 528, 665, 892, 989, 2629, 6451, 7793};
 
+    /** The same for {@code --slips}. */
+    private static final long[] PAST_SLIP_FINDS = {39, 81};
+
     @Test
     void everyPromiseHoldsWhateverAnOperatorDoes() {
-        List<Outcome> outcomes = Stream.of(
+        Stream<Scenario> operated = Stream.of(
                         LongStream.rangeClosed(1, 100), LongStream.rangeClosed(5_001, 5_040), LongStream.of(PAST_FINDS))
                 .flatMapToLong(seeds -> seeds)
-                .boxed()
-                .toList()
-                .parallelStream()
-                .map(seed -> Simulation.run(Scenario.operated(seed)))
+                .mapToObj(Scenario::operated);
+        Stream<Scenario> slipped = LongStream.concat(LongStream.rangeClosed(1, 16), LongStream.of(PAST_SLIP_FINDS))
+                .mapToObj(Scenario::slipped);
+        List<Outcome> outcomes = Stream.concat(operated, slipped).toList().parallelStream()
+                .map(Simulation::run)
                 .toList();
 
         assertThat(outcomes.stream().flatMap(outcome -> outcome.report().stream()))

@@ -60,9 +60,9 @@ final class HubLine {
     private long refusalLoggedAt = Now.LONG_AGO;
     private Outlook outlook = new Outlook(false, Long.MIN_VALUE, Long.MAX_VALUE, List.of());
 
-    HubLine(String hub, Connection.Dialer dialer, LinkControl budget) {
+    HubLine(String site, String hub, Connection.Dialer dialer, LinkControl budget) {
         this.hub = hub;
-        this.dialing = new Dialing(dialer, hub);
+        this.dialing = new Dialing(dialer, site, hub);
         this.budget = budget;
     }
 

@@ -100,7 +100,7 @@ public final class Uplink implements Endpoint {
         demands = new DemandBook(parts.demands());
         lines = parts.layout().hubs().stream()
                 .sorted(Comparator.comparing(hub -> !hub.equals(parts.site().home())))
-                .map(hub -> new HubLine(hub, parts.dialer(), budget))
+                .map(hub -> new HubLine(parts.site().name(), hub, parts.dialer(), budget))
                 .toList();
     }
 

@@ -21,14 +21,14 @@ final class HubLineTest implements Connection {
 
     private final LinkBudget budget = new LinkBudget();
     private final long firstRate = budget.bytesPerSecond();
-    private final HubLine line = new HubLine("east", _ -> this, budget);
+    private final HubLine line = new HubLine("fra", "east", _ -> this, budget);
     private long time;
     private long waitAtHub;
 
     @BeforeEach
     void greet() {
         turn(0);
-        requireNonNull(line.dialing().sessionOn(this)).handle(new Message.Hello(0, 0, false));
+        requireNonNull(line.dialing().sessionOn(this)).handle(new Message.Hello("east", 0, 0, false));
         turn(0);
     }
 
@@ -137,9 +137,9 @@ final class HubLineTest implements Connection {
 
     private HubLine upAfter(long millis) {
         turn(millis);
-        var other = new HubLine("west", _ -> this, budget);
+        var other = new HubLine("fra", "west", _ -> this, budget);
         other.poll(1, Catalog.EMPTY, false, now());
-        requireNonNull(other.dialing().sessionOn(this)).handle(new Message.Hello(0, 0, false));
+        requireNonNull(other.dialing().sessionOn(this)).handle(new Message.Hello("west", 0, 0, false));
         other.poll(1, Catalog.EMPTY, false, now());
         return other;
     }
