@@ -153,7 +153,7 @@ now have one. Two mends were caught by none of 650 seeds: holding finals while a
 that is added again. Each has a scenario in `FleetChangesTest` that fails without it.
 
 The simulator has no folders, certificates, retention or long-term roll-up, so it cannot hold the defects about those: a node
-moved and back, a wrong certificate, foreign folders of sites and hubs, a backup copied over a folder, a renamed level in the
+moved and back, a node that takes a wrong certificate, foreign folders of sites and hubs, a backup copied over a folder, a renamed level in the
 roll-up, and retention shortened in turn.
 
 Two bugs can be planted from outside, and stay in `PlantedBugsTest`: a site that hides its new log (seed 52), and a hub that
@@ -183,11 +183,11 @@ We took each mend out of a copy of the classes, and ran the tests on that.
 | retention is changed in turn | copying the roll-up | retention | all 10 | A node says that a minute has expired which the site must keep. |
 | the same | asking the site for the edited value | folders | 1 and 2, of 2 | The edit never takes effect. |
 
-These were **not** found:
+These were **not** found by those tests:
 
 - **A wrong certificate.** Without the check of a renewal, 3 seeds passed. A hub's log showed that it refused the reports anyway,
   because their region was not the named site's. With both sites in one region 2 seeds passed, also without the hub's check of the
-  log's history, and we do not know why. `NodeCredentialsTest` tests the check directly.
+  log's history, and we do not know why. The simulator now finds [what the hubs make of it](#three-more-slips).
 - A backup copied over a hub, by the whole cluster: 3 seeds passed without `WriteChain`'s checks. Only the store's test finds it.
 - Letting records expire on one node's word: 10 seeds passed, since one fault at a time leaves a copy. `RollUpCopiesTest` has that case.
 - Keeping the [entries beyond a damaged checkpoint](log-identity.md#entries-beyond-the-checkpoint): 2 seeds passed. The case in
@@ -196,6 +196,37 @@ These were **not** found:
 With all mends in place, seeds 1 to 4 of `RandomFoldersTest` and 1 and 2 of `RandomSlipsTest` passed. The build runs seed 1 of each,
 which took 66 s and 65 s beside several other clusters. The second test at first had two regions and a smaller foreign cluster, and then
 only 1 seed of 3 found the foreign hub folder. Its runs of 3 seeds above are of that version.
+
+## Three more slips
+
+No seed had found a wrong certificate, new sites under old hubs, or a renamed level. `simulate --slips` now draws the first two, as a
+family of its own, and `RandomRetentionTest` has a second case for the third. We took each mend out of a copy of the source.
+
+| defect | taken out | seeds that failed | symptom |
+| --- | --- | --- | --- |
+| a leader has another site's certificate | the hub's checks of a `Hello`'s name, a chain's `Origin` and `KnownLog` | 38 of the 50 odd seeds to 100 | The leader's reports count for both sites. Seed 1 shows the other site at a position beyond its log. Seed 61 gives it 11 records where it has 9. |
+| all sites are emptied, and the hubs are not | the check for a fork | all 50 even seeds to 100 | In 21, first seed 4, a site runs and no hub says why it does not count. In the rest, first seed 2, an answer mixes the logs or regresses before that. |
+| a level is renamed on all nodes | the schema's part of `Fleet.conflictWith` | 2, 3, 4, 6, 7, 8 and 10, of 10 | A question that names no level is told that a minute has expired. |
+
+**The wrong certificate also broke promises with every mend in place,** on 11 of those 50 seeds. A chain is named by a term and a
+serial, so two sites' chains often have one name, and only a chain's first frame says where it comes from.
+
+- In seed 39 the leader went on in the middle of its chain. A hub took its frame for the other site's next one, and showed that site at
+  a position beyond its log.
+- In ten seeds, such as 9 and 81, the other site was still missing 30 s after the slip was mended. In those two, the hubs had
+  refused a chain of the same name as that site's own.
+
+A real node does not get that far, because it refuses a certificate that names someone else. But the hubs relied on that one check.
+Now a `Hello` names its sender, and a hub hangs up if the certificate names another. That costs a few bytes a connection, and made
+the link protocol version 8. Putting the site into each chain's name would have cost bytes in every frame. With it, seeds 1 to 200
+checked 162,350 answers and broke no promise. The build runs seeds 1 to 16, 39 and 81.
+
+No seed finds these, so they rest on direct tests or on none:
+
+- A node's own refusal of a wrong certificate, since the simulator has no TLS. `NodeCredentialsTest` tests it.
+- Old hubs under a cluster with a *new id* or schema. The simulated sites keep both. A hub then refuses its folder by the label, which
+  is the check that `RandomSlipsTest` finds with a foreign folder.
+- That a real node exits over a renamed level. The seeded test asks `Fleet.conflictWith` itself, in the place of `CompiledCatalog`.
 
 ## Cost
 

@@ -169,7 +169,15 @@ final class Lottery {
         Scenario base = operated();
         Action.Kind kind = seed % 2 == 1 ? Action.Kind.WRONG_CERTIFICATE : Action.Kind.REBUILD_ALL_SITES;
         var slip = new Action(kind, random.nextInt(sites), 0, start());
-        return new Scenario(seed, sites, base.load(), base.memoryBytes(), base.queries(), base.lookBacks(), base.faults(), List.of(slip));
+        return new Scenario(
+                seed,
+                sites,
+                base.load(),
+                base.memoryBytes(),
+                base.queries(),
+                base.lookBacks(),
+                base.faults(),
+                List.of(slip));
     }
 
     private Question plain() {

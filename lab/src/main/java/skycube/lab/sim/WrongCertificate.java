@@ -43,7 +43,9 @@ final class WrongCertificate {
     }
 
     private void reconnectAs(Producer site, Machine node) {
-        tools.steps.note("gives a node of %s a certificate of %s", node.name(), site.history().name());
+        tools.steps.note(
+                "gives a node of %s a certificate of %s",
+                node.name(), site.history().name());
         tools.world.network().certify(node, site.history().name());
         tools.world.network().reset(node.name());
     }

@@ -7,12 +7,17 @@ import static skycube.site.views.ThreeCubes.MINUTE;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Column;
+import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.Retention;
 import skycube.site.views.ThreeCubes.Node;
+import skycube.wire.Fleet;
+import skycube.wire.Layout;
 
 /** An operator keeps changing the records' retention and restarting the nodes in turn, while disks fill up or are lost. */
 class RandomRetentionTest {
@@ -32,6 +37,42 @@ class RandomRetentionTest {
             }
         }
 
+        assertEveryNodeAnswersAlone();
+    }
+
+    /** The operator takes the new name back only if the nodes refuse it. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void soItDoesAfterALevelIsRenamedOnAllNodesAtOnce(int seed) {
+        var random = new SplittableRandom(seed);
+        var file = new Layout(Schema.CDN, List.of("east"), List.of(new Layout.Site(Oracle.PLACE, "east")));
+        Fleet fleet = Fleet.draft(file, 96 * HOUR).founded(START);
+        site.retention = new Retention(20_000L << random.nextInt(5), 48 * HOUR, 96 * HOUR);
+        for (int edit = 0; edit < 2; edit++) {
+            site.live(random.nextInt(90) * 20_000L);
+            restart(site.nodes.get(random.nextInt(3)), random);
+            site.nodes.forEach(node -> node.isUp = false);
+            Schema renamed = withALevelRenamed(site.schema, random);
+            if (fleet.conflictWith(renamed, Oracle.PLACE).isEmpty()) {
+                site.schema = renamed;
+            }
+            site.nodes.forEach(Node::start);
+            site.runTasks();
+        }
+        site.live(20 * MINUTE);
+
+        assertEveryNodeAnswersAlone();
+    }
+
+    private static Schema withALevelRenamed(Schema schema, SplittableRandom random) {
+        var levels = new ArrayList<>(schema.levels());
+        int index = random.nextInt(levels.size());
+        Column.Level old = levels.get(index);
+        levels.set(index, new Column.Level("new_" + old.name(), old.source(), old.rule()));
+        return new Schema(schema.table(), schema.fields(), levels);
+    }
+
+    private void assertEveryNodeAnswersAlone() {
         assertThat(site.records.keptFrom()).isGreaterThan(START);
         site.nodes.forEach(node -> node.isUp = false);
         for (Node node : site.nodes) {

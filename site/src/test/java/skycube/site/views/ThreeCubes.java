@@ -32,6 +32,9 @@ final class ThreeCubes {
     final MemoryRecords records = new MemoryRecords();
     final List<Node> nodes = List.of(new Node(), new Node(), new Node());
     Retention retention = new Retention(2 * MINUTE, 2 * HOUR, 48 * HOUR);
+    /** A node reads it when it starts. */
+    Schema schema = Schema.CDN;
+
     long sealedBefore = START;
 
     private final Draws draws = new Draws(new SplittableRandom(1));
@@ -54,7 +57,7 @@ final class ThreeCubes {
             List<RollUpSource> peers =
                     List.copyOf(nodes.stream().filter(node -> node != this).toList());
             cube = new SiteCube(new SiteCube.Parts(
-                    Schema.CDN, Oracle.PLACE, () -> records, () -> peers, store, tasks::add, Rig.rollingUp()));
+                    schema, Oracle.PLACE, () -> records, () -> peers, store, tasks::add, Rig.rollingUp()));
             cube.follow(this == nodes.getFirst() ? Optional.empty() : Optional.of((_, _, _) -> new byte[0]));
             cube.onReset(position, sealedBefore);
             isUp = true;
