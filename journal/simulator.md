@@ -219,7 +219,11 @@ serial, so two sites' chains often have one name, and only a chain's first frame
 A real node does not get that far, because it refuses a certificate that names someone else. But the hubs relied on that one check.
 Now a `Hello` names its sender, and a hub hangs up if the certificate names another. That costs a few bytes a connection, and made
 the link protocol version 8. Putting the site into each chain's name would have cost bytes in every frame. With it, seeds 1 to 200
-checked 162,350 answers and broke no promise. The build runs seeds 1 to 16, 39 and 81.
+checked 162,350 answers and broke no promise.
+
+Of seeds 201 to 600, only 554 failed: a stream never showed the finals that a hub had on its disk. A stream replays the windows that
+have begun when it is opened. That hub heard no site, so it went by its own clock, which was five minutes slow. Now the replay
+reaches up to the first time that a site vouches for. The build runs seeds 1 to 16, 39, 81 and 554.
 
 No seed finds these, so they rest on direct tests or on none:
 

@@ -56,6 +56,9 @@ public final class Answers implements Links.Listener {
 
     private Fleet fleet;
     private long time;
+    /** Whether the last sweep went by this machine's clock alone, which may be far behind. */
+    private boolean wasTimeInDoubt = true;
+
     private long sweptAt = Now.LONG_AGO;
     private long chasedAt = Now.LONG_AGO;
     private long tidiedAt = Now.LONG_AGO;
@@ -274,8 +277,12 @@ public final class Answers implements Links.Listener {
         long keptFrom = isTimeVouchedFor(now) ? time - fleet.finalsMillis() : 0;
         for (Query query : topics.queries()) {
             query.openWindows(time, keptFrom);
+            if (wasTimeInDoubt) {
+                query.extendReplays(time);
+            }
             query.serveFollowers(now);
         }
+        wasTimeInDoubt = !isTimeVouchedFor(now);
         var due = new ArrayList<Question>();
         long endedBy = evaluator.endedBy(now);
         for (Topic topic : topics.all()) {

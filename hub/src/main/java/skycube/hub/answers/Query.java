@@ -29,7 +29,7 @@ final class Query {
         /** The windows that it has yet to be shown the present answer of, up to those that had begun when it came. */
         Series owed;
 
-        final long owedUpTo;
+        long owedUpTo;
 
         @Nullable
         Revision after;
@@ -153,6 +153,11 @@ final class Query {
                     .filter(question -> windows().has(question.window()))
                     .forEach(question -> greet(subscription, question));
         }
+    }
+
+    /** Lets every follower be shown the windows that have begun by then, which may have been final before it came. */
+    void extendReplays(long time) {
+        subscriptions.forEach(subscription -> subscription.owedUpTo = Math.max(subscription.owedUpTo, time));
     }
 
     /** Forgets the followers that have gone, and shows the others some more of what they are owed. */

@@ -13,7 +13,7 @@ class RandomOperatorsTest {
     private static final long[] PAST_FINDS = {118, 145, 175, 232, 357, 528, 665, 892, 989, 2629, 6451, 7793};
 
     /** The same for {@code --slips}. */
-    private static final long[] PAST_SLIP_FINDS = {39, 81};
+    private static final long[] PAST_SLIP_FINDS = {39, 81, 554};
 
     @Test
     void everyPromiseHoldsWhateverAnOperatorDoes() {
