@@ -1,0 +1,59 @@
+# Following the documents, exactly and with one slip
+
+Tests that we write ourselves share our assumptions. So after the mends for [identity](identity.md), [the log](log-identity.md)
+and [the fleet](fleet.md), the procedures were followed independently, from the documents alone and under traffic. Each check
+had a harness of its own, recomputed the truth from its receipts, and showed that it caught doctored records.
+
+| check | commits | runs | records | finals | found |
+| --- | --- | ---: | ---: | ---: | --- |
+| first | 5a0e500 to 490f472 | 44 | 1.70 million | 1,176 | 10 defects, of which one destroyed records |
+| second | 662c326 | 24 | 1.49 million | 867 | 4 defects, of which one gave two finals |
+
+## What they found, and what we had got wrong
+
+**Our own advice destroyed records.** A site that was started on old copies is refused by the hubs, and the status said to start
+it on its own folders. Done one node at a time, each right folder met two wrong ones, counted as the fork, and was cut back:
+3,300 records with receipts were gone from all three disks. We had let the newer history win, as Raft does. But only an
+operator can say that records are to be given up, so a fork is now kept until a loss has been accepted.
+
+**One hub knew, and did not tell the other.** A site was restored while a hub was down. That hub came back, saw nothing wrong, and
+made four finals without the lost records. The hubs now exchange how far they have heard each log. The second check then
+stopped the hub that knew, too. That case stays open: to the other hub it looks just like a power cut at the site, and waiting
+after every power cut would make finals need both hubs.
+
+**"Differs from the last file" is not enough.** A node that had missed two edits and was then given the first undid the second.
+Replaced values are now remembered.
+
+**A wait in a check hid a defect.** A follower's export could lack a batch that had just got its receipt, and the first check
+waited 5 s for that to pass. A review of the check refused the wait, and the second check lost a batch that way by following
+the runbook. An export now catches up with the leader first.
+
+The others were wrong exit codes, misleading messages and gaps in the documents.
+
+## On separate machines
+
+Seven virtual machines of two cores ran one site, a spare machine, two hubs and a client, for eight minutes. 8bdda94 and
+490f472 ran side by side on the same disks, so that the old commit shows that the faults bite. Three named producers sent
+2,400 records a second to each, and retried in order.
+
+1. A node's folder is copied to the spare machine, and the node runs there.
+2. A second node is killed, and 12 s later the other two.
+3. The first starts again on its old machine and folder, where its old hint still is, together with the second. The third
+   follows 33 s later.
+4. Two site nodes' disks are filled for 60 s each, one after the other, and then a hub's for 120 s. Each commit had its
+   leader on one of the two.
+
+| | 8bdda94 | 490f472 |
+| --- | ---: | ---: |
+| records with a receipt | 1,176,600 | 1,176,600 |
+| lost, at each node | **28,800** | 0 |
+| saved twice | 0 | 0 |
+| punctual, but booked late | **336,600** | 0 |
+| wrong finals, of 100 | **2** | 0 |
+| pause in receipts after the move back | 10 s | 44 s, until the third node ran |
+| pause in receipts for each full site disk | 60 s | under 3 s |
+
+The full hub answered 503 with the reason, and served again within a second of having room.
+
+The run also found that an export from time 0 had become 410 on a site that was minutes old, which is mended. For 490f472 the
+records were therefore counted with a later `from`: each node had 1,176,600, all different.
