@@ -40,6 +40,8 @@ final class Evaluator {
     private static final int OLD_AT_ONCE = 256;
     private static final long CHEAP_MILLIS = 3;
     private static final long NEW_CHAIN_MILLIS = 10_000;
+    /** A site that has restarted gives receipts before its first frame comes, and the 15 s run from those. */
+    private static final long FIRST_FRAME_MILLIS = 2_000;
     /** The promise of use begins 15 s into a window, and refreshes are up to 7.5 s apart. */
     private static final long YOUNG_MILLIS = 7_000;
 
@@ -256,7 +258,7 @@ final class Evaluator {
             } else if (line.returnedAt() != Now.LONG_AGO
                     && !question.topic().plan().listsAll()) {
                 // A ranking is narrow after a round of replies. A listing may need more than a starved link will bring.
-                roll.returns().put(site.name(), line.returnedAt());
+                roll.returns().put(site.name(), line.returnedAt() - FIRST_FRAME_MILLIS);
             }
         }
         return roll;
