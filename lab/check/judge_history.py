@@ -26,7 +26,11 @@ def judge_history(record, query, seen, check_at):
         if answer.get("awaits_write_off"):
             ripe_since = ripe_since or reading.pages[0].got
             check("written-off", reading.pages[0].got - ripe_since <= FINAL, lambda: "lacks nothing, but is not final")
+        if answer.get("awaits_end"):
+            late = reading.pages[0].sent - max(answer["window"]["end"], record.write_off_made)
+            check("final-means", late <= FINAL, lambda: f"has no site to wait for, but is not final {late} ms after its end")
         if answer["final"]:
+            check("final-means", reading.pages[0].got >= answer["window"]["end"], lambda: "is final before its end")
             first_final = first_final or answer
             check("finals-agree", is_same_final(first_final, answer), lambda: f"{answer['sites']} {answer['rows'][:2]} "
                   f"after {first_final['sites']} {first_final['rows'][:2]}")

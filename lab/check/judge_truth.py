@@ -53,7 +53,10 @@ def judge_coverage(record, ledger, query, answer, check):
         # A window that had ended before the write-off waits for the other hub's word; judge_history times that.
         may_wait = bool(written_off) and window["end"] <= record.write_off_made
         answer["awaits_write_off"] = is_ripe and may_wait and not answer["final"]
-        check("final-means", answer["final"] == is_ripe or answer["awaits_write_off"],
+        if not owing and not answer["final"]:
+            # No seal shows the end of a window without sites. judge_history checks that it is final after its end, and soon.
+            answer["awaits_end"] = is_ripe
+        check("final-means", answer["final"] == is_ripe or answer["awaits_write_off"] or answer.get("awaits_end"),
               lambda: f"final {answer['final']}, exact {answer['exact']}, sites {sites}")
 
 
