@@ -27,7 +27,9 @@ def judge_history(record, query, seen, check_at):
             ripe_since = ripe_since or reading.pages[0].got
             check("written-off", reading.pages[0].got - ripe_since <= FINAL, lambda: "lacks nothing, but is not final")
         if answer.get("awaits_end"):
-            late = reading.pages[0].sent - max(answer["window"]["end"], record.write_off_made)
+            reply = reading.pages[0]
+            seen_at = reply.got if reading.client.startswith("stream") else reply.sent
+            late = seen_at - max(answer["window"]["end"], record.write_off_made if answer.get("written_off") else 0)
             check("final-means", late <= FINAL, lambda: f"has no site to wait for, but is not final {late} ms after its end")
         if answer["final"]:
             check("final-means", reading.pages[0].got >= answer["window"]["end"], lambda: "is final before its end")

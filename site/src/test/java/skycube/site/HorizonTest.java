@@ -15,6 +15,8 @@ class HorizonTest {
 
         assertThat(first.afterSeal(BEGUN + DAY - 5_000, BEGUN + DAY, RETENTION).recordsFrom())
                 .isZero();
+        assertThat(first.afterSeal(BEGUN + DAY, BEGUN + DAY, RETENTION).recordsFrom())
+                .isEqualTo(BEGUN);
         assertThat(first.afterSeal(BEGUN + DAY + 5_000, BEGUN + DAY, RETENTION).recordsFrom())
                 .isEqualTo(BEGUN + 5_000);
     }

@@ -74,12 +74,13 @@ final class SqlApi {
     private Answer compute(Plan plan, Span span, long deadline)
             throws InterruptedException, ExecutionException, TimeoutException {
         FleetSite site = member.get();
+        Look look = cube.look(plan.view(), span);
         if (!plan.covers(site.place()) || !site.existsIn(span)) {
             var nothing =
                     new SiteGroups(plan, site.place(), Partial.empty(plan.view().shape()));
-            return answer(plan, span, List.of(), nothing.evaluate());
+            return answer(plan, span, List.of(), nothing.evaluate(), look.isComplete());
         }
-        Look look = cube.look(plan.view(), span);
+
         var groups = new SiteGroups(plan, site.place(), await(look.load(), deadline));
         Result result = groups.evaluate();
         for (var ranges = groups.rangesToSplit(result); !ranges.isEmpty(); ranges = groups.rangesToSplit(result)) {
@@ -87,12 +88,12 @@ final class SqlApi {
             result = groups.evaluate();
         }
         var coverage = new Answer.Coverage(site.name(), look.through(), look.isComplete(), look.late(), Set.of());
-        return answer(plan, span, List.of(coverage), result);
+        return answer(plan, span, List.of(coverage), result, look.isComplete());
     }
 
-    private Answer answer(Plan plan, Span span, List<Answer.Coverage> sites, Result rows) {
+    private Answer answer(Plan plan, Span span, List<Answer.Coverage> sites, Result rows, boolean isSealed) {
         long through = sites.stream().mapToLong(Answer.Coverage::through).sum();
-        boolean isFinal = rows.exact() && sites.stream().allMatch(Answer.Coverage::complete);
+        boolean isFinal = rows.exact() && isSealed;
         return new Answer(
                 span,
                 "at-" + through,

@@ -249,6 +249,17 @@ class SiteApiTest {
                         >= receipt.body().required("position").asLong());
     }
 
+    @Test
+    void aQuestionThatRulesOutTheSiteIsNotFinalBeforeItsSpanHasEnded() throws Exception {
+        String sql = "SELECT count(*) AS n FROM requests WHERE site = 'elsewhere'";
+        long now = Span.sliceOf(System.currentTimeMillis());
+
+        assertThat(sql(0, sql, new Span(now, now + 600_000)).body().get("final").asBoolean())
+                .isFalse();
+        assertThat(sql(0, sql, new Span(0, 5_000)).body().get("final").asBoolean())
+                .isTrue();
+    }
+
     private static void assertProblem(int status, String detail, Reply reply) {
         assertThat(reply.body().path("detail").asText()).contains(detail);
         assertThat(reply.status()).isEqualTo(status);
