@@ -209,7 +209,7 @@ public final class SiteLine {
         return new Hub.SiteStatus(
                 site,
                 route,
-                isSpeaking(now),
+                isSpeaking(now) && refusal == null,
                 isRetired,
                 Optional.ofNullable(refusal).map(Refusal::reason),
                 silentMillis(now),

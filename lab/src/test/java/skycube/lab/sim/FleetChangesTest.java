@@ -317,6 +317,22 @@ class FleetChangesTest {
     }
 
     @Test
+    void aRefusedSiteIsNeverCalledReachable() {
+        SimulatedLog copy = site(1).log().copy();
+        runUntil(41);
+        startOn(copy);
+
+        for (int second = 42; second < 70; second++) {
+            runUntil(second);
+            Hub.SiteStatus site = status(WEST, "s1");
+            assertThat(site.reachable() && site.refusal().isPresent())
+                    .as("at %d s", second)
+                    .isFalse();
+        }
+        assertThat(status(WEST, "s1").refusal()).isPresent();
+    }
+
+    @Test
     void aRestoredSiteIsRefusedUntilItsLossIsAccepted() {
         SimulatedLog copy = site(1).log().copy();
         runUntil(41);
