@@ -45,6 +45,18 @@ seconds, so two files that begin in the same second can begin with the same line
 rotation. The first 512 bytes after the first record are now sampled whole too. A file that parts from a text there, while
 another file still holds that text, is another log.
 
+## Lines of one second prove nothing
+
+A check with nginx's format, one to three distinct lines a second and a rotation every 0.4 s found two faults. The shipper
+refused ordinary rotations, saying that the log still held the last line read. That happens when a listing misses the file
+that is being rotated, which a test reproduces; so a doubt now has to last for five looks. And of 7,347 lines it lost 682
+without a word. Short rotated files equalled the start of others, and passed for earlier copies.
+
+Inode and creation time cannot decide this alone, since `copytruncate` and compression change both. So where all matching
+lines have one time, `FileMatcher` lets each text stand for one file only. A second file that is compatible with it is in
+doubt. The rule applies only once a repeated record has been seen, or every copy of a file with one record would be refused.
+`RepeatedLinesTest` draws such logs, with both rotations, compression and crashes.
+
 ## A batch belongs to a site
 
 Only the site that saved a batch can recognise it. URLs do not tell sites apart, since a site's addresses change and

@@ -34,9 +34,12 @@ final class Doubts {
             return Optional.of(path + " begins differently than it did, but still holds the last line that was read."
                     + " Its start may have been cut off or edited");
         }
-        return originalOf(file, match, all)
-                .map(original -> path + " begins with the same records as "
-                        + original.listed().path() + ". It may be a copy, or another log with equal lines");
+        return originalOf(file, match, all).map(original -> repeats(file, original));
+    }
+
+    static String repeats(LogFile file, LogFile other) {
+        return file.listed().path() + " begins with the same records as "
+                + other.listed().path() + ". It may be a copy, or another log with equal lines";
     }
 
     /**

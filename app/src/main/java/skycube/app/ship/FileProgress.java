@@ -3,6 +3,7 @@ package skycube.app.ship;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import skycube.app.ship.Match.Kind;
@@ -73,6 +74,12 @@ final class FileProgress {
     /** Whether the offset lies among the first few records, which two files can have in common by chance. */
     boolean isInOpening(long offset) {
         return offset >= firstRecordEnd && offset - firstRecordEnd < OPENING_BYTES;
+    }
+
+    /** Whether two of the first few records are equal. */
+    boolean repeatsFirstRecords() {
+        var hashes = new HashSet<Long>();
+        return sample.stream().filter(line -> isInOpening(line.end())).anyMatch(line -> !hashes.add(line.hash()));
     }
 
     List<SampledLine> linesBefore(long offset) {
@@ -155,6 +162,7 @@ final class FileProgress {
 
     /** Takes in lines that were read at that offset, which is not before {@link #end}. */
     void add(long offset, byte[] lines, Predicate<byte[]> isRecord) {
+        finishedArchive = 0; // No archive is known to hold the longer text.
         if (sample.size() > headerLines
                 && !holdsPowerOfTwo(sample.getLast())
                 && !isInOpening(sample.getLast().offset())) {

@@ -29,9 +29,9 @@ final class LogReader {
     record Batch(byte[] lines, boolean isCaughtUp) {}
 
     /** A file had nothing more to give when it looked like this. */
-    private record Finished(long fingerprint, boolean wasLive, FileProgress progress) {
+    private record Finished(long fingerprint, boolean wasLive, boolean hadName, FileProgress progress) {
         boolean holdsFor(LogFile file) {
-            return fingerprint == file.fingerprint() && wasLive == file.isLive();
+            return fingerprint == file.fingerprint() && wasLive == file.isLive() && (hadName || !file.hasName());
         }
     }
 
@@ -44,16 +44,19 @@ final class LogReader {
     Batch read() throws IOException {
         List<LogFile> all = files.look();
         finished.keySet().retainAll(new HashSet<>(all));
+        reader.retainOnly(all);
         var lines = new ByteArrayOutputStream();
         boolean isCaughtUp = true;
         boolean isFull = false;
+        boolean isBehind = false;
         for (LogFile file : inTurn(all)) {
             if (!isFinished(file)) {
                 files.keepOpen(file);
                 // One decompressor at a time bounds both the memory and the delay of new lines.
-                boolean mustWait = isFull || (!isCaughtUp && file.isCompressed());
+                boolean mustWait = isFull || (isBehind && file.isCompressed());
                 Outcome outcome = mustWait ? Pause.LATER : read(file, all, lines);
                 isFull |= outcome == Pause.BATCH_FULL;
+                isBehind |= outcome == Pause.LATER;
                 isCaughtUp &= outcome instanceof AtEnd;
             }
         }
@@ -63,7 +66,7 @@ final class LogReader {
     private Outcome read(LogFile file, List<LogFile> all, ByteArrayOutputStream lines) throws IOException {
         Outcome outcome = reader.readInto(lines, file, all);
         if (outcome instanceof AtEnd(FileProgress progress)) {
-            finished.put(file, new Finished(file.fingerprint(), file.isLive(), progress));
+            finished.put(file, new Finished(file.fingerprint(), file.isLive(), file.hasName(), progress));
             if (file.isCompressed() && file.damage().isEmpty()) {
                 progress.finishArchive(file.fingerprint());
             }
@@ -77,10 +80,11 @@ final class LogReader {
         return outcome;
     }
 
-    private boolean isFinished(LogFile file) {
+    private boolean isFinished(LogFile file) throws IOException {
         if (file.isCompressed() && !finished.containsKey(file)) {
-            table.withFinishedArchive(file.fingerprint())
-                    .ifPresent(progress -> finished.put(file, new Finished(file.fingerprint(), false, progress)));
+            reader.finishedTextOf(file)
+                    .ifPresent(progress ->
+                            finished.put(file, new Finished(file.fingerprint(), false, file.hasName(), progress)));
         }
         Finished state = finished.get(file);
         if (state == null || !state.holdsFor(file)) {

@@ -1,6 +1,7 @@
 package skycube.app.ship;
 
 import java.util.Comparator;
+import java.util.List;
 
 /**
  * How a file compares with a text that was read before.
@@ -21,6 +22,11 @@ record Match(FileProgress progress, Kind kind, long sameUntil) {
         SHORTER,
         /** The file holds all that was read. */
         COMPLETE
+    }
+
+    /** The match of a file of which nothing was read. */
+    static Match none(long key) {
+        return new Match(new FileProgress(key, List.of(), 0), Kind.BRANCHES, 0);
     }
 
     /** Whether the two have more in common than a header. */

@@ -45,7 +45,7 @@ final class ProgressTable {
     /** Finds the text with which the file has most in common. If there is none, it gives one of which nothing is read. */
     Match match(LogFile file) throws IOException {
         long key = file.content().key();
-        var best = new Match(new FileProgress(key, List.of(), 0), Match.Kind.BRANCHES, 0);
+        Match best = Match.none(key);
         for (FileProgress progress : byKey.getOrDefault(key, List.of()).reversed()) {
             Match match = progress.compareWith(file.content());
             if (match.kind() == Match.Kind.COMPLETE && progress.inode() == file.inode()) {
@@ -54,6 +54,19 @@ final class ProgressTable {
             best = Match.QUALITY.compare(match, best) > 0 ? match : best;
         }
         return best;
+    }
+
+    /** How the file compares with each text with which it has a record in common. */
+    List<Match> sharingRecordWith(LogFile file) throws IOException {
+        var matches = new ArrayList<Match>();
+        for (FileProgress progress : byKey.getOrDefault(file.content().key(), List.of())) {
+            matches.add(progress.compareWith(file.content()));
+        }
+        return matches.stream().filter(Match::sharesRecord).toList();
+    }
+
+    boolean hasRepeatedRecords() {
+        return all.stream().anyMatch(FileProgress::repeatsFirstRecords);
     }
 
     /** Whether the file's first record was read before. It looks no further, so a compressed file costs little. */

@@ -3,14 +3,21 @@ package skycube.app.ship;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import skycube.app.ship.FileMatcher.Choice;
 import skycube.app.ship.Match.Kind;
 
 /** Decides which lines of one file have not been read before, from this file or any other, and reads them. */
 final class UnsentLines {
     /** Escaping can make a line six times as long, and a site takes 16 MiB. A longer line is cut into pieces. */
     static final int BATCH_BYTES = 2 << 20;
+
+    /** A look in the midst of a rotation can miss a file, or find one twice, so a doubt counts only if it lasts. */
+    private static final int LOOKS_IN_DOUBT = 5;
 
     private static final String CHOICES = "Move the file away, or start once with --when-unsure=send, which sends all"
             + " of it and may save lines twice, or with --when-unsure=skip, which sends only what is added to it later";
@@ -22,6 +29,8 @@ final class UnsentLines {
 
     enum Pause implements Outcome {
         BATCH_FULL,
+        /** A doubt about the file may yet pass, once the other files have been read. */
+        IN_DOUBT,
         /** The file changed while it was read, or more of it must be decompressed first. */
         LATER
     }
@@ -30,24 +39,41 @@ final class UnsentLines {
     private final LineFormat format;
     private final WhenUnsure whenUnsure;
     private final Doubts doubts;
+    private final FileMatcher matcher;
+    private final Map<LogFile, Integer> looksInDoubt = new HashMap<>();
 
     UnsentLines(ProgressTable table, LineFormat format, WhenUnsure whenUnsure) {
         this.table = table;
         this.format = format;
         this.whenUnsure = whenUnsure;
         this.doubts = new Doubts(table, format);
+        this.matcher = new FileMatcher(table, format);
+    }
+
+    /** Forgets the files that have been closed. */
+    void retainOnly(List<LogFile> all) {
+        var open = new HashSet<>(all);
+        matcher.retainOnly(open);
+        looksInDoubt.keySet().retainAll(open);
+    }
+
+    /** The text of a compressed file that was read to its end before, unless another file stands for that text. */
+    Optional<FileProgress> finishedTextOf(LogFile archive) throws IOException {
+        Optional<FileProgress> text = table.withFinishedArchive(archive.fingerprint());
+        return text.isPresent() && matcher.claim(text.get(), archive) ? text : Optional.empty();
     }
 
     /** @param all every file of the logs */
     Outcome readInto(ByteArrayOutputStream batch, LogFile file, List<LogFile> all) throws IOException {
         try {
-            Match match = table.match(file);
+            Choice choice = matcher.choose(file);
+            Match match = choice.match();
             table.markSeen(match.progress());
-            if (!file.isLive() && isOnlyReadBefore(match)) {
+            if (choice.doubt().isEmpty() && !file.isLive() && isOnlyReadBefore(match)) {
                 match.progress().forgetLivePath();
                 return new AtEnd(match.progress());
             }
-            return readFrom(match, batch, file, all);
+            return readFrom(choice, batch, file, all);
         } catch (CompressedContent.NotReached _) {
             return Pause.LATER;
         }
@@ -57,7 +83,10 @@ final class UnsentLines {
     void skip(LogFile file) throws IOException {
         while (true) {
             try {
-                Match match = table.match(file);
+                Choice choice = matcher.choose(file);
+                Match match = choice.doubt().isEmpty()
+                        ? choice.match()
+                        : Match.none(choice.match().progress().key());
                 if (match.kind() == Kind.COMPLETE || match.kind() == Kind.BRANCHES) {
                     skipFrom(match, file);
                 }
@@ -74,21 +103,37 @@ final class UnsentLines {
                 || (match.kind() == Kind.COMPLETE && match.progress().skipsTheRest());
     }
 
-    private Outcome readFrom(Match match, ByteArrayOutputStream batch, LogFile file, List<LogFile> all)
+    private Outcome readFrom(Choice choice, ByteArrayOutputStream batch, LogFile file, List<LogFile> all)
             throws IOException {
+        Match match = choice.match();
         int room = BATCH_BYTES - batch.size();
         byte[] bytes = file.content().read(match.sameUntil(), room);
         byte[] lines = wholeLines(bytes);
-        Optional<String> doubt = doubts.about(file, match, lines.length > 0, all);
+        Optional<String> doubt = choice.isSettled() || choice.doubt().isPresent()
+                ? choice.doubt()
+                : doubts.about(file, match, lines.length > 0, all);
         if (!isUnchanged(file, match, lines)) {
             return Pause.LATER;
         }
         if (lines.length == 0 && bytes.length >= room) {
             return Pause.BATCH_FULL;
         }
-        if (doubt.isPresent()) {
-            return resolve(doubt.get(), match, file, batch, all);
+        if (doubt.isPresent() && lines.length == 0 && !file.hasName()) {
+            return new AtEnd(match.progress()); // It was deleted, as after compression, and has no further line.
         }
+        if (doubt.isPresent()) {
+            boolean isAnotherLog = choice.doubt().isEmpty() && doubts.beginsAlikeByChance(file, match, all);
+            if (!isAnotherLog && looksInDoubt.merge(file, 1, Integer::sum) < LOOKS_IN_DOUBT) {
+                file.content().close();
+                return Pause.IN_DOUBT;
+            }
+            if (batch.size() > 0) {
+                return Pause.BATCH_FULL; // The lines that are not in doubt go first.
+            }
+            looksInDoubt.remove(file);
+            return startOver(isAnotherLog || whenUnsure.decide(doubt.get(), CHOICES), match, file, batch);
+        }
+        looksInDoubt.remove(file);
         FileProgress progress = advance(match, file, lines);
         batch.writeBytes(lines);
         return bytes.length == room ? Pause.BATCH_FULL : new AtEnd(progress);
@@ -99,7 +144,7 @@ final class UnsentLines {
         if (file.isCompressed()) {
             return true;
         }
-        Match again = table.match(file);
+        Match again = matcher.choose(file).match();
         return Compression.of(file.content().read(0, Compression.MAGIC_BYTES)).isEmpty()
                 && Match.QUALITY.compare(again, match) == 0
                 && again.progress().key() == match.progress().key()
@@ -107,12 +152,8 @@ final class UnsentLines {
     }
 
     /** The file gets a progress of its own, which it keeps by its inode until its lines tell it from the other. */
-    private Outcome resolve(String doubt, Match match, LogFile file, ByteArrayOutputStream batch, List<LogFile> all)
+    private Outcome startOver(boolean sends, Match match, LogFile file, ByteArrayOutputStream batch)
             throws IOException {
-        if (batch.size() > 0) {
-            return Pause.BATCH_FULL; // The lines that are not in doubt go first.
-        }
-        boolean sends = doubts.beginsAlikeByChance(file, match, all) || whenUnsure.decide(doubt, CHOICES);
         var unread = new Match(new FileProgress(match.progress().key(), List.of(), file.inode()), Kind.COMPLETE, 0);
         table.add(unread.progress());
         if (sends) {
@@ -157,6 +198,7 @@ final class UnsentLines {
             progress.add(match.sameUntil(), lines, format::hasRecord);
         }
         progress.heldBy(file);
+        matcher.claim(progress, file);
         table.markSeen(progress);
         return progress;
     }
