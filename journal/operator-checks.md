@@ -8,6 +8,7 @@ had a harness of its own, recomputed the truth from its receipts, and showed tha
 | --- | --- | ---: | ---: | ---: | --- |
 | first | 5a0e500 to 490f472 | 44 | 1.70 million | 1,176 | 10 defects, of which one destroyed records |
 | second | 662c326 | 24 | 1.49 million | 867 | 4 defects, of which one gave two finals |
+| third | 98afdc6 | 20 | 33.3 million | 1,359 | 8 defects, of which one lost lines in the shipper |
 
 ## What they found, and what we had got wrong
 
@@ -28,7 +29,29 @@ Replaced values are now remembered.
 waited 5 s for that to pass. A review of the check refused the wait, and the second check lost a batch that way by following
 the runbook. An export now catches up with the leader first.
 
-The others were wrong exit codes, misleading messages and gaps in the documents.
+**Equal lines are not equal files.** With two or three distinct lines a second and several rotations a second, the shipper took
+short files for copies, and lost up to 682 of 7,347 lines ([shipper.md](shipper.md)). On 34f4384 the same 14 logs were
+shipped again, and 13 were exact, some after refusals and `--when-unsure=send`. One, with two distinct lines, compression and
+kills, had 2 of 7,311 lines replaced by others. We have not found why.
+
+Most others were wrong exit codes, misleading messages and gaps in the documents. These are still open:
+
+- An emptied hub that reaches nobody serves after 8 s, and knows no queries until a link returns.
+- A hub that has just started names no site as missing for 15 s.
+- After `accept-data-loss` a site can be missing from an open answer for some seconds, before it returns with the mark.
+- An export can lack the newest batches for some seconds after a site has lost its leader.
+
+The three checks hardly tried bounds, thin links or wrong clocks.
+
+## The older check, repeated
+
+`lab/check/all --seed 31` on d3a9050, on four virtual machines with two runs at a time, passed 20 of 22 scenarios.
+
+- `blackout` had an answer 15.6 s stale. A hub holds a wide answer until 13.5 s after it hears a returning site, and that was 2.2 s
+  after the site had begun to serve. The hold now counts from 2 s earlier, and seed 31 passed with 5.4 s.
+- `years` failed because the check wanted a window without sites to be final at once, which the contract now forbids. Its
+  replacement, which was reviewed independently, also forbids any final before its end. That found the same fault in a
+  site's own answers, in `years` and in `blackout` with seed 32. Both passed after the mend.
 
 ## On separate machines
 
