@@ -22,6 +22,8 @@ final class FileProgress {
     static final int KEY_BYTES = 256;
     static final int MAX_HEADER_LINES = 256;
     static final int OPENING_BYTES = 512;
+    /** A few equal lines prove little in a log that repeats its records, so its sample has every line of this many bytes. */
+    static final int REPETITIVE_OPENING_BYTES = 8 << 10;
 
     private static final long NO_RECORD = Long.MAX_VALUE;
 
@@ -165,7 +167,7 @@ final class FileProgress {
         finishedArchive = 0; // No archive is known to hold the longer text.
         if (sample.size() > headerLines
                 && !holdsPowerOfTwo(sample.getLast())
-                && !isInOpening(sample.getLast().offset())) {
+                && !isSampledWhole(sample.getLast().offset())) {
             sample.removeLast();
         }
         for (int at = 0; at < lines.length && isInHeader(offset + at); at = Lines.end(lines, at)) {
@@ -175,7 +177,7 @@ final class FileProgress {
                 firstRecordEnd = end();
             }
         }
-        while (end() >= offset && end() < offset + lines.length && isInOpening(end())) {
+        while (end() >= offset && end() < offset + lines.length && isSampledWhole(end())) {
             addLineAt((int) (end() - offset), offset, lines);
         }
         for (long power = 1; power < offset + lines.length; power *= 2) {
@@ -202,6 +204,13 @@ final class FileProgress {
         progress.finishedArchive = in.fixed();
         progress.lastSeenMillis = in.varint();
         return progress;
+    }
+
+    private boolean isSampledWhole(long offset) {
+        return isInOpening(offset)
+                || (offset >= firstRecordEnd
+                        && offset - firstRecordEnd < REPETITIVE_OPENING_BYTES
+                        && repeatsFirstRecords());
     }
 
     private boolean isInHeader(long offset) {

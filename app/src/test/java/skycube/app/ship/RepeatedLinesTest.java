@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.app.Failure;
 
 /** Logs with times in whole seconds and few distinct lines, which are rotated several times a second. */
@@ -73,6 +75,23 @@ class RepeatedLinesTest extends ShippingFixture {
         ship();
         whenUnsure = WhenUnsure.REFUSE;
         FileTools.compress(rotated(2), Compression.GZIP);
+        ship();
+
+        assertThat(counts(site.records())).isEqualTo(counts(written));
+    }
+
+    /** Whichever of the two files is looked at first after the restart, it must not be given the other's text. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoFilesThatDifferOnlyAfterTheirFirstFewLinesAreNotSwapped(boolean isSecondOlder) throws Exception {
+        append("ababababaaa", 1);
+        ship();
+        rotate(1, false);
+        append("ababababbbab", 1);
+        rotate(2, false);
+        Files.setLastModifiedTime(rotated(isSecondOlder ? 2 : 1), FileTime.fromMillis(0));
+        whenUnsure = WhenUnsure.SEND;
+
         ship();
 
         assertThat(counts(site.records())).isEqualTo(counts(written));
