@@ -33,7 +33,7 @@ the runbook. An export now catches up with the leader first.
 short files for copies, and lost up to 682 of 7,347 lines ([shipper.md](shipper.md)). On 34f4384 the same 14 logs were
 shipped again, and 13 were exact, some after refusals and `--when-unsure=send`. One, with two distinct lines, compression and
 kills, had 2 of 7,311 lines replaced by others. Two files can agree on every sampled line and differ between them, and a test
-of that case miscounted in the same way. So the first 8 KiB of a log that repeats its lines are now sampled whole.
+of that case miscounted in the same way. So the first 8 KiB of a log that repeats its lines are now sampled whole, and all 14 logs were then exact.
 
 Most others were wrong exit codes, misleading messages and gaps in the documents. These are still open:
 
