@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -51,6 +53,9 @@ final class Panes {
     private final Supplier<Records> records;
     private final DirectoryCache directories;
     private final TreeMap<Span, List<Pane>> bySpan = new TreeMap<>();
+    /** Durable files that could not be read. Each stays on the disk until its span has a new file, or expires. */
+    private final Set<Pane> setAside = ConcurrentHashMap.newKeySet();
+
     private final AtomicLong nextSerial = new AtomicLong();
     private final LongAdder lost = new LongAdder();
 
@@ -109,7 +114,7 @@ final class Panes {
             filling.accept(writer);
             long bytes = writer.finish(views, span, sealPosition(span));
             draft.publish(isDurable);
-            add(new Pane(name, span, bytes, sealedBefore));
+            addReplacing(new Pane(name, span, bytes, sealedBefore));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + name, e);
         }
@@ -162,10 +167,11 @@ final class Panes {
                 incoming.append(chunk);
             }
             incoming.publishIfSound(view, span, sealPosition(span));
-            add(new Pane(name, span, incoming.bytes(), 0));
+            addReplacing(new Pane(name, span, incoming.bytes(), 0));
             return true;
         } catch (CorruptException e) {
-            LOG.warn("Another node's copy of {} is not sound: {}", name, e.getMessage());
+            // The copy is tried every second. Its owner reports the damage, and the keeper a file that nobody has.
+            LOG.debug("Another node's copy of {} is not sound: {}", name, e.getMessage());
             return false;
         }
     }
@@ -201,6 +207,7 @@ final class Panes {
 
     void deleteIf(Predicate<Pane> isExpired) {
         all().stream().filter(isExpired).filter(this::forget).forEach(this::delete);
+        deleteSetAside(isExpired);
     }
 
     private boolean copyFile(Span slice, int file, PaneSource source, long sealedBefore) throws IOException {
@@ -286,9 +293,24 @@ final class Panes {
             LOG.warn("Going on without the pane {}: {}", pane.name, cause.toString());
             if (!isDurable || cause instanceof CorruptException || cause instanceof EOFException) {
                 delete(pane);
+            } else {
+                setAside.add(pane);
             }
         }
         return new LostPaneException(pane.name, cause);
+    }
+
+    /** The new file is synced and sound, so no older one of its span is needed any more. */
+    private void addReplacing(Pane pane) {
+        deleteSetAside(old -> old.span.equals(pane.span));
+        add(pane);
+    }
+
+    private void deleteSetAside(Predicate<Pane> isNeedless) {
+        List.copyOf(setAside).stream()
+                .filter(isNeedless)
+                .filter(setAside::remove)
+                .forEach(this::delete);
     }
 
     private void delete(Pane pane) {

@@ -1,7 +1,9 @@
 package skycube.site.views;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -41,7 +43,7 @@ final class Reader {
 
     /** The sealed slices that reading would have to scan the records for. */
     List<Long> sealedGaps(Ask ask) {
-        return cover(ask).gaps().stream()
+        return cover(ask, new HashSet<>()).gaps().stream()
                 .filter(slice -> slice < ask.snapshot.sealedBefore())
                 .toList();
     }
@@ -61,12 +63,13 @@ final class Reader {
                 .splits();
     }
 
-    /** Each failed attempt rules out a pane, so the attempts end, at worst with a scan of the records. */
+    /** Each failed attempt rules out a pane, and no file of the roll-up is copied twice, so the attempts end. */
     private <T> T gather(Ask ask, Part part, Supplier<T> empty, BiConsumer<T, Chunk> add) {
+        var copied = new HashSet<Span>();
         while (true) {
             T gathered = empty.get();
             try {
-                read(ask, part, chunk -> add.accept(gathered, chunk));
+                read(ask, cover(ask, copied), part, chunk -> add.accept(gathered, chunk));
                 return gathered;
             } catch (LostPaneException _) {
                 // Part of the pane may have been counted, so start from nothing.
@@ -74,8 +77,7 @@ final class Reader {
         }
     }
 
-    private void read(Ask ask, Part part, Consumer<Chunk> reader) {
-        Cover cover = cover(ask);
+    private void read(Ask ask, Cover cover, Part part, Consumer<Chunk> reader) {
         for (ChunkSource source : cover.sources()) {
             Scanner.requireWanted(ask.isAbandoned);
             source.read(part, reader);
@@ -87,7 +89,7 @@ final class Reader {
     }
 
     /** A span whose seal the log has forgotten has expired, even if panes remain: its answer could not name the seal. */
-    private Cover cover(Ask ask) {
+    private Cover cover(Ask ask, Set<Span> copied) {
         while (true) {
             Horizon horizon = records.get().horizon();
             if (!horizon.knowsEndsOf(ask.span)) {
@@ -96,7 +98,7 @@ final class Reader {
             try {
                 return coverFromOwnFiles(ask);
             } catch (ExpiredException _) {
-                if (!standing.copyLacking(ask)) {
+                if (!standing.copyLacking(ask, copied)) {
                     return coverFromOwnFiles(ask); // Another thread may have copied the file meanwhile.
                 }
             }

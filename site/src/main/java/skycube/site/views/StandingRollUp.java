@@ -3,6 +3,7 @@ package skycube.site.views;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.Column;
@@ -70,10 +71,11 @@ final class StandingRollUp {
     /**
      * Copies the files that this node lacks for a question about expired records.
      *
+     * @param copied the spans that were copied for this question before, to which the new ones are added
      * @return whether any came, so that the question is worth trying again
-     * @throws RollUpPendingException if a node that is out of reach may have one
+     * @throws RollUpPendingException if a node that is out of reach may have one, or if a fresh copy could not be read
      */
-    boolean copyLacking(Reader.Ask ask) {
+    boolean copyLacking(Reader.Ask ask, Set<Span> copied) {
         if (Derivation.of(view.view(), ask.view().view()).isEmpty()) {
             return false;
         }
@@ -86,11 +88,11 @@ final class StandingRollUp {
                     && !files.panes().hasFile(span)
                     && !files.givenUp().contains(span)) {
                 Scanner.requireWanted(ask.isAbandoned());
-                RollUpFiles.Copy copy = files.copy(span);
+                RollUpFiles.Copy copy = copied.contains(span) ? RollUpFiles.Copy.UNKNOWN : files.copy(span);
                 if (copy == RollUpFiles.Copy.UNKNOWN) {
                     throw new RollUpPendingException(span);
                 }
-                hasCopied |= copy == RollUpFiles.Copy.HERE;
+                hasCopied |= copy == RollUpFiles.Copy.HERE && copied.add(span);
             }
         }
         return hasCopied;

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchBuilder;
@@ -115,6 +116,41 @@ class RollUpCopiesTest {
         leader.flipBit(leader.fileOf(SECOND_MINUTE), 3);
 
         site.assertAnswers(leader, SECOND_MINUTE);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aNodeThatCannotReadItsFilesTurnsQuestionsAwayAndKeepsOneCopyOfEach() throws IOException {
+        site.live(10 * MINUTE);
+        second.startOn(new UnreadableDisk(second.disk));
+        for (int question = 0; question < 5; question++) {
+            site.live(MINUTE);
+            assertThat(site.failureOf(second, SECOND_MINUTE)).isInstanceOf(RollUpPendingException.class);
+        }
+
+        assertThat(filesOf(second, SECOND_MINUTE)).hasSize(1);
+    }
+
+    @Test
+    void aFileThatCannotBeReadAndHasNoCopyStaysUntilItExpires() throws IOException {
+        site.live(10 * MINUTE);
+        leader.disk.delete(leader.fileOf(SECOND_MINUTE));
+        third.disk.delete(third.fileOf(SECOND_MINUTE));
+        second.startOn(new UnreadableDisk(second.disk));
+        site.live(5 * MINUTE);
+        assertThat(filesOf(second, SECOND_MINUTE)).hasSize(1);
+
+        while (site.records.horizon().minutesFrom() < SECOND_MINUTE.end()) {
+            site.live(10 * MINUTE);
+        }
+        site.live(MINUTE);
+        assertThat(filesOf(second, SECOND_MINUTE)).isEmpty();
+    }
+
+    private static List<String> filesOf(Node node, Span span) throws IOException {
+        return node.disk.list().keySet().stream()
+                .filter(name -> name.startsWith("standing-" + span.start() + "-" + span.length() + "-"))
+                .toList();
     }
 
     @Test
