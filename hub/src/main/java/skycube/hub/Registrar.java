@@ -1,10 +1,8 @@
 package skycube.hub;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -45,12 +43,11 @@ final class Registrar {
     private final Answers answers;
     private final Supplier<Now> polledAt;
     private final Waits waits = new Waits();
-    /** The ids of the tombstones whose last DELETE here was answered "unconfirmed", so that a repeat is to be expected. */
-    private final Set<Long> unconfirmedDeletions = new HashSet<>();
+    private final UnconfirmedDeletions unconfirmedDeletions = new UnconfirmedDeletions();
 
-    /** @param polledAt the time of the hub's latest turn */
     private long clearedAt;
 
+    /** @param polledAt the time of the hub's latest turn */
     Registrar(Parts parts, Registry registry, Links links, Answers answers, Supplier<Now> polledAt) {
         this.parts = parts;
         this.registry = registry;
@@ -140,7 +137,7 @@ final class Registrar {
     private boolean mayRepeatAnotherDeletion(String name, Definition holder) {
         List<Definition> deleted = registry.names().deletedAs(name);
         return deleted.size() > holder.priorDeletions()
-                || deleted.stream().map(Definition::id).anyMatch(unconfirmedDeletions::contains);
+                || deleted.stream().map(Definition::id).anyMatch(unconfirmedDeletions::mayContain);
     }
 
     private CompletableFuture<Deletion> confirm(List<Definition> tombstones, Deletion outcome, Now now) {

@@ -17,6 +17,9 @@ final class FleetChanges {
     /** The time that the hubs give themselves to agree. It covers a round trip and the tolerance of their clocks. */
     private static final long AGREEMENT_MILLIS = 10_000;
 
+    /** Each turn of the hub looks at every change that waits. */
+    private static final int MAX_WAITING = 256;
+
     /** Returns the fleet unchanged if it already is as asked. It may throw a {@link TopologyRefusedException}. */
     interface Edit {
         Fleet apply(Fleet fleet, long agreedBy);
@@ -50,6 +53,14 @@ final class FleetChanges {
     CompletableFuture<ChangeOutcome> ask(Edit edit, long timeoutMillis, Now now) {
         changes.add(new Change(edit, now.elapsed(), timeoutMillis));
         return changes.getLast().outcome;
+    }
+
+    /** As {@link #ask}, for a command that its sender can repeat, so that it may be turned away. */
+    CompletableFuture<ChangeOutcome> askIfRoom(Edit edit, long timeoutMillis, Now now) {
+        return changes.size() < MAX_WAITING
+                ? ask(edit, timeoutMillis, now)
+                : CompletableFuture.completedFuture(new Unsettled(
+                        "nothing has changed, because " + MAX_WAITING + " other changes are waiting; ask again"));
     }
 
     void poll(Now now) {

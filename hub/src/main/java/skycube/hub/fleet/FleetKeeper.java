@@ -95,7 +95,7 @@ public final class FleetKeeper {
     }
 
     public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {
-        return changes.ask(
+        return changes.askIfRoom(
                 (fleet, agreedBy) -> fleet.with(
                         writtenOff(siteOf(fleet, site), new FleetSite.WriteOff(Span.sliceOf(from), agreedBy))),
                 COMMAND_MILLIS,
@@ -116,7 +116,7 @@ public final class FleetKeeper {
 
     /** Lets the site go on with the history of its log that this hub now refuses. Without one, it changes nothing. */
     public CompletableFuture<ChangeOutcome> acceptLoss(String site, Now now) {
-        return changes.ask(
+        return changes.askIfRoom(
                 (fleet, agreedBy) -> {
                     FleetSite present = siteOf(fleet, site);
                     return links.line(site)

@@ -32,6 +32,7 @@ import skycube.wire.Connection;
 import skycube.wire.Dialing;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
+import skycube.wire.LogThrottle;
 import skycube.wire.Message;
 import skycube.wire.Message.Facts;
 import skycube.wire.Message.FinalPart;
@@ -99,6 +100,7 @@ public final class Links {
     private final Map<Connection, Caller> callers = new LinkedHashMap<>();
 
     private final Deque<SiteLine> withFrames = new ArrayDeque<>();
+    private final LogThrottle hangUps = new LogThrottle();
     private boolean owesAcknowledgements;
     private Fleet fleet;
     /** The sessions with the other hub on which a {@link Message.LogsHeard} was last sent, and received. */
@@ -229,7 +231,9 @@ public final class Links {
                         "a site does not send " + message.getClass().getSimpleName());
             }
         } catch (CorruptException e) {
-            LOG.warn("Hanging up on {}: {}", from.peer(), e.getMessage());
+            if (hangUps.admits(from.peer() + ": " + e.getMessage(), now)) {
+                LOG.warn("Hanging up on {}: {}", from.peer(), e.getMessage());
+            }
             from.close();
             onClose(from, now);
         }

@@ -8,7 +8,9 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -140,6 +142,22 @@ class FleetChangesTest {
 
         assertThat(hubs.hub(EAST).fleet().hubNames()).hasSize(2);
         assertThat(warningOf(EAST)).contains("it is outdated");
+    }
+
+    @Test
+    void commandsBeyondThoseThatMayWaitAreTurnedAwayUntilTheQueueHasDrained() {
+        hubs.machine(WEST).kill();
+        var outcomes = IntStream.range(0, 300)
+                .mapToObj(_ -> hubs.hub(EAST)
+                        .writeOff("s2", at(15), hubs.machine(EAST).machine().now()))
+                .toList();
+
+        assertThat(outcomes.subList(0, 256)).noneMatch(CompletableFuture::isDone);
+        assertThat(outcomes.subList(256, 300))
+                .allMatch(outcome -> outcome.isDone() && outcome.join() instanceof ChangeOutcome.Unsettled);
+        hubs.machine(WEST).start();
+        hubs.run(20);
+        assertThat(writeOff(EAST, "s2", 15)).isEqualTo(new ChangeOutcome.Made());
     }
 
     @Test

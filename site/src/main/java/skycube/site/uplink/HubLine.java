@@ -11,6 +11,7 @@ import skycube.wire.Chain;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
 import skycube.wire.LinkControl;
+import skycube.wire.LogThrottle;
 import skycube.wire.Message;
 import skycube.wire.Message.Facts;
 import skycube.wire.Message.Outlook;
@@ -20,7 +21,6 @@ import skycube.wire.Session;
 final class HubLine {
     private static final Logger LOG = LoggerFactory.getLogger(HubLine.class);
     private static final long REFUSED_MILLIS = 5_000;
-    private static final long REFUSAL_LOG_MILLIS = 60_000;
     private static final long PULSE_MILLIS = 5_500;
     private static final long SETTLING_MILLIS = 25_000;
     private static final long TOGETHER_MILLIS = 5_000;
@@ -46,6 +46,7 @@ final class HubLine {
     private final String hub;
     private final Dialing dialing;
     private final LinkControl budget;
+    private final LogThrottle refusals = new LogThrottle();
     private final List<Sent> inFlight = new ArrayList<>();
     private final List<Repeat> repeats = new ArrayList<>();
 
@@ -56,8 +57,6 @@ final class HubLine {
     private @Nullable Session session;
     private long changedAt;
     private long polledAt;
-    private String refusal = "";
-    private long refusalLoggedAt = Now.LONG_AGO;
     private Outlook outlook = new Outlook(false, Long.MIN_VALUE, Long.MAX_VALUE, List.of());
 
     HubLine(String site, String hub, Connection.Dialer dialer, LinkControl budget) {
@@ -110,12 +109,10 @@ final class HubLine {
         return catalog.fleet().map(fleet -> fleet.hub(hub).isPresent()).orElse(true);
     }
 
-    /** Says the reason in the log, once, and tries again after a pause. */
+    /** Says the reason in the log, once a minute, and tries again after a pause. */
     void onRefused(String reason, Now now) {
-        if (!reason.equals(refusal) || now.since(refusalLoggedAt) > REFUSAL_LOG_MILLIS) {
+        if (refusals.admits(reason, now)) {
             LOG.error("The hub {} refuses this site's reports: {}", hub, reason);
-            refusal = reason;
-            refusalLoggedAt = now.elapsed();
         }
         dialing.hangUpFor(REFUSED_MILLIS, now);
     }

@@ -294,7 +294,9 @@ final class Windows {
         boolean done = work.isDone();
         if (done && work.isCompletedExceptionally()) {
             Throwable failure = work.isCancelled() ? new IllegalStateException("cancelled") : work.exceptionNow();
-            LOG.atLevel(failure instanceof ExpiredException ? Level.DEBUG : Level.WARN)
+            // The hubs keep asking for such windows, and the node's health reports a roll-up that is pending.
+            boolean isRoutine = failure instanceof ExpiredException || failure instanceof RollUpPendingException;
+            LOG.atLevel(isRoutine ? Level.DEBUG : Level.WARN)
                     .log("The cube could not give a window of {}: {}", view.canonical(), failure.toString());
             onFailure.accept(failure);
         } else if (done) {
