@@ -70,7 +70,8 @@ public record Node(
 
     /**
      * For a hub's link port: it trusts the topology's site nodes and the other hub. The topology may be outdated, so it
-     * also trusts the fleet's hubs, and those of the fleet's sites that have not left.
+     * also trusts the fleet's hubs, and those of the fleet's sites that have not left. A removed hub is let
+     * in only to be told so.
      */
     public Tls linkTls(Supplier<Fleet> fleet) {
         var listed = Set.copyOf(Identity.allIn(topology));
@@ -79,7 +80,7 @@ public record Node(
 
     private boolean isOnlyIn(Fleet fleet, Identity peer) {
         return peer.role() == Identity.Role.HUB
-                ? fleet.hub(peer.member()).isPresent()
+                ? fleet.hub(peer.member()).isPresent() || fleet.hasRemoved(peer.member())
                 : topology.layout().site(peer.member()).isEmpty()
                         && fleet.site(peer.member())
                                 .filter(site -> site.isInServiceAt(

@@ -132,6 +132,9 @@ public final class Hub implements Endpoint {
         /** The query was deleted. */
         void onEnd();
 
+        /** The hub will send it nothing more, although the query lives on. The reader should connect again. */
+        default void onDisconnect() {}
+
         /** Once false, the hub forgets this follower. */
         boolean isOpen();
     }
@@ -183,19 +186,8 @@ public final class Hub implements Endpoint {
             int views,
             List<SiteStatus> sites) {}
 
-    /**
-     * How long a starting hub waits for the other hub and the sites, before it goes on with those that it has heard.
-     */
-    private static final long CATCH_UP_MILLIS = 8_000;
-
     /** A longer gap between turns means that the hub did not run. */
     private static final long PAUSE_MILLIS = 5_000;
-
-    /** While the hub catches up, a turn counts as at most this long. */
-    private static final long LONG_TURN_MILLIS = 500;
-
-    private static final String NO_MEMBER =
-            "a place in the fleet, which does not list this hub; if it is to serve, restart the fleet's hub with a topology that adds it";
 
     private final Parts parts;
     private final Crew crew;
@@ -205,8 +197,7 @@ public final class Hub implements Endpoint {
     private final Registrar registrar;
     private final ActiveFleet active;
     private final FleetKeeper keeper;
-    /** When the hub started, moved forward by the time that it has not run since. */
-    private long startedAt;
+    private final CatchUp catchUp;
 
     private Optional<String> waitingFor = Optional.of("starting");
     private boolean hasServed;
@@ -220,15 +211,16 @@ public final class Hub implements Endpoint {
     public Hub(Parts parts, Now start) {
         this.parts = parts;
         now = start;
-        startedAt = start.elapsed();
         crew = new Crew(parts.workers());
         registry = new Registry(parts.store());
         var ledger = new Ledger(parts.store(), crew, parts.capacity().boardKeys(), start);
-        links = new Links(parts, ledger, crew);
+        links = new Links(parts, ledger, crew, start);
         answers = new Answers(parts, ledger, links, crew);
         registrar = new Registrar(parts, registry, links, answers, () -> now);
         active = new ActiveFleet(parts.name(), parts.draft(), parts.store(), ledger, links, answers, start);
         keeper = new FleetKeeper(parts.name(), parts.draft(), parts.store(), active, links, answers);
+        catchUp = new CatchUp(
+                links, keeper, parts.store().isKnownCurrent() && !active.get().isDraft(), start);
         answers.onCatalog(registry.catalog().live());
         shareFleet();
     }
@@ -245,8 +237,7 @@ public final class Hub implements Endpoint {
 
     @Override
     public void poll(Now time) {
-        // Nobody could be heard in a long gap, as before the first turn on a busy machine, so it uses up no patience.
-        startedAt += Math.max(0, time.since(now.elapsed()) - LONG_TURN_MILLIS);
+        catchUp.onTurn(time.since(now.elapsed()), time);
         if (time.since(now.elapsed()) > PAUSE_MILLIS) {
             links.onResumed(now.elapsed(), time);
         }
@@ -258,13 +249,14 @@ public final class Hub implements Endpoint {
         learn(links.arrivedEntries());
         links.receive(answers::takesTails, now).forEach(answers::onNews);
         links.reply(now);
-        links.takeFleetMessages().forEach(keeper::onMessage);
-        keeper.poll(isPatient(), hasServed, now);
+        links.takeFleetMessages().forEach(message -> keeper.onMessage(message, now));
+        keeper.poll(catchUp.isPatient(now), hasServed, now);
         shareFleet();
-        waitingFor = !active.hasSelf() ? Optional.of(NO_MEMBER) : waitingFor.flatMap(_ -> catchUp());
+        waitingFor = active.whyNotMember().or(() -> waitingFor.flatMap(_ -> catchUp.waitingFor(now)));
         if (waitingFor.isEmpty()) {
             if (!hasServed) {
                 hasServed = true;
+                parts.store().markCurrent();
                 keeper.logWarnings(now);
             }
             crew.collect(now);
@@ -356,7 +348,9 @@ public final class Hub implements Endpoint {
 
     /** What {@link #answer} would give, if that is at hand. Any thread may ask. */
     public Optional<Answer> peek(String name, long start) {
-        return Optional.ofNullable(registry.byName().get(name)).flatMap(definition -> answers.peek(definition, start));
+        return Optional.ofNullable(registry.byName().get(name))
+                .filter(_ -> active.hasSelf())
+                .flatMap(definition -> answers.peek(definition, start));
     }
 
     /** @throws IllegalArgumentException if {@code after} is no revision */
@@ -411,31 +405,5 @@ public final class Hub implements Endpoint {
         if (!active.get().isDraft()) {
             registrar.learn(List.of(active.get()));
         }
-    }
-
-    private boolean isPatient() {
-        return now.since(startedAt) < CATCH_UP_MILLIS;
-    }
-
-    /**
-     * A disk may be old without showing it, so every start waits for the others' catalogs and the sites' first frames.
-     */
-    private Optional<String> catchUp() {
-        boolean patient = isPatient();
-        if (links.peer().name().isPresent()
-                && !links.hasPeersCatalog()
-                && (patient || links.peer().isUp())) {
-            return Optional.of("the other hub's catalog");
-        }
-        if (patient && !keeper.isRequestSettled()) {
-            return Optional.of("agreement on the edit of its topology");
-        }
-        return links.linesInService(now).stream()
-                .filter(line -> patient
-                        && !(line.isSpeaking(now)
-                                && (links.hasPeersCatalog()
-                                        || links.hasCatalogOf(line.site().name()))))
-                .findFirst()
-                .map(line -> "news of the site " + line.site().name());
     }
 }

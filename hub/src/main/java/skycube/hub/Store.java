@@ -19,6 +19,14 @@ public interface Store {
 
     void sync();
 
+    /** Whether it is known to hold all that the hub wrote when it last served, and so to be no old copy. */
+    default boolean isKnownCurrent() {
+        return false;
+    }
+
+    /** The hub has caught up, so its next start may take this store for current. */
+    default void markCurrent() {}
+
     sealed interface Change {}
 
     record Put(byte[] key, byte[] value) implements Change {}

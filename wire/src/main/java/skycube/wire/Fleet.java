@@ -4,8 +4,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -149,6 +152,29 @@ public record Fleet(
         return hubNames().stream().filter(other -> !other.equals(name)).findFirst();
     }
 
+    /** Whether that hub was one of the fleet's, as far as the history goes back, and is not now. */
+    public boolean hasRemoved(String name) {
+        return hub(name).isEmpty()
+                && history.entries().stream().flatMap(Fleet::hubsIn).anyMatch(name::equals);
+    }
+
+    /** The number in the history of the newest change that removed a hub which has not been added again, or 0. */
+    public long lastRemoval() {
+        return history.entries().stream()
+                .filter(entry -> hubsIn(entry).anyMatch(name -> hub(name).isEmpty()))
+                .mapToLong(SettingHistory.Entry::number)
+                .max()
+                .orElse(0);
+    }
+
+    /** The names of the earlier version's sites that begin later in this one. */
+    public Set<String> sitesPostponedFrom(Fleet earlier) {
+        return sites.stream()
+                .filter(site -> site.since() > earlier.orAbsent(site).since())
+                .map(FleetSite::name)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
     /** Says why a site node whose topology gives that schema and place must not run, if it must not. */
     public Optional<String> conflictWith(Schema siteSchema, Place place) {
         Place expected = site(place.site()).map(FleetSite::place).orElse(place);
@@ -209,6 +235,14 @@ public record Fleet(
                 in.list(() -> FleetSite.read(in)),
                 in.varint(),
                 SettingHistory.read(in));
+    }
+
+    /** Reads the list of names that {@link #settings} wrote. */
+    private static Stream<String> hubsIn(SettingHistory.Entry entry) {
+        return entry.setting().equals(HUBS)
+                ? Stream.of(
+                        entry.value().substring(1, entry.value().length() - 1).split(", "))
+                : Stream.empty();
     }
 
     /** A site that this version lacks is like one that never begins. */

@@ -154,6 +154,15 @@ public sealed interface Message {
     /** @param proposed the digest of the version that will not be adopted */
     record Rejection(long proposed, String reason) implements AboutFleet {}
 
+    /** @param isStored whether a site has stored that version of the fleet. If not, the sender has no site within reach. */
+    record SiteCopy(long version, boolean isStored) implements AboutFleet {}
+
+    /** A hub that has no session with the other asks whether it was removed, on a connection that has no session either. */
+    record MembershipWanted() implements Message {}
+
+    /** The reply to a hub that the fleet no longer lists. A member gets none. */
+    record Removed(Fleet fleet) implements AboutFleet {}
+
     /**
      * Between hubs: how far the sender has heard each site's log, so that a hub which has heard less refuses a restored log
      * too. It is sent when a session begins, and whenever the sender begins to refuse a log.

@@ -37,6 +37,8 @@ final class MessagesFuzzTest {
             new Message.Refused("no such site"),
             new Message.Proposal(5, FLEET),
             new Message.Rejection(5, "too late"),
+            new Message.SiteCopy(3, true),
+            new Message.MembershipWanted(),
             new Message.LogsHeard(List.of(new Message.LogHeard("fra", LOG, 7, 0))),
             new Message.Definitions(List.of(FLEET)),
             new Message.Facts(

@@ -57,6 +57,11 @@ final class Mailbox implements Hub.Follower {
     }
 
     @Override
+    public void onDisconnect() {
+        close();
+    }
+
+    @Override
     public boolean isOpen() {
         return open;
     }

@@ -28,6 +28,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import skycube.cube.CorruptException;
 import skycube.hub.Store;
+import skycube.site.log.raft.Hint;
 
 /**
  * A hub's store on RocksDB, in about 100 MB of memory. Damage shows as a {@link CorruptException}, and so does a gap,
@@ -49,6 +50,8 @@ final class RocksStore implements Store, AutoCloseable {
     private final Options options;
     private final RocksDB database;
     private final WriteChain chain;
+    private final StoreHint hint;
+    private final boolean isKnownCurrent;
     private final WriteOptions unsynced = new WriteOptions();
 
     private RocksStore(StoreFolder folder, DiskReserve reserve, Options options, RocksDB database) {
@@ -59,6 +62,11 @@ final class RocksStore implements Store, AutoCloseable {
         var markers = new ArrayList<byte[]>();
         iterate(new byte[] {WriteChain.TABLE}, entry -> markers.add(entry.key()));
         this.chain = new WriteChain(markers);
+        hint = new StoreHint(Hint.defaultHome(), folder.data());
+        isKnownCurrent = hint.recall().filter(chain::hasReached).isPresent();
+        if (isKnownCurrent) {
+            hint.begin();
+        }
     }
 
     /** Like each write, this waits while the disk is full. */
@@ -123,6 +131,7 @@ final class RocksStore implements Store, AutoCloseable {
             }
             chain.extend(batch);
             database.write(unsynced, batch);
+            hint.write(chain.newest());
         } catch (RocksDBException e) {
             throw failure(folder, e);
         }
@@ -138,7 +147,19 @@ final class RocksStore implements Store, AutoCloseable {
     }
 
     @Override
+    public boolean isKnownCurrent() {
+        return isKnownCurrent;
+    }
+
+    @Override
+    public synchronized void markCurrent() {
+        hint.begin();
+        hint.write(chain.newest());
+    }
+
+    @Override
     public void close() {
+        hint.close();
         database.close();
         unsynced.close();
         options.close();

@@ -49,6 +49,19 @@ final class WriteChain {
         newest = found.getLast();
     }
 
+    /** The marker of the last write, or an empty array if there was none. */
+    byte[] newest() {
+        return newest == null ? NOTHING : newest;
+    }
+
+    /** Whether the last write is the one with that marker, or a later one of the same run. */
+    boolean hasReached(byte[] marker) {
+        return newest != null
+                && marker.length == newest.length
+                && Arrays.equals(newest, 0, 1 + Long.BYTES, marker, 0, 1 + Long.BYTES)
+                && Arrays.compareUnsigned(newest, marker) >= 0;
+    }
+
     /** Makes the batch the next write. If that write fails, the store must be opened anew. */
     void extend(WriteBatch batch) throws RocksDBException {
         if (newest == null) {

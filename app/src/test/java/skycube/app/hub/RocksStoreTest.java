@@ -64,6 +64,37 @@ class RocksStoreTest {
     }
 
     @Test
+    void onlyAStoreWithTheLastWriteOfAHubThatServedIsKnownToBeCurrent(@TempDir Path spare) throws IOException {
+        List<Store.Change> write = List.of(new Store.Put(new byte[] {1}, new byte[] {2}));
+        try (var store = open(folder)) {
+            store.write(write);
+        }
+        try (var store = open(folder)) {
+            assertThat(store.isKnownCurrent()).as("it has never caught up").isFalse();
+            store.markCurrent();
+            store.write(write);
+            for (Path file : Disk.list(folder.store())) {
+                Files.copy(file, Files.createDirectories(spare.resolve("old")).resolve(file.getFileName()));
+            }
+            store.write(write);
+        }
+        for (int restart = 0; restart < 2; restart++) {
+            try (var store = open(folder)) {
+                assertThat(store.isKnownCurrent()).isTrue();
+            }
+        }
+
+        Files.move(folder.store(), spare.resolve("current"));
+        Files.move(spare.resolve("old"), folder.store());
+        for (int restart = 0; restart < 2; restart++) {
+            try (var store = open(folder)) {
+                assertThat(store.isKnownCurrent()).as("it is an old copy").isFalse();
+                store.write(write);
+            }
+        }
+    }
+
+    @Test
     void deletingMoreThanIsWorthReadingLeavesTheNeighboursAndLaterWrites() throws IOException {
         var random = new SplittableRandom(7);
         try (var store = open(folder)) {

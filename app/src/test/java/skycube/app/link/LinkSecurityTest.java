@@ -7,6 +7,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
 import skycube.cube.ByteWriter;
 import skycube.wire.Connection;
+import skycube.wire.Fleet;
 
 @Timeout(60)
 class LinkSecurityTest {
@@ -105,6 +108,21 @@ class LinkSecurityTest {
         assertRefused(showing(valid(Identity.hub("east"))).context());
         assertRefused(showing(Credential.read(cluster.secrets().httpsCredential("west")))
                 .context());
+    }
+
+    @Test
+    void aRemovedHubIsLetInSoThatItCanBeToldButAnUnknownOneIsNot() throws Exception {
+        Fleet present = Fleet.draft(cluster.topology().layout(), 1);
+        Fleet earlier = present.withHubs(List.of(new Fleet.Hub("east", 1), new Fleet.Hub("north", 1)));
+        var trust = cluster.open("east")
+                .linkTls(() -> present.succeeding(earlier, 3))
+                .trust();
+
+        trust.checkClientTrusted(
+                new X509Certificate[] {valid(Identity.hub("north")).certificate()}, "EC");
+        assertThatThrownBy(() -> trust.checkClientTrusted(
+                        new X509Certificate[] {valid(Identity.hub("south")).certificate()}, "EC"))
+                .isInstanceOf(CertificateException.class);
     }
 
     @Test

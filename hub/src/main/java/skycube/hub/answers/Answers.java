@@ -97,8 +97,13 @@ public final class Answers implements Links.Listener {
         return evaluator.holdFinalsAfter(millis);
     }
 
+    public void disconnectFollowers() {
+        topics.queries().forEach(Query::disconnectFollowers);
+    }
+
     /** They are then copied from the other hub, or made again. */
     public void discardFinals() {
+        disconnectFollowers();
         topics.startOver();
         finals.deleteAll();
     }

@@ -98,9 +98,15 @@ final class Evaluator {
         }
     }
 
-    /** The windows that end by this time have surely ended. The hub's own clock decides only if it has no site to ask. */
+    /**
+     * The windows that end by this time have surely ended. The hub's own clock decides only if it has no site to ask. A hub
+     * that misses the other may have been removed, so it goes only by seals that sites have sent: they send a removed hub none.
+     */
     long endedBy(Now now) {
-        return links.linesInService(now).isEmpty() ? links.latestTime(now) : links.sealedTime(now);
+        if (links.linesInService(now).isEmpty()) {
+            return links.latestTime(now);
+        }
+        return fleet.hubs().size() == 1 || links.peer().isUp() ? links.sealedTime(now) : links.newestSeal();
     }
 
     /** Begins on as many as there is time for. The rest stay due. */

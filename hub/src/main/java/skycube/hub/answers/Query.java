@@ -193,6 +193,10 @@ final class Query {
                 .forEach(subscription -> subscription.show(shown));
     }
 
+    void disconnectFollowers() {
+        subscriptions.forEach(subscription -> subscription.follower.onDisconnect());
+    }
+
     void end() {
         subscriptions.forEach(subscription -> subscription.follower.onEnd());
     }

@@ -20,6 +20,9 @@ public final class ActiveFleet {
     private static final Logger LOG = LoggerFactory.getLogger(ActiveFleet.class);
     private static final byte[] KEY = {'F'};
 
+    private static final String NO_MEMBER =
+            "a place in the fleet, which does not list this hub; if it is to serve, restart the fleet's hub with a topology that adds it";
+
     private final String self;
     private final Fleet file;
     private final Store store;
@@ -28,6 +31,8 @@ public final class ActiveFleet {
     private final Answers answers;
     /** Any thread may read it. */
     private volatile Fleet fleet;
+
+    private Optional<String> whyNotMember = Optional.empty();
 
     /**
      * @param file the topology file, as a draft
@@ -53,6 +58,11 @@ public final class ActiveFleet {
         return fleet.hub(self).isPresent();
     }
 
+    /** What this hub waits for, if it is not one of the fleet's. */
+    public Optional<String> whyNotMember() {
+        return whyNotMember;
+    }
+
     /**
      * Goes by that version from now on, unless the present one is as new.
      *
@@ -61,6 +71,12 @@ public final class ActiveFleet {
     public void adopt(Fleet next, Now now) {
         if (!next.supersedes(fleet)) {
             return;
+        }
+        if (next.hub(self).isEmpty()) {
+            answers.disconnectFollowers();
+        }
+        if (!wasAskedAbout(next) && !fleet.isDraft() && next.foundedAt() == fleet.foundedAt()) {
+            noteDoubtfulFinals(next, now);
         }
         if (!wasAskedAbout(next)
                 && !(next.sites().equals(fleet.sites()) && next.schema().equals(fleet.schema()))) {
@@ -94,6 +110,26 @@ public final class ActiveFleet {
                 && next.hub(self).equals(fleet.hub(self));
     }
 
+    /** The write of the fleet that follows makes the note last. */
+    private void noteDoubtfulFinals(Fleet next, Now now) {
+        Optional<DoubtfulFinals> before = hasSelf()
+                ? Optional.of(new DoubtfulFinals(Long.MAX_VALUE, links.latestTime(now)))
+                : DoubtfulFinals.read(store);
+        before.map(known -> known.withChangeAfter(next.firstDifferenceFrom(fleet)))
+                .ifPresent(doubtful -> {
+                    doubtful.write(store);
+                    doubtful.describe().ifPresent(LOG::error);
+                });
+    }
+
+    private String explainAbsence() {
+        return NO_MEMBER
+                + DoubtfulFinals.read(store)
+                        .map(doubtful -> ". It was removed"
+                                + doubtful.describe().map(". "::concat).orElse(""))
+                        .orElse("");
+    }
+
     private void activate(Now now) {
         if (!fleet.schema().equals(file.schema())) {
             throw new TopologyRefusedException(
@@ -101,6 +137,8 @@ public final class ActiveFleet {
                                     + " answers were made under that one, so it cannot change: put it back, or start a new cluster")
                             .formatted(SchemaFormat.describe(file.schema()), SchemaFormat.describe(fleet.schema())));
         }
+        whyNotMember = hasSelf() ? Optional.empty() : Optional.of(explainAbsence());
+        whyNotMember.ifPresent(why -> LOG.error("This hub gives no answers. It waits for {}", why));
         links.onFleet(fleet, now);
         fleet.sites().stream()
                 .filter(ledger::applyLosses)

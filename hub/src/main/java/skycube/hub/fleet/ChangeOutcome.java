@@ -2,7 +2,7 @@ package skycube.hub.fleet;
 
 /** What became of a request to change the fleet. */
 public sealed interface ChangeOutcome {
-    /** It holds, and is stored on two machines. */
+    /** It holds, and is stored on two machines, and at a site if any is within reach. */
     record Made() implements ChangeOutcome {}
 
     /** Nothing has changed, and the same request would be refused again. */

@@ -2,6 +2,7 @@ package skycube.hub.fleet;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -51,6 +52,7 @@ final class FleetAgreement {
         if (store.get(PROPOSAL_KEY) instanceof byte[] stored) {
             var in = new ByteReader(stored);
             own = new Proposal(in.fixed(), Fleet.read(in));
+            holdFinals();
         }
     }
 
@@ -66,7 +68,22 @@ final class FleetAgreement {
         return taken;
     }
 
-    /** The caller has checked the deadline, and no proposal is in doubt. */
+    /** Why this hub cannot agree to that version now, if it cannot. */
+    Optional<String> objectionTo(Fleet next, Now now) {
+        long time = links.latestTime(now);
+        if (next.deadlineAfter(active.get()) < time) {
+            return Optional.of(TopologyRequest.whyTooLate(active.get(), next, time));
+        }
+        return next.sitesPostponedFrom(active.get()).stream()
+                .filter(links::hasReported)
+                .findFirst()
+                .map(
+                        site -> "the site " + site
+                                + " has reported already, so answers may list it, and a later `since` would"
+                                + " take it out of them. Put its `since` back and keep its nodes running, with or without records");
+    }
+
+    /** The caller has found no objection, and no proposal is in doubt. */
     void propose(Fleet next) {
         own = new Proposal(active.get().digest(), next);
         var out = new ByteWriter().fixed(own.base());
@@ -100,6 +117,7 @@ final class FleetAgreement {
 
     /** Returns whether no final that a proposal would change is still being made. */
     private boolean holdFinals() {
+        links.setPostponedSites(own == null ? Set.of() : own.next().sitesPostponedFrom(active.get()));
         return answers.holdFinalsAfter(Math.min(firstDifference(own), firstDifference(received)));
     }
 
@@ -138,12 +156,10 @@ final class FleetAgreement {
         }
         Fleet next = received.next();
         received = null;
-        long time = links.latestTime(now);
-        if (next.deadlineAfter(active.get()) >= time) {
-            active.adopt(next, now);
-        } else {
-            session.send(new Rejection(next.digest(), TopologyRequest.whyTooLate(active.get(), next, time)), now);
-        }
+        objectionTo(next, now)
+                .ifPresentOrElse(
+                        reason -> session.send(new Rejection(next.digest(), reason), now),
+                        () -> active.adopt(next, now));
     }
 
     private void endOwn() {

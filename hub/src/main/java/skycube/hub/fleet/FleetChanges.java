@@ -20,6 +20,8 @@ final class FleetChanges {
     /** Each turn of the hub looks at every change that waits. */
     private static final int MAX_WAITING = 256;
 
+    private static final long COMMAND_MILLIS = 8_000;
+
     /** Returns the fleet unchanged if it already is as asked. It may throw a {@link TopologyRefusedException}. */
     interface Edit {
         Fleet apply(Fleet fleet, long agreedBy);
@@ -28,39 +30,44 @@ final class FleetChanges {
     private static final class Change {
         final Edit edit;
         final long askedAt;
-        final long timeoutMillis;
+        final boolean isCommand;
         final CompletableFuture<ChangeOutcome> outcome = new CompletableFuture<>();
         boolean isProposed;
 
-        Change(Edit edit, long askedAt, long timeoutMillis) {
+        Change(Edit edit, long askedAt, boolean isCommand) {
             this.edit = edit;
             this.askedAt = askedAt;
-            this.timeoutMillis = timeoutMillis;
+            this.isCommand = isCommand;
         }
     }
 
     private final ActiveFleet active;
     private final Links links;
     private final FleetAgreement agreement;
+    private final SiteCopies copies;
     private final List<Change> changes = new ArrayList<>();
 
-    FleetChanges(ActiveFleet active, Links links, FleetAgreement agreement) {
+    FleetChanges(ActiveFleet active, Links links, FleetAgreement agreement, SiteCopies copies) {
+        this.copies = copies;
         this.active = active;
         this.links = links;
         this.agreement = agreement;
     }
 
-    CompletableFuture<ChangeOutcome> ask(Edit edit, long timeoutMillis, Now now) {
-        changes.add(new Change(edit, now.elapsed(), timeoutMillis));
+    /** An operator's command is answered within seconds. It gives up a site's records, so it cannot wait for that site. */
+    CompletableFuture<ChangeOutcome> askByCommand(Edit edit, Now now) {
+        if (changes.size() >= MAX_WAITING) {
+            return CompletableFuture.completedFuture(new Unsettled(
+                    "nothing has changed, because " + MAX_WAITING + " other changes are waiting; ask again"));
+        }
+        changes.add(new Change(edit, now.elapsed(), true));
         return changes.getLast().outcome;
     }
 
-    /** As {@link #ask}, for a command that its sender can repeat, so that it may be turned away. */
-    CompletableFuture<ChangeOutcome> askIfRoom(Edit edit, long timeoutMillis, Now now) {
-        return changes.size() < MAX_WAITING
-                ? ask(edit, timeoutMillis, now)
-                : CompletableFuture.completedFuture(new Unsettled(
-                        "nothing has changed, because " + MAX_WAITING + " other changes are waiting; ask again"));
+    /** An edit of the topology waits until it is made or refused. */
+    CompletableFuture<ChangeOutcome> askByFile(Edit edit, Now now) {
+        changes.add(new Change(edit, now.elapsed(), false));
+        return changes.getLast().outcome;
     }
 
     void poll(Now now) {
@@ -81,13 +88,21 @@ final class FleetChanges {
         try {
             Fleet next = change.edit.apply(fleet, time + AGREEMENT_MILLIS);
             if (next.equals(fleet)) {
-                return links.isStoredElsewhere(fleet) ? Optional.of(new Made()) : Optional.empty();
+                return links.isStoredElsewhere(fleet) && copies.isAtSiteIfPossible(now)
+                        ? Optional.of(new Made())
+                        : Optional.empty();
             }
             if (change.isProposed && agreement.takeRejection().orElse(null) instanceof String reason) {
                 return Optional.of(new Refused(reason));
             }
-            if (next.deadlineAfter(fleet) < time) {
-                return Optional.of(new Refused(TopologyRequest.whyTooLate(fleet, next, time)));
+            if (agreement.objectionTo(next, now).orElse(null) instanceof String reason) {
+                return Optional.of(new Refused(reason));
+            }
+            // A removed hub may still run, and make finals with a site that has not learnt of the removal.
+            if (!change.isCommand
+                    && next.firstDifferenceFrom(fleet) != Long.MAX_VALUE
+                    && !copies.sitesLackingRemoval(now).isEmpty()) {
+                return Optional.empty();
             }
             // Finals wait while a proposal is in doubt, so none goes to a hub that may have died already.
             if (fleet.hubs().size() == 1 || links.hasHeardPeerSince(change.askedAt)) {
@@ -101,12 +116,12 @@ final class FleetChanges {
     }
 
     private Optional<ChangeOutcome> expire(Change change, Now now) {
-        if (now.since(change.askedAt) < change.timeoutMillis) {
+        if (!change.isCommand || now.since(change.askedAt) < COMMAND_MILLIS) {
             return Optional.empty();
         }
         return Optional.of(new Unsettled(
                 change.isProposed
-                        ? "no second machine confirmed it in time. It may still take effect, and asking again is safe"
+                        ? "the other hub, or a site within reach, did not confirm it in time. It may still take effect, and asking again is safe"
                         : "nothing has changed, because both hubs must agree and the other is out of reach. Bring it"
                                 + " back, or replace or remove it in the topology, and ask again. If this hub's topology has"
                                 + " left it out already, the hub's status says why that has not removed it"));

@@ -24,7 +24,6 @@ import skycube.wire.TopologyRefusedException;
 public final class FleetKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(FleetKeeper.class);
     private static final byte[] LAST_FILE_KEY = {'T'};
-    private static final long COMMAND_MILLIS = 8_000;
     private static final String HOW_TO_ASK =
             ". If you do want the file's values, restart this hub once with the fleet's, and then with the file's";
 
@@ -34,6 +33,7 @@ public final class FleetKeeper {
     private final ActiveFleet active;
     private final Links links;
     private final FleetAgreement agreement;
+    private final SiteCopies copies;
     private final FleetChanges changes;
     private final Set<String> acceptingLoss = new HashSet<>();
     private TopologyRequest request;
@@ -51,7 +51,8 @@ public final class FleetKeeper {
         this.active = active;
         this.links = links;
         agreement = new FleetAgreement(self, store, active, links, answers);
-        changes = new FleetChanges(active, links, agreement);
+        copies = new SiteCopies(store, active, links);
+        changes = new FleetChanges(active, links, agreement, copies);
         // An emptied folder has no earlier file to compare with, so its file asks for nothing.
         Optional<Fleet> last = active.get().isDraft() ? Optional.empty() : ActiveFleet.read(store, LAST_FILE_KEY);
         request = new TopologyRequest(last.orElse(file), file);
@@ -65,6 +66,12 @@ public final class FleetKeeper {
         return isRequestSettled;
     }
 
+    /** Whether a change is a round trip from being confirmed, by the other hub or by a site within reach. */
+    public boolean awaitsConfirmation(Now now) {
+        return !active.get().isDraft()
+                && ((agreement.isInDoubt() && links.peer().isUp()) || !copies.isAtSiteIfPossible(now));
+    }
+
     /** Sentences for an operator, on everything that keeps the file and the fleet apart. */
     public List<String> warnings(Now now) {
         List<String> differences = TopologyRequest.differences(file, active.get(), links.latestTime(now));
@@ -73,17 +80,21 @@ public final class FleetKeeper {
                 : List.of(
                         "the cluster does not go by this hub's topology file, since %s. In version %d of the fleet, %s%s"
                                 .formatted(
-                                        whyFileDiffers(),
+                                        whyFileDiffers(now),
                                         active.get().version(),
                                         String.join("; ", differences),
                                         isRequestSettled && refusal.isEmpty() ? HOW_TO_ASK : ""));
     }
 
-    private String whyFileDiffers() {
+    private String whyFileDiffers(Now now) {
         if (refusal.isPresent()) {
             return "its edit was refused: " + refusal.get();
         } else if (!isRequestSettled) {
-            return "its edit waits for the other hub";
+            List<String> sites = copies.sitesLackingRemoval(now);
+            return sites.isEmpty()
+                    ? "its edit waits for the other hub"
+                    : "its edit waits for the sites " + sites
+                            + " to learn that a hub was removed. Bring them back, or write them off";
         }
         return outdated.isEmpty()
                 ? "only an edit asks for a change"
@@ -95,10 +106,9 @@ public final class FleetKeeper {
     }
 
     public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {
-        return changes.askIfRoom(
+        return changes.askByCommand(
                 (fleet, agreedBy) -> fleet.with(
                         writtenOff(siteOf(fleet, site), new FleetSite.WriteOff(Span.sliceOf(from), agreedBy))),
-                COMMAND_MILLIS,
                 now);
     }
 
@@ -116,7 +126,7 @@ public final class FleetKeeper {
 
     /** Lets the site go on with the history of its log that this hub now refuses. Without one, it changes nothing. */
     public CompletableFuture<ChangeOutcome> acceptLoss(String site, Now now) {
-        return changes.askIfRoom(
+        return changes.askByCommand(
                 (fleet, agreedBy) -> {
                     FleetSite present = siteOf(fleet, site);
                     return links.line(site)
@@ -124,14 +134,15 @@ public final class FleetKeeper {
                             .map(fork -> fleet.with(present.with(fork.asLoss(agreedBy))))
                             .orElse(fleet);
                 },
-                COMMAND_MILLIS,
                 now);
     }
 
-    public void onMessage(Message.AboutFleet message) {
+    public void onMessage(Message.AboutFleet message, Now now) {
         switch (message) {
             case Message.Proposal proposal -> agreement.onProposal(proposal);
             case Message.Rejection rejection -> agreement.onRejection(rejection);
+            case Message.SiteCopy copy -> copies.onPeersCopy(copy);
+            case Message.Removed(Fleet fleet) -> active.adopt(fleet, now);
         }
     }
 
@@ -150,6 +161,7 @@ public final class FleetKeeper {
             }
             acceptDeclaredLosses(now);
         }
+        copies.poll(now);
         changes.poll(now);
         agreement.poll(now);
         if (refusal.isPresent() && !isRequestSettled) {
@@ -187,15 +199,14 @@ public final class FleetKeeper {
             return;
         }
         isRequestAsked = true;
-        var _ = changes.ask((present, _) -> request.applyTo(present), Long.MAX_VALUE, now)
-                .thenAccept(outcome -> {
-                    if (outcome instanceof ChangeOutcome.Refused(String reason)) {
-                        refusal = Optional.of(reason);
-                    } else {
-                        outdated = request.outdatedIn(active.get());
-                        settleRequest();
-                    }
-                });
+        var _ = changes.askByFile((present, _) -> request.applyTo(present), now).thenAccept(outcome -> {
+            if (outcome instanceof ChangeOutcome.Refused(String reason)) {
+                refusal = Optional.of(reason);
+            } else {
+                outdated = request.outdatedIn(active.get());
+                settleRequest();
+            }
+        });
     }
 
     /** A lost hub cannot agree. The version that it may have committed, unknown to this hub, is skipped. */

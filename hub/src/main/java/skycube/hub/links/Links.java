@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -57,6 +58,9 @@ public final class Links {
      */
     private static final long SENDER_SILENCE_MILLIS = 7_500;
 
+    /** A site pulses more often. One that is silent for longer will not confirm anything soon. */
+    private static final long REACH_MILLIS = 7_000;
+
     /** So that a burst of frames does not keep the hub from its readers. */
     private static final int BYTES_AT_ONCE = 800_000;
 
@@ -90,6 +94,8 @@ public final class Links {
     private final Ledger ledger;
     private final Crew crew;
     private final Peer peer;
+    private final MembershipCheck membership;
+    private final LastHeard lastHeard;
     private final SortedMap<String, SiteLine> lines = new TreeMap<>();
     /** Lines of sites that only a draft had. An evaluation that is under way may still name them. */
     private final Map<String, SiteLine> droppedLines = new TreeMap<>();
@@ -101,6 +107,7 @@ public final class Links {
 
     private final Deque<SiteLine> withFrames = new ArrayDeque<>();
     private final LogThrottle hangUps = new LogThrottle();
+    private Set<String> postponedSites = Set.of();
     private boolean owesAcknowledgements;
     private Fleet fleet;
     /** The sessions with the other hub on which a {@link Message.LogsHeard} was last sent, and received. */
@@ -108,11 +115,13 @@ public final class Links {
 
     private @Nullable Session logsHeardOn;
 
-    public Links(Hub.Parts parts, Ledger ledger, Crew crew) {
+    public Links(Hub.Parts parts, Ledger ledger, Crew crew, Now start) {
         this.parts = parts;
         this.ledger = ledger;
         this.crew = crew;
         peer = new Peer(parts.layout(), parts.name(), parts.dialer());
+        membership = new MembershipCheck(parts.layout(), parts.dialer(), start);
+        lastHeard = new LastHeard(parts.store());
         fleet = parts.draft();
     }
 
@@ -123,7 +132,8 @@ public final class Links {
         lines.clear();
         for (FleetSite site : next.sites()) {
             SiteLine line = Objects.requireNonNullElseGet(
-                    droppedLines.remove(site.name()), () -> new SiteLine(site, parts.codec(), now));
+                    droppedLines.remove(site.name()),
+                    () -> new SiteLine(site, parts.codec(), lastHeard.silentMillis(site.name(), now), now));
             line.update(site);
             lines.put(site.name(), line);
         }
@@ -141,6 +151,14 @@ public final class Links {
         return lines.values().stream()
                 .filter(line -> line.progress().sealedBefore() != Long.MIN_VALUE)
                 .mapToLong(line -> line.progress().sealedBefore() + line.progressAge(now))
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
+
+    /** The furthest that any site has said that it has sealed. */
+    public long newestSeal() {
+        return lines.values().stream()
+                .mapToLong(line -> line.progress().sealedBefore())
                 .max()
                 .orElse(Long.MIN_VALUE);
     }
@@ -186,6 +204,32 @@ public final class Links {
         return sessions().anyMatch(session -> session.peerHasStored(entry));
     }
 
+    public boolean isStoredAtSite(Catalog.Entry entry) {
+        return sitesThatStored(entry).findAny().isPresent();
+    }
+
+    /** Only sites that are connected to this hub are known to have it. */
+    public Stream<String> sitesThatStored(Catalog.Entry entry) {
+        return callers.values().stream()
+                .filter(caller -> caller.session.peerHasStored(entry))
+                .map(caller -> caller.session.connection().peer());
+    }
+
+    public boolean hasSiteInReach(Now now) {
+        return callers.values().stream().anyMatch(caller -> caller.session.silentMillis(now) < REACH_MILLIS);
+    }
+
+    /** Whether this hub has ever taken a frame of that site, so that an answer may have shown it. */
+    public boolean hasReported(String site) {
+        return line(site).hasBeenHeard()
+                || !ledger.knownLog(site).history().epochs().isEmpty();
+    }
+
+    /** The hub takes no frames of these sites until the next call, since their {@code since} may be moved later. */
+    public void setPostponedSites(Set<String> sites) {
+        postponedSites = sites;
+    }
+
     /** It also waits for what the other hub has heard of the sites' logs. */
     public boolean hasPeersCatalog() {
         return peer.session() instanceof Session session && session.hasTheirCatalog() && session == logsHeardOn;
@@ -198,6 +242,21 @@ public final class Links {
     public void onMessage(Connection from, byte[] bytes, Catalog catalog, Listener listener, Now now) {
         boolean isPeer = peer.name().filter(from.peer()::equals).isPresent();
         try {
+            Message message = Messages.decode(bytes);
+            if (message instanceof Message.MembershipWanted) {
+                membership.onAsked(from, fleet);
+                return;
+            }
+            if (membership.isAskingOn(from)) {
+                if (message instanceof Message.Removed removed) {
+                    fleetMessages.add(removed);
+                }
+                return;
+            }
+            if (fleet.hasRemoved(from.peer()) && !isPeer) {
+                from.close(); // It learns why when it asks.
+                return;
+            }
             if (!isPeer
                     && !lines.containsKey(from.peer())
                     && parts.layout().site(from.peer()).isEmpty()) {
@@ -208,7 +267,6 @@ public final class Links {
                     : callers.computeIfAbsent(
                                     from, _ -> new Caller(new Session(from, parts.name(), 0, catalog, false, now)))
                             .session;
-            Message message = Messages.decode(bytes);
             requireOwnCertificate(from, message);
             if (session == null) {
                 from.close();
@@ -319,6 +377,8 @@ public final class Links {
     /** Keeps the sessions alive and their catalogs in step. */
     public void poll(Catalog catalog, long neededFrom, Now now) {
         peer.poll(catalog, now);
+        membership.poll(peer, now);
+        lastHeard.save(lines(), now);
         tellLogsHeard(now);
         long behind = sitesBehind(now);
         for (Caller caller : List.copyOf(callers.values())) {
@@ -391,6 +451,9 @@ public final class Links {
             return Optional.of(
                     "the cluster has no such site. Add it to a hub's topology with a `since` in the future, and"
                             + " restart that hub while the other runs");
+        }
+        if (postponedSites.contains(site)) {
+            return Optional.of("the hubs have yet to agree on a later `since` for it. Its records are kept meanwhile");
         }
         boolean wasForked = line.fork().isPresent();
         Optional<String> refusal = line.refuse(facts, fleet.schema(), ledger.knownLog(site));

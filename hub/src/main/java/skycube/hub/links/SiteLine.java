@@ -84,6 +84,10 @@ public final class SiteLine {
     private boolean relayed;
     private boolean leads;
     private long heardAt;
+    /** How long the site had been silent when this line began. It counts until the site is heard. */
+    private final long earlierSilenceMillis;
+
+    private boolean hasBeenHeard;
     private long returnedAt = Now.LONG_AGO;
     private long appliedAt = Now.LONG_AGO;
     private long behindAt = Now.LONG_AGO;
@@ -92,7 +96,8 @@ public final class SiteLine {
     private Set<Answer.Degradation> degradations = Set.of();
     private long degradedAt = Now.LONG_AGO;
 
-    public SiteLine(FleetSite site, FrameCodec codec, Now now) {
+    SiteLine(FleetSite site, FrameCodec codec, long earlierSilenceMillis, Now now) {
+        this.earlierSilenceMillis = earlierSilenceMillis;
         this.site = site;
         this.codec = codec;
         heardAt = now.elapsed();
@@ -161,7 +166,6 @@ public final class SiteLine {
         return progress;
     }
 
-    /** A site gets the benefit of the doubt for a while after the hub starts. */
     public boolean isReachable(Now now) {
         return silentMillis(now) < UNREACHABLE_MILLIS;
     }
@@ -182,7 +186,12 @@ public final class SiteLine {
     }
 
     public long silentMillis(Now now) {
-        return now.since(heardAt);
+        return now.since(heardAt) + (hasBeenHeard ? 0 : earlierSilenceMillis);
+    }
+
+    /** Whether a frame has come since the hub started. */
+    boolean hasBeenHeard() {
+        return hasBeenHeard;
     }
 
     /** Whether this hub is the one that steers the site. */
@@ -279,6 +288,7 @@ public final class SiteLine {
             return;
         }
         relayed = isRelayed;
+        hasBeenHeard = true;
         returnedAt = isReachable(now) ? returnedAt : now.elapsed();
         heardAt = now.elapsed();
         if (age != 0 && facts.number() == 0 && facts.progress().position() >= knownPosition) {

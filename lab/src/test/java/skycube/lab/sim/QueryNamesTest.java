@@ -91,6 +91,8 @@ class QueryNamesTest {
         Disk old = hubs.machine(EAST).copyOfDisk();
         assertThat(delete(EAST, "q")).isEqualTo(DELETED);
         hubs.machine(EAST).kill();
+        // The machine was rolled back with its hint, or the hub would not serve while it is cut off.
+        old.markCurrent();
         hubs.machine(EAST).replaceDisk(old);
         hubs.cutOff(EAST);
         hubs.machine(EAST).start();

@@ -15,6 +15,7 @@ public final class Disk implements Store {
     private final TreeMap<byte[], byte[]> synced = new TreeMap<>(Arrays::compareUnsigned);
     private final TreeMap<byte[], byte[]> current = new TreeMap<>(Arrays::compareUnsigned);
     private final List<List<Change>> unsynced = new ArrayList<>();
+    private boolean isKnownCurrent;
 
     @Override
     public byte @Nullable [] get(byte[] key) {
@@ -36,6 +37,16 @@ public final class Disk implements Store {
     public void sync() {
         unsynced.forEach(changes -> apply(changes, synced));
         unsynced.clear();
+    }
+
+    @Override
+    public boolean isKnownCurrent() {
+        return isKnownCurrent;
+    }
+
+    @Override
+    public void markCurrent() {
+        isKnownCurrent = true;
     }
 
     /** What would be found after a crash now: all that was synced, and the first few writes since. */

@@ -90,7 +90,11 @@ public final class SimulatedHub {
         stops++;
         world.network().kill(machine, random.nextBoolean());
         hub = null;
+        boolean wasCurrent = disk.isKnownCurrent();
         disk = copyOfDisk();
+        if (wasCurrent) {
+            disk.markCurrent();
+        }
     }
 
     public Disk copyOfDisk() {
@@ -122,6 +126,11 @@ public final class SimulatedHub {
     public Optional<Hub> serving() {
         return Optional.ofNullable(hub)
                 .filter(it -> machine.isRunning() && it.waitingFor().isEmpty());
+    }
+
+    /** What its health check would say that it waits for. */
+    public Optional<String> waitingFor() {
+        return Optional.ofNullable(hub).flatMap(Hub::waitingFor);
     }
 
     /** The version of the fleet that it goes by, if it is up and has one. */

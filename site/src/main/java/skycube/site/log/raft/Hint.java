@@ -72,7 +72,7 @@ public final class Hint implements Closeable {
 
     private Optional<Content> recallContent() {
         try {
-            requireOwnHome();
+            requireOwnHome(home);
             long stamp = new ByteReader(Files.readAllBytes(stampFile())).fixed();
             return read(file).filter(content -> content.run() == stamp);
         } catch (IOException | CorruptException e) {
@@ -87,7 +87,7 @@ public final class Hint implements Closeable {
             Disk.replace(stampFile(), new ByteWriter().fixed(run).toArray());
             hasBegun = true;
             try {
-                requireOwnHome();
+                requireOwnHome(home);
                 sweep();
                 Files.deleteIfExists(file);
                 out = new RandomAccessFile(file.toFile(), "rw");
@@ -138,7 +138,8 @@ public final class Hint implements Closeable {
         return folder.resolve("run");
     }
 
-    private void requireOwnHome() throws IOException {
+    /** Makes the folder for hints if need be. It throws if another user could have put hints there. */
+    public static void requireOwnHome(Path home) throws IOException {
         try {
             Files.createDirectory(
                     home, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

@@ -1,0 +1,116 @@
+package skycube.app.hub;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
+import skycube.cube.Disk;
+import skycube.site.log.raft.Hint;
+
+/**
+ * The {@link WriteChain}'s newest marker, kept in shared memory, where it outlives the process but not the machine. A store
+ * that has that write is no old copy. Without the hint a hub only waits until it has heard another node.
+ *
+ * <pre>
+ * version:1 marker folder
+ * </pre>
+ */
+final class StoreHint implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreHint.class);
+    private static final int VERSION = 1;
+
+    private record Content(byte[] marker, String folder) {}
+
+    private final Path home;
+    private final Path file;
+    private final String folder;
+    private @Nullable RandomAccessFile out;
+
+    /** @param home the folder for all of this user's hints */
+    StoreHint(Path home, Path data) {
+        this.home = home;
+        folder = data.toAbsolutePath().normalize().toString();
+        file = home.resolve("hubs")
+                .resolve(UUID.nameUUIDFromBytes(folder.getBytes(UTF_8)).toString());
+    }
+
+    Optional<byte[]> recall() {
+        try {
+            Hint.requireOwnHome(home);
+            return read(file).map(Content::marker);
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Until this call, {@link #write} does nothing. It also deletes the hints of data folders that are gone. */
+    void begin() {
+        if (out != null) {
+            return;
+        }
+        try {
+            Hint.requireOwnHome(home);
+            for (Path other : Disk.list(Files.createDirectories(home.resolve("hubs")))) {
+                if (read(other)
+                        .filter(hint -> Files.notExists(Path.of(hint.folder)))
+                        .isPresent()) {
+                    Files.deleteIfExists(other);
+                }
+            }
+            out = new RandomAccessFile(file.toFile(), "rw");
+        } catch (IOException e) {
+            LOG.warn("Cannot keep a hint in {}, so a restart will need another node: {}", home, e.toString());
+        }
+    }
+
+    void write(byte[] marker) {
+        try {
+            if (out != null) {
+                out.seek(0);
+                out.write(new ByteWriter()
+                        .oneByte(VERSION)
+                        .bytes(marker)
+                        .text(folder)
+                        .toArray());
+            }
+        } catch (IOException e) {
+            // A hint that has fallen behind would vouch for an old copy.
+            close();
+            if (!file.toFile().delete()) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (out != null) {
+                out.close();
+            }
+        } catch (IOException _) {
+            // Nothing is buffered, so nothing is lost.
+        }
+        out = null;
+    }
+
+    private static Optional<Content> read(Path file) {
+        try {
+            var in = new ByteReader(Files.readAllBytes(file));
+            return in.oneByte() == VERSION ? Optional.of(new Content(in.bytes(), in.text())) : Optional.empty();
+        } catch (IOException | CorruptException _) {
+            return Optional.empty();
+        }
+    }
+}

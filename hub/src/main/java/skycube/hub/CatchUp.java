@@ -1,0 +1,80 @@
+package skycube.hub;
+
+import java.util.Optional;
+import skycube.cube.Now;
+import skycube.hub.fleet.FleetKeeper;
+import skycube.hub.links.Links;
+
+/**
+ * Decides when a starting hub may serve. A disk may be old without showing it, so every start waits for the others'
+ * catalogs and the sites' first frames. Only a hub that knows its disk to be current may serve without having heard anyone.
+ */
+final class CatchUp {
+    /** How long the hub waits for the other hub and all sites, before it goes on with those that it has heard. */
+    private static final long PATIENCE_MILLIS = 8_000;
+
+    /** A site that is connected may be unable to store anything, and must not keep the hub from serving for good. */
+    private static final long CONFIRMATION_MILLIS = 2 * PATIENCE_MILLIS;
+
+    /** A turn counts as at most this long. */
+    private static final long LONG_TURN_MILLIS = 500;
+
+    private static final String ANYONE = "the other hub or any site, none of which it has heard since it started, so it"
+            + " cannot tell what its folder lacks. Start them, or mend the links. They do not link with a hub that was removed";
+
+    private final Links links;
+    private final FleetKeeper keeper;
+    /** Whether the folder was current at the start, or another node has since sent its catalog. */
+    private boolean hasCatalog;
+    /** When it first had a catalog to go by, moved forward by the time that the hub has not run since. */
+    private long startedAt;
+
+    CatchUp(Links links, FleetKeeper keeper, boolean isStoreCurrent, Now start) {
+        this.links = links;
+        this.keeper = keeper;
+        hasCatalog = isStoreCurrent;
+        startedAt = start.elapsed();
+    }
+
+    /** @param gapMillis the time since the hub's last turn */
+    void onTurn(long gapMillis, Now now) {
+        // Nobody could be heard in a long gap, as before the first turn on a busy machine, so it uses up no patience.
+        startedAt = hasCatalog ? startedAt + Math.max(0, gapMillis - LONG_TURN_MILLIS) : now.elapsed();
+        hasCatalog = hasCatalog || links.hasPeersCatalog() || links.hasAnySitesCatalog() || hasNobodyToHear(now);
+    }
+
+    /** Whether the hub has only just started, so that nodes which are silent may yet speak. */
+    boolean isPatient(Now now) {
+        return now.since(startedAt) < PATIENCE_MILLIS;
+    }
+
+    /** Empty once the hub may serve. */
+    Optional<String> waitingFor(Now now) {
+        if (!hasCatalog) {
+            return Optional.of(ANYONE);
+        }
+        boolean patient = isPatient(now);
+        if (links.peer().name().isPresent()
+                && !links.hasPeersCatalog()
+                && (patient || links.peer().isUp())) {
+            return Optional.of("the other hub's catalog");
+        }
+        if (patient && !keeper.isRequestSettled()) {
+            return Optional.of("agreement on the edit of its topology");
+        }
+        if (now.since(startedAt) < CONFIRMATION_MILLIS && keeper.awaitsConfirmation(now)) {
+            return Optional.of("a site to store the newest version of the fleet");
+        }
+        return links.linesInService(now).stream()
+                .filter(line -> patient
+                        && !(line.isSpeaking(now)
+                                && (links.hasPeersCatalog()
+                                        || links.hasCatalogOf(line.site().name()))))
+                .findFirst()
+                .map(line -> "news of the site " + line.site().name());
+    }
+
+    private boolean hasNobodyToHear(Now now) {
+        return links.peer().name().isEmpty() && links.linesInService(now).isEmpty();
+    }
+}

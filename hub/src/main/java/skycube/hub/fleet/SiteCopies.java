@@ -1,0 +1,112 @@
+package skycube.hub.fleet;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Now;
+import skycube.hub.Store;
+import skycube.hub.links.Links;
+import skycube.wire.Fleet;
+import skycube.wire.Message.SiteCopy;
+import skycube.wire.Session;
+
+/**
+ * Tracks which sites have stored the fleet. One copy at a site lets a change outlive both hubs' disks. And a site that has
+ * stored a hub's removal sends that hub nothing more, so once all have, it can make no final even if it still runs.
+ */
+final class SiteCopies {
+    /** Holds the {@link Fleet#lastRemoval} that every site in service has been seen to store. */
+    private static final byte[] REMOVAL_KEY = {'W'};
+
+    private final Store store;
+    private final ActiveFleet active;
+    private final Links links;
+
+    private long removalAtAllSites;
+    private long trackedRemoval;
+    private final Set<String> sitesWithRemoval = new HashSet<>();
+
+    private @Nullable Session toldOn;
+    private @Nullable SiteCopy told;
+    private @Nullable Session heardOn;
+    private @Nullable SiteCopy heard;
+
+    SiteCopies(Store store, ActiveFleet active, Links links) {
+        this.store = store;
+        this.active = active;
+        this.links = links;
+        removalAtAllSites = store.get(REMOVAL_KEY) instanceof byte[] stored ? new ByteReader(stored).varint() : 0;
+    }
+
+    void onPeersCopy(SiteCopy copy) {
+        heard = copy;
+        heardOn = links.peer().session();
+    }
+
+    void poll(Now now) {
+        tellPeer(now);
+        trackRemoval(now);
+    }
+
+    /** Whether a site has stored the present version, or neither hub has a site within reach. */
+    boolean isAtSiteIfPossible(Now now) {
+        Fleet fleet = active.get();
+        if (links.isStoredAtSite(fleet)) {
+            return true;
+        }
+        if (!links.peer().isUp()) {
+            return !links.hasSiteInReach(now);
+        }
+        return heard != null
+                && heardOn == links.peer().session()
+                && heard.version() >= fleet.version()
+                && (heard.isStored() || !links.hasSiteInReach(now));
+    }
+
+    /** The sites in service that may still report to a hub that was removed. */
+    List<String> sitesLackingRemoval(Now now) {
+        long removal = active.get().lastRemoval();
+        return removal == 0 || removal == removalAtAllSites
+                ? List.of()
+                : links.linesInService(now).stream()
+                        .map(line -> line.site().name())
+                        .filter(site -> removal != trackedRemoval || !sitesWithRemoval.contains(site))
+                        .toList();
+    }
+
+    private void tellPeer(Now now) {
+        Fleet fleet = active.get();
+        if (!(links.peer().session() instanceof Session session)
+                || (session == toldOn && new SiteCopy(fleet.version(), true).equals(told))) {
+            return;
+        }
+        var copy = new SiteCopy(fleet.version(), links.isStoredAtSite(fleet));
+        if ((copy.isStored() || !links.hasSiteInReach(now)) && (session != toldOn || !copy.equals(told))) {
+            session.send(copy, now);
+            toldOn = session;
+            told = copy;
+        }
+    }
+
+    private void trackRemoval(Now now) {
+        Fleet fleet = active.get();
+        long removal = fleet.lastRemoval();
+        if (removal == 0 || removal == removalAtAllSites) {
+            return;
+        }
+        if (removal != trackedRemoval) {
+            trackedRemoval = removal;
+            sitesWithRemoval.clear();
+        }
+        links.sitesThatStored(fleet).forEach(sitesWithRemoval::add);
+        if (sitesLackingRemoval(now).isEmpty()) {
+            removalAtAllSites = removal;
+            store.write(List.of(
+                    new Store.Put(REMOVAL_KEY, new ByteWriter().varint(removal).toArray())));
+            store.sync();
+        }
+    }
+}
