@@ -57,6 +57,14 @@ public record Secrets(Path folder) {
     }
 
     static ClusterId clusterOf(X509Certificate authority, Path file) {
+        if (authority.getBasicConstraints() < 0) {
+            throw new Failure(("%s is not an authority's certificate: it names %s, of %s. Copy ca.pem again from"
+                            + " where `skycube init` was run")
+                    .formatted(
+                            file,
+                            Identity.describe(authority.getSubjectX500Principal()),
+                            ClusterId.describe(authority)));
+        }
         return ClusterId.of(authority)
                 .orElseThrow(
                         () -> new Failure(file + " names no cluster, so an older version or another program made it;"

@@ -94,6 +94,15 @@ class NodeCredentialsTest {
     }
 
     @Test
+    void aNodesCertificateInPlaceOfTheAuthoritysIsNamedAsSuch() {
+        Secrets.write(cluster.secrets().authorityCertificate(), own(cluster, "fra-2"));
+
+        assertThatThrownBy(() -> cluster.open("fra-1"))
+                .isInstanceOf(Failure.class)
+                .hasMessageContaining("ca.pem is not an authority's certificate: it names node fra-2 of site fra");
+    }
+
+    @Test
     void aRenewalThatIsNotYetValidWaits() {
         Tls tls = cluster.open("fra-1").logTls();
         X509Certificate first = shownBy(tls);
