@@ -13,7 +13,6 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -73,8 +72,7 @@ final class RocksStore implements Store, AutoCloseable {
     static RocksStore open(StoreFolder folder, DiskReserve reserve) throws IOException {
         reserve.awaitRoom();
         folder.prepare();
-        NativeLibraryLoader.getInstance().loadLibrary(folder.nativeLibrary().toString());
-        RocksDB.loadLibrary();
+        folder.loadNativeLibrary();
         Options options = options();
         RocksDB database = null;
         try {

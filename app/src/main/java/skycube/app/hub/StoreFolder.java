@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
 import skycube.app.Failure;
 import skycube.cube.CorruptException;
 import skycube.cube.Disk;
@@ -25,10 +27,16 @@ record StoreFolder(Path data) {
     }
 
     /**
-     * RocksDB's native library is unpacked here under one name. In a temporary folder, each kill would leave a copy.
+     * Unpacks RocksDB's native library, loads it and deletes its file. The process keeps the file mapped, and would
+     * crash if anything were written over it. In a temporary folder, a kill at this moment would leave a copy for good.
      */
-    Path nativeLibrary() throws IOException {
-        return Files.createDirectories(data.resolve("native"));
+    void loadNativeLibrary() throws IOException {
+        Path folder = Files.createDirectories(data.resolve("native"));
+        NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+        RocksDB.loadLibrary();
+        for (Path file : Disk.list(folder)) {
+            var _ = file.toFile().delete(); // NFS keeps a file that is in use under another name, and refuses this.
+        }
     }
 
     /** Damage that is found while running stops the hub. This note makes the next start set the store aside. */
