@@ -14,7 +14,7 @@ import skycube.wire.FrameCodec;
 import skycube.wire.Report;
 
 /**
- * Decodes made-up frames before the hub takes links. Every site begins with its largest frames as soon as it does, and
+ * Decodes made-up frames while the hub starts. Every site begins with its largest frames as soon as the hub takes links, and
  * many threads in code that is still being profiled fight over its counters.
  */
 final class FrameRehearsal {

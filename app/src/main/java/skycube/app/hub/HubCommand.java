@@ -2,27 +2,36 @@ package skycube.app.hub;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import skycube.app.Node;
 import skycube.app.NodeOptions;
+import skycube.app.OverwriteDetector;
 import skycube.app.Subcommand;
 import skycube.app.security.Identity;
 import skycube.cube.Slab;
+import skycube.wire.FrameCodec;
 
 @Command(name = "hub", description = "Run a hub.")
 public final class HubCommand implements Subcommand, Callable<Integer> {
+    /** An idle machine needs about half of this. On a busy one, the wait would cost a new site its {@code since}. */
+    private static final Duration WARM_UP_LIMIT = Duration.ofSeconds(2);
+
     @Mixin
     private NodeOptions options = new NodeOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        var warmUp = WarmUp.start(() -> FrameRehearsal.run(FrameCodec.STANDARD), WARM_UP_LIMIT);
         Node node = options.open(Identity.Role.HUB);
         System.setProperty(
                 Slab.SPILL_FOLDER,
                 Files.createDirectories(node.data().path().resolve("spill")).toString());
-        HubProcess.start(node).http().join();
+        HubProcess hub = HubProcess.start(node, warmUp);
+        OverwriteDetector.watch(node.data());
+        hub.http().join();
         return 0;
     }
 }

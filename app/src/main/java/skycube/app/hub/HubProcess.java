@@ -3,7 +3,6 @@ package skycube.app.hub;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,12 +23,11 @@ import skycube.wire.TopologyRefusedException;
 record HubProcess(HttpServer http) {
     private static final Logger LOG = LoggerFactory.getLogger(HubProcess.class);
 
-    static HubProcess start(Node node) throws IOException {
+    static HubProcess start(Node node, WarmUp warmUp) throws IOException, InterruptedException {
         var loop = new LinkLoop();
-        var rehearsal = CompletableFuture.runAsync(() -> FrameRehearsal.run(FrameCodec.STANDARD));
         var reserve = DiskReserve.of(node.data().path());
         Hub hub = recover(node, loop, reserve);
-        rehearsal.join();
+        warmUp.await();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));
         loop.start(hub);
