@@ -16,6 +16,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [log-identity](log-identity.md): telling an outdated hint, a second process, a fork and another site's log.
 - [operator-slips](operator-slips.md): forks that are kept, outdated files, and a restore that one hub missed.
 - [full-disks](full-disks.md): why one full node steps aside, and why a site that refuses records seals nothing.
+- [node-faults](node-faults.md): reads after a lost leader, a backup over a running node, a slow start, and a wrong first schema.
 - [jvm](jvm.md): the collector and compiler flags of a site node.
 - [site-cpu](site-cpu.md): where a site's CPU went, and what took a fifth off it.
 

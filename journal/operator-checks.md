@@ -40,7 +40,6 @@ Most others were wrong exit codes, misleading messages and gaps in the documents
 - An emptied hub that reaches nobody serves after 8 s, and knows no queries until a link returns.
 - A hub that has just started names no site as missing for 15 s.
 - After `accept-data-loss` a site can be missing from an open answer for some seconds, before it returns with the mark.
-- An export can lack the newest batches for some seconds after a site has lost its leader.
 
 The three checks hardly tried bounds, thin links or wrong clocks.
 

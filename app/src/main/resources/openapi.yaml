@@ -55,6 +55,7 @@ paths:
     get:
       tags: [site]
       summary: Export the records booked in a span
+      description: It has every batch with a receipt. A node that cannot prove that within 8 s replies 503.
       parameters:
         - {name: from, in: query, required: true, schema: {type: integer}}
         - {name: to, in: query, required: true, schema: {type: integer}}

@@ -17,6 +17,12 @@ public sealed interface Message {
      */
     record Hello(String sender, long term, long catalogDigest, boolean reachesOtherHub) implements Message {}
 
+    /**
+     * From a site node on an empty folder, in place of a {@link Hello}. The hub replies with {@link Definitions} that hold
+     * its fleet, if it has one. It does not take that node to speak for the site.
+     */
+    record FleetWanted() implements Message {}
+
     /** Keeps a session alive, when there is nothing else to say. */
     record Pulse() implements Message {}
 

@@ -91,6 +91,7 @@ public final class Messages {
                 out.oneByte(24).varint(version).flag(isStored);
             case Message.MembershipWanted() -> out.oneByte(25);
             case Message.Removed(Fleet fleet) -> pack(out.oneByte(26), fleet::write);
+            case Message.FleetWanted() -> out.oneByte(27);
             case Refused(String reason) -> out.oneByte(16).text(reason);
             case Proposal(long base, Fleet next) -> pack(out.oneByte(17).fixed(base), next::write);
             case Rejection(long proposed, String reason) ->
@@ -132,6 +133,7 @@ public final class Messages {
             case 24 -> new Message.SiteCopy(in.varint(), in.flag());
             case 25 -> new Message.MembershipWanted();
             case 26 -> new Message.Removed(Fleet.read(unpack(in)));
+            case 27 -> new Message.FleetWanted();
             default -> throw new CorruptException("no message has the tag " + tag + " here");
         };
     }

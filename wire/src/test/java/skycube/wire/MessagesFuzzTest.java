@@ -34,6 +34,7 @@ final class MessagesFuzzTest {
     private static final Name GROUP = new Name(new Key().text("img.example.com").toArray());
     private static final List<Message> MESSAGES = List.of(
             new Message.Hello("fra", 3, -7, true),
+            new Message.FleetWanted(),
             new Message.Refused("no such site"),
             new Message.Proposal(5, FLEET),
             new Message.Rejection(5, "too late"),

@@ -4,11 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
@@ -25,24 +21,19 @@ final class ExportApi {
     private static final int MAX_EXPORTS = 4;
 
     private static final int WRITE_BYTES = 64 << 10;
-    private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(5);
-    private static final Duration CATCH_UP_POLL = Duration.ofMillis(2);
 
     private final Schema schema;
-    private final Supplier<Records> records;
-    private final LongSupplier leadersPosition;
-    private final Progress progress;
+    private final Records saved;
+    private final ReadBarrier barrier;
     private final Semaphore places = new Semaphore(MAX_EXPORTS);
 
-    /** @param records throws a {@link Problem} while the node cannot serve */
-    ExportApi(Schema schema, Supplier<Records> records, LongSupplier leadersPosition, Progress progress) {
+    ExportApi(Schema schema, Records saved, ReadBarrier barrier) {
         this.schema = schema;
-        this.records = records;
-        this.leadersPosition = leadersPosition;
-        this.progress = progress;
+        this.saved = saved;
+        this.barrier = barrier;
     }
 
-    void export(Call call) throws IOException {
+    void export(Call call) throws IOException, InterruptedException {
         long from = required(call, "from");
         long to = required(call, "to");
         if (from > to) {
@@ -60,10 +51,9 @@ final class ExportApi {
         }
     }
 
-    private void stream(Call call, long from, long to) throws IOException {
-        Records saved = records.get();
-        Progress.Mark mark = catchUp();
-        requireKept(saved, from);
+    private void stream(Call call, long from, long to) throws IOException, InterruptedException {
+        Progress.Mark mark = barrier.await(to, ReadBarrier.LIMIT_MILLIS);
+        requireKept(from);
         call.replyHeader("Skycube-Through", Long.toString(mark.position()))
                 .replyHeader("Skycube-Sealed-Before", Long.toString(mark.sealedBefore()));
         JsonGenerator json =
@@ -71,21 +61,8 @@ final class ExportApi {
         json.setRootValueSeparator(null);
         var slices = new Span(Span.sliceOf(from), Span.sliceOf(to + Span.SLICE_MILLIS - 1));
         saved.scan(slices, mark.position(), batch -> write(batch, from, to, json));
-        requireKept(saved, from); // Some may have expired meanwhile, and a part must not pass for the whole.
+        requireKept(from); // Some may have expired meanwhile, and a part must not pass for the whole.
         json.flush();
-    }
-
-    /** A follower applies a batch a moment after its receipt was given, and an export must not lack it. */
-    private Progress.Mark catchUp() {
-        long wanted = leadersPosition.getAsLong();
-        long began = System.nanoTime();
-        while (System.nanoTime() - began < CATCH_UP_LIMIT.toNanos()) {
-            if (progress.mark().orElse(null) instanceof Progress.Mark mark && mark.position() >= wanted) {
-                return mark;
-            }
-            LockSupport.parkNanos(CATCH_UP_POLL.toNanos());
-        }
-        throw new Problem(503, "this node is still catching up; try another");
     }
 
     private void write(Booked booked, long from, long to, JsonGenerator json) {
@@ -119,7 +96,7 @@ final class ExportApi {
         json.writeRaw('\n');
     }
 
-    private static void requireKept(Records saved, long from) {
+    private void requireKept(long from) {
         long keptFrom = saved.keptFrom();
         if (from < keptFrom) {
             throw new Problem(410, "records booked before " + keptFrom + " have expired").with("kept_from", keptFrom);

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Booked;
 import skycube.site.SiteLog;
 
-/** Passes the log's entries on to the cube, and notes how far this node has got. Any thread may ask. */
+/** Passes the log's entries on to the cube, and then notes how far it has got. Any thread may ask. */
 final class Progress implements SiteLog.Listener {
     record Mark(long position, long sealedBefore) {}
 
@@ -34,13 +34,13 @@ final class Progress implements SiteLog.Listener {
 
     @Override
     public void onBatch(Booked batch) {
-        mark = new Mark(batch.position(), batch.sealedBefore());
         cube.onBatch(batch);
+        mark = new Mark(batch.position(), batch.sealedBefore());
     }
 
     @Override
     public void onSeal(long position, long sealedBefore) {
-        mark = new Mark(position, sealedBefore);
         cube.onSeal(position, sealedBefore);
+        mark = new Mark(position, sealedBefore);
     }
 }

@@ -8,9 +8,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import skycube.app.Node;
 import skycube.app.NodeOptions;
+import skycube.app.OverwriteDetector;
 import skycube.app.Subcommand;
 import skycube.app.http.HttpServer;
 import skycube.app.security.Identity;
+import skycube.site.log.ReplicatedLog;
 
 @Command(name = "site", description = "Run one of a site's three nodes.")
 public final class SiteCommand implements Subcommand, Callable<Integer> {
@@ -22,9 +24,13 @@ public final class SiteCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Node node = options.open(Identity.Role.SITE);
+        if (!ReplicatedLog.existsIn(SiteNode.logFolder(node))) {
+            SchemaCheck.run(node);
+        }
         var site = new SiteNode(node);
         IngestRehearsal.run(node.topology().schema()); // while the log looks for its peers
         HttpServer server = node.serve(site.routes());
+        OverwriteDetector.watch(node.data());
         LOG.info(
                 "{} serves {}", node.name(), node.topology().url(node.topology().httpOf(node.name())));
         server.join();

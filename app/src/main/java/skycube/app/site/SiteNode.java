@@ -22,7 +22,6 @@ import skycube.app.topology.Topology;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Slab;
-import skycube.site.Records;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
 import skycube.site.ingest.Intake;
@@ -75,6 +74,7 @@ final class SiteNode {
         catalog = new CompiledCatalog(log, schema, place(), cube::keepFor);
         uplink = new Uplink(uplinkParts());
         hubsNeedFrom = () -> Math.max(0, uplink.neededFrom());
+        log.refuseRecordsWhile(uplink::schemaConflict);
         intake = new Intake(schema, log::clockMillis, log::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
@@ -85,10 +85,15 @@ final class SiteNode {
         });
     }
 
+    static Path logFolder(Node node) {
+        return node.data().path().resolve("log");
+    }
+
     Routes routes() {
         var records = new RecordsApi(node.site().name(), intake, this::role, log::expect);
-        var export = new ExportApi(schema, this::recordsIfServing, log::leadersPosition, progress);
-        var sql = new SqlApi(schema, () -> catalog.site(node.site().layout()), cube, this::role, pages);
+        var barrier = new ReadBarrier(log, progress);
+        var export = new ExportApi(schema, log.records(), barrier);
+        var sql = new SqlApi(schema, () -> catalog.site(node.site().layout()), cube, barrier, pages);
         return new Routes()
                 .health(this::health)
                 .metrics(node, new SiteMetrics(log, cube, intake, loop, uplink)::report)
@@ -127,11 +132,6 @@ final class SiteNode {
         return role;
     }
 
-    private Records recordsIfServing() {
-        role();
-        return log.records();
-    }
-
     private SiteCube.Parts cubeParts() throws IOException {
         return new SiteCube.Parts(
                 schema,
@@ -150,7 +150,7 @@ final class SiteNode {
         return new LogConfig(
                 node.name(),
                 node.site().nodes().stream().map(SiteNode::member).toList(),
-                folder("log"),
+                logFolder(node),
                 schema,
                 tls.keys(),
                 tls.trust(),

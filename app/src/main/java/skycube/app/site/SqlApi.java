@@ -37,15 +37,15 @@ final class SqlApi {
     private final Schema schema;
     private final Supplier<FleetSite> member;
     private final SiteCube cube;
-    private final Runnable requireServing;
+    private final ReadBarrier barrier;
     private final AnswerPages pages;
     private final Semaphore places = new Semaphore(MAX_QUESTIONS, true);
 
-    SqlApi(Schema schema, Supplier<FleetSite> member, SiteCube cube, Runnable requireServing, AnswerPages pages) {
+    SqlApi(Schema schema, Supplier<FleetSite> member, SiteCube cube, ReadBarrier barrier, AnswerPages pages) {
         this.schema = schema;
         this.member = member;
         this.cube = cube;
-        this.requireServing = requireServing;
+        this.barrier = barrier;
         this.pages = pages;
     }
 
@@ -55,9 +55,9 @@ final class SqlApi {
 
     private Answer answer(LookBack question) throws InterruptedException {
         Plan plan = Plan.compile(schema, question.sql());
-        requireServing.run();
         long deadline = Clock.elapsed() + question.timeoutMillis();
-        if (!places.tryAcquire(question.timeoutMillis(), TimeUnit.MILLISECONDS)) {
+        barrier.await(question.span().end(), question.timeoutMillis());
+        if (!places.tryAcquire(deadline - Clock.elapsed(), TimeUnit.MILLISECONDS)) {
             throw new Problem(429, "this node is busy with other questions; try another");
         }
         try {

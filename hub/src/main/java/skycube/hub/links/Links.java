@@ -216,7 +216,8 @@ public final class Links {
     }
 
     public boolean hasSiteInReach(Now now) {
-        return callers.values().stream().anyMatch(caller -> caller.session.silentMillis(now) < REACH_MILLIS);
+        return callers.values().stream()
+                .anyMatch(caller -> caller.session.isGreeted() && caller.session.silentMillis(now) < REACH_MILLIS);
     }
 
     /** Whether this hub has ever taken a frame of that site, so that an answer may have shown it. */
@@ -274,6 +275,11 @@ public final class Links {
                 peer.refresh();
             } else if (isPeer) {
                 onPeerMessage(message, from.heardAt(), listener, now);
+            } else if (message instanceof Message.FleetWanted) {
+                session.send(
+                        new Message.Definitions(
+                                List.copyOf(catalog.fleet().stream().toList())),
+                        now);
             } else if (message instanceof Facts facts) {
                 requireNonNull(callers.get(from)).sentFactsAt = now.elapsed();
                 onFacts(from.peer(), facts, false, from.heardAt(), now)
@@ -505,7 +511,8 @@ public final class Links {
     private Optional<Session> sessionOf(String site) {
         return callers.values().stream()
                 .map(caller -> caller.session)
-                .filter(session -> session.connection().peer().equals(site))
+                .filter(session ->
+                        session.isGreeted() && session.connection().peer().equals(site))
                 .reduce((older, newer) -> newer.peerTerm() >= older.peerTerm() ? newer : older);
     }
 

@@ -39,8 +39,8 @@ final class FieldAgreement {
         if (found.equals(line(fields)) && holdsLog(folder)) {
             throw new TopologyRefusedException(("the topology's schema has the fields %s, but %s holds a log with the"
                             + " fields %s. Nothing in it was changed. Put the schema back, in that order. Only if this is a"
-                            + " new site that was begun with a wrong schema, stop its three nodes and start them on empty"
-                            + " folders, which discards what they have saved")
+                            + " new site that was begun with a wrong schema, export its records under that schema, stop its"
+                            + " three nodes, start them on empty folders with the right one, and send the records again")
                     .formatted(describe(schema), folder, fields));
         }
         Disk.replace(file, line(describe(schema)).getBytes(UTF_8));
@@ -58,7 +58,7 @@ final class FieldAgreement {
     }
 
     /** A node that never took part has written only Ratis's note of its term, and small files of its own. */
-    private static boolean holdsLog(Path folder) throws IOException {
+    static boolean holdsLog(Path folder) throws IOException {
         try (Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
             return files.map(file -> file.toFile().getName())
                     .anyMatch(name -> name.equals("checkpoint")

@@ -34,8 +34,8 @@ enum PeerCall {
     ROLL_UP(_ -> Duration.ofSeconds(10)),
     /** Settings, which the leader is to commit. Unlike a batch, they are taken while a disk is full. */
     CONFIGURE(_ -> Duration.ofSeconds(5)),
-    /** Nothing, for the position that the node has applied. */
-    POSITION(_ -> Duration.ofSeconds(1));
+    /** Nothing, for a {@link ReadIndex.Report}. */
+    READ_INDEX(_ -> Duration.ofSeconds(1));
 
     private static final String SERVICE = "skycube.log.v1";
 

@@ -12,7 +12,6 @@ import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
@@ -193,8 +192,8 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
         return PeerCall.CONFIGURE.make(channel, changes.write(new ByteWriter()).toArray());
     }
 
-    long position() throws IOException {
-        return new ByteReader(ask(PeerCall.POSITION, new ByteWriter())).varint();
+    CompletableFuture<ReadIndex.Report> readIndexReport() {
+        return PeerCall.READ_INDEX.make(channel, new byte[0]).thenApply(ReadIndex.Report::decode);
     }
 
     void close() {

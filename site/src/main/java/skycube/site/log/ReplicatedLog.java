@@ -2,6 +2,7 @@ package skycube.site.log;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -9,11 +10,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
-import skycube.cube.ByteWriter;
 import skycube.cube.Disk;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -83,6 +84,7 @@ public final class ReplicatedLog implements SiteLog {
     private final Recovery recovery;
     private final Mender mender;
     private final Loops loops;
+    private volatile Supplier<Optional<String>> reasonToRefuse = Optional::empty;
     private volatile boolean isDiskFull;
     private volatile CompletableFuture<?> remembering = CompletableFuture.completedFuture(null);
 
@@ -159,6 +161,16 @@ public final class ReplicatedLog implements SiteLog {
         return log;
     }
 
+    /** Whether a node has ever taken part in a log on that folder. */
+    public static boolean existsIn(Path folder) throws IOException {
+        return Files.isDirectory(folder) && FieldAgreement.holdsLog(folder);
+    }
+
+    /** While there is a reason, this node refuses batches, also those that the others forward to it as their leader. */
+    public void refuseRecordsWhile(Supplier<Optional<String>> reason) {
+        reasonToRefuse = reason;
+    }
+
     @Override
     public Expected expect() {
         return arrivals.expect(surroundings.now());
@@ -220,16 +232,18 @@ public final class ReplicatedLog implements SiteLog {
         return recovery.caughtUp().flatMap(recovery::leader).map(PaneSource.class::cast);
     }
 
-    /** Asks the leader how far it is. That covers every receipt so far, unless it is away and this node's must do. */
-    public long leadersPosition() {
-        try {
-            Optional<PeerNode> leader = recovery.caughtUp().flatMap(recovery::leader);
-            return leader.isPresent()
-                    ? leader.get().position()
-                    : replica.summary().position();
-        } catch (IOException _) {
-            return replica.summary().position();
-        }
+    /** Whether the node has caught up, so that it may lack nothing but a leader. */
+    public boolean hasCaughtUp() {
+        return recovery.caughtUp().isPresent();
+    }
+
+    /** A position that covers every receipt so far. It is empty if two nodes agree on no leader within a second. */
+    public OptionalLong readIndex() {
+        return ReadIndex.from(Stream.concat(
+                                Stream.of(readIndexReport()),
+                                reachablePeers().stream().map(PeerNode::readIndexReport))
+                        .toList())
+                .join();
     }
 
     /** The other two nodes' copies of the long-term roll-up. */
@@ -369,6 +383,7 @@ public final class ReplicatedLog implements SiteLog {
         return fullDisks()
                 .refusal()
                 .map(reason -> Admission.refuse(Trouble.DISK_FULL, reason))
+                .or(() -> reasonToRefuse.get().map(reason -> Admission.refuse(Trouble.UNAVAILABLE, reason)))
                 .orElseGet(() -> admission.admit(command, route));
     }
 
@@ -408,10 +423,20 @@ public final class ReplicatedLog implements SiteLog {
                 CompletableFuture.completedFuture(
                         config.rollUp().readRollUp(new Span(in.varint(), in.varint()), in.varint()));
             case CONFIGURE -> proposeSettings(SiteSettings.read(in));
-            case POSITION ->
-                CompletableFuture.completedFuture(
-                        new ByteWriter().varint(replica.summary().position()).toArray());
+            case READ_INDEX -> readIndexReport().thenApply(ReadIndex.Report::encode);
         };
+    }
+
+    /** A node that has not joined may be on an old disk, and so may have forgotten a vote. */
+    private CompletableFuture<ReadIndex.Report> readIndexReport() {
+        if (!(engine.raft().orElse(null) instanceof Raft raft) || !membership.hasJoined()) {
+            return CompletableFuture.failedFuture(new IOException("this node takes no part in the log"));
+        }
+        OptionalLong leading = raft.leadingTerm();
+        return CompletableFuture.completedFuture(new ReadIndex.Report(
+                leading.orElseGet(raft::term),
+                leading.isPresent(),
+                replica.summary().position()));
     }
 
     private Status status(StatusRequest caller) throws IOException {

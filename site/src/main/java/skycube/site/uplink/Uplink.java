@@ -93,6 +93,7 @@ public final class Uplink implements Endpoint {
     private long framesSent;
     private long bytesSent;
     private volatile long neededFrom = Long.MIN_VALUE;
+    private volatile Optional<String> schemaConflict = Optional.empty();
 
     public Uplink(Parts parts) {
         this.parts = parts;
@@ -110,6 +111,9 @@ public final class Uplink implements Endpoint {
             Session session = line.dialing().sessionOn(from);
             try {
                 Message message = session == null ? null : Messages.decode(bytes);
+                if (message instanceof Message.Definitions(var entries)) {
+                    entries.forEach(this::noteSchema);
+                }
                 if (session != null && message != null && !session.handle(message)) {
                     handle(line, message, now);
                 }
@@ -169,6 +173,23 @@ public final class Uplink implements Endpoint {
     /** Records from this time on may still be needed for a final answer at some hub. Any thread may ask. */
     public long neededFrom() {
         return neededFrom;
+    }
+
+    /**
+     * Says why no hub could ever count this site's records, if a hub has shown so. Once the log holds a fleet, the records
+     * are known to fit it. Any thread may ask.
+     */
+    public Optional<String> schemaConflict() {
+        return schemaConflict.filter(_ -> parts.catalog().catalog().fleet().isEmpty());
+    }
+
+    private void noteSchema(Catalog.Entry entry) {
+        if (entry instanceof Fleet fleet && !fitsRecords(fleet)) {
+            schemaConflict = Optional.of(("this site began with the schema %s, but the cluster has %s, so no hub could"
+                            + " count its records. Export what it has saved, stop its three nodes, start them on empty"
+                            + " folders with the cluster's schema, and send those records again")
+                    .formatted(SchemaFormat.describe(parts.layout().schema()), SchemaFormat.describe(fleet.schema())));
+        }
     }
 
     private void handle(HubLine line, Message message, Now now) {

@@ -1,0 +1,93 @@
+package skycube.app.site;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import skycube.app.Failure;
+import skycube.app.Node;
+import skycube.app.link.LinkLoop;
+import skycube.cube.CorruptException;
+import skycube.cube.Now;
+import skycube.cube.Schema;
+import skycube.wire.Connection;
+import skycube.wire.Endpoint;
+import skycube.wire.Fleet;
+import skycube.wire.Message;
+import skycube.wire.Messages;
+import skycube.wire.SchemaFormat;
+
+/**
+ * Asks the hubs for the cluster's schema before a node begins a log, whose fields can never change. A site must also
+ * start while it is cut off, so the node goes on if no hub has a fleet to show in time.
+ */
+final class SchemaCheck implements Endpoint {
+    private static final long LIMIT_MILLIS = 5_000;
+
+    private final Connection.Dialer dialer;
+    private final List<String> hubs;
+    private final Set<Connection> awaited = new HashSet<>();
+    private final CompletableFuture<Optional<Schema>> clustersSchema = new CompletableFuture<>();
+    private boolean hasAsked;
+
+    private SchemaCheck(Connection.Dialer dialer, List<String> hubs) {
+        this.dialer = dialer;
+        this.hubs = hubs;
+    }
+
+    /** @throws Failure if the cluster has other dimensions or measures than the node's topology */
+    static void run(Node node) {
+        Schema own = node.topology().schema();
+        if (askHubs(node).orElse(null) instanceof Schema schema
+                && !schema.fields().equals(own.fields())) {
+            throw new Failure(("the topology has the schema %s, but the cluster has %s. This node has saved nothing."
+                            + " Give it the cluster's schema, and start it again")
+                    .formatted(SchemaFormat.describe(own), SchemaFormat.describe(schema)));
+        }
+    }
+
+    private static Optional<Schema> askHubs(Node node) {
+        try (var loop = new LinkLoop()) {
+            var check =
+                    new SchemaCheck(node.dialer(loop), node.topology().layout().hubs());
+            loop.start(check);
+            return check.clustersSchema
+                    .completeOnTimeout(Optional.empty(), LIMIT_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    @Override
+    public void poll(Now now) {
+        if (!hasAsked) {
+            hasAsked = true;
+            hubs.forEach(hub -> awaited.add(dialer.dial(hub)));
+            awaited.forEach(hub -> hub.send(Messages.encode(new Message.FleetWanted())));
+        } else if (awaited.isEmpty()) {
+            clustersSchema.complete(Optional.empty());
+        }
+    }
+
+    @Override
+    public void onMessage(Connection from, byte[] message, Now now) {
+        try {
+            if (Messages.decode(message) instanceof Message.Definitions(var entries)) {
+                if (!entries.isEmpty() && entries.getFirst() instanceof Fleet fleet) {
+                    clustersSchema.complete(Optional.of(fleet.schema()));
+                }
+                awaited.remove(from);
+            }
+        } catch (CorruptException _) {
+            // That hub speaks another version of the protocol, which the uplink will report.
+            awaited.remove(from);
+            from.close();
+        }
+    }
+
+    @Override
+    public void onClose(Connection connection, Now now) {
+        awaited.remove(connection);
+    }
+}
