@@ -87,11 +87,11 @@ public final class Messages {
             case SheetWanted sheet -> write(sheet, out.oneByte(14));
             case SheetPart(SheetWanted sheet, int part, boolean isLast, byte[] bytes) ->
                 write(sheet, out.oneByte(15)).varint(part).flag(isLast).bytes(bytes);
+            case Message.FleetWanted() -> out.oneByte(20);
             case Message.SiteCopy(long version, boolean isStored) ->
                 out.oneByte(24).varint(version).flag(isStored);
             case Message.MembershipWanted() -> out.oneByte(25);
             case Message.Removed(Fleet fleet) -> pack(out.oneByte(26), fleet::write);
-            case Message.FleetWanted() -> out.oneByte(27);
             case Refused(String reason) -> out.oneByte(16).text(reason);
             case Proposal(long base, Fleet next) -> pack(out.oneByte(17).fixed(base), next::write);
             case Rejection(long proposed, String reason) ->
@@ -130,10 +130,10 @@ public final class Messages {
             case 17 -> new Proposal(in.fixed(), Fleet.read(unpack(in)));
             case 18 -> new Rejection(in.fixed(), in.text());
             case 19 -> new LogsHeard(in.list(() -> readLogHeard(in)));
+            case 20 -> new Message.FleetWanted();
             case 24 -> new Message.SiteCopy(in.varint(), in.flag());
             case 25 -> new Message.MembershipWanted();
             case 26 -> new Message.Removed(Fleet.read(unpack(in)));
-            case 27 -> new Message.FleetWanted();
             default -> throw new CorruptException("no message has the tag " + tag + " here");
         };
     }
