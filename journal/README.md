@@ -49,6 +49,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [identity](identity.md): the cluster's id, foreign folders and certificates, gaps in a hub's store, and its full disk.
 - [fleet](fleet.md): one description of the cluster that two hubs agree on, and a site's log that forks.
 - [hub-membership](hub-membership.md): when a starting hub may serve, and why no quorum of sites can fence a removed one.
+- [regions](regions.md): changing a site's region, with one value for it throughout each answer.
 - [silent-differences](silent-differences.md): SQL that DuckDB reads otherwise, scrapes that were cut off, and the locale.
 - [console](console.md): charts that claim nothing that was not measured.
 

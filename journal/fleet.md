@@ -49,9 +49,7 @@ A removed hub may have finals that later changes contradict, since nobody asked 
 
 ## What is refused
 
-**A region.** A site applies `WHERE region = …` while it totals, and windows share its 5 s panes. A window that spans the
-change would need either two regions for one site at the hub, or two sets of panes for one view at the site. Retiring the
-site and adding it under a new name does the same with what exists.
+A change of region was refused at first, and now [is made](regions.md).
 
 **The schema.** Changing or renaming a level cannot be made safe, because the roll-up keeps `section` and not `path`.
 Adding one could be, and is left to the work on changes without restarts. The fleet has the schema and a version for that.

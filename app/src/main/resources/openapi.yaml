@@ -403,7 +403,17 @@ components:
         link_bytes_per_second, backlog_bytes, windows_owed, ms_to_final, degraded_by]
       properties:
         site: {type: string}
-        region: {type: string}
+        region: {type: string, description: "Its newest region, which may hold only from a few seconds ahead."}
+        region_changes:
+          type: array
+          description: The oldest first. Windows that start at `from` or later have the site in `region`.
+          items:
+            type: object
+            required: [from, region, before]
+            properties:
+              from: {type: integer}
+              region: {type: string}
+              before: {type: string, description: The region that it had until then.}
         route: {type: [string, "null"], description: The hub that its reports come through.}
         reachable: {type: boolean}
         retired: {type: boolean, description: It has not begun or has left and owes nothing.}

@@ -28,7 +28,7 @@ import skycube.cube.Disk;
  * both names remain, which reveals the mix.
  */
 public final class DataFolder implements AutoCloseable {
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final String LABEL_FILE = "identity";
     private static final int MAX_LABEL_BYTES = 512;
     /** The garbage collector would close an unreachable channel, and its lock with it. */

@@ -88,8 +88,8 @@ class DataFolderTest {
                 "skycube 1 hub east %08x\n".formatted(Disk.checksum(owner, 0, owner.length)));
         assertRefusedUnchanged("hub east", "an older version of Skycube, in format 1");
 
-        Files.writeString(folder.resolve("identity"), new OwnerLabel(4, "hub east").line());
-        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format 4");
+        Files.writeString(folder.resolve("identity"), new OwnerLabel(5, "hub east").line());
+        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format 5");
     }
 
     private void addData(String subfolder) throws IOException {

@@ -27,6 +27,18 @@ public sealed interface Filter {
     /** A text column matches: {@code %} is any text and {@code _} any one code point. Nothing escapes them. */
     record Like(Column column, String pattern) implements Filter {}
 
+    default boolean tests(Column wanted) {
+        return switch (this) {
+            case And(var terms) -> terms.stream().anyMatch(term -> term.tests(wanted));
+            case Or(var terms) -> terms.stream().anyMatch(term -> term.tests(wanted));
+            case Not(var term) -> term.tests(wanted);
+            case Between between -> between.column.equals(wanted);
+            case In in -> in.column.equals(wanted);
+            case Before before -> before.column.equals(wanted);
+            case Like like -> like.column.equals(wanted);
+        };
+    }
+
     /** Text that is equal for equal filters only, in every version. */
     default String canonical() {
         return switch (this) {

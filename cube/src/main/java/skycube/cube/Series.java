@@ -19,6 +19,11 @@ public record Series(long length, long slide, long first) {
         return new Series(length, slide, first + skipped * slide);
     }
 
+    /** The rest of the series, from the first window that starts at that time or later. */
+    public Series startingFrom(long millis) {
+        return millis <= first ? this : endingAfter(millis + length - 1);
+    }
+
     /** The windows that start at or before that time, oldest first. */
     public Stream<Span> begunBy(long millis) {
         return LongStream.iterate(first, start -> start <= millis, start -> start + slide)

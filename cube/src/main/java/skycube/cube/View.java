@@ -49,6 +49,13 @@ public record View(Filter filter, List<Column> keys, List<Measure> measures, Lis
         return Digest.of(canonical());
     }
 
+    /** Whether any of its filters tests that column. */
+    public boolean tests(Column column) {
+        return filter.tests(column)
+                || measures.stream().anyMatch(measure -> measure.filter.tests(column))
+                || distributions.stream().anyMatch(values -> values.filter.tests(column));
+    }
+
     public Shape shape() {
         return new Shape(
                 keys.stream().map(Column::type).toList(),

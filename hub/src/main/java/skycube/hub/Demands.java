@@ -1,34 +1,89 @@
 package skycube.hub;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import skycube.cube.Column;
 import skycube.cube.Demand;
 import skycube.cube.Place;
-import skycube.cube.Schema;
+import skycube.cube.Series;
+import skycube.cube.View;
+import skycube.cube.aggregate.Binding;
 import skycube.sql.Plan;
 import skycube.sql.SqlException;
+import skycube.wire.Catalog;
 import skycube.wire.Definition;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.RegionPeriod;
 
-/** What standing queries ask of sites. Hubs and sites derive it alike from the catalog, so it never crosses a link. */
+/**
+ * Derives from the catalog what the standing queries ask of one site, so that this never crosses a link. The site's region
+ * comes from the fleet, and never from a topology file. Only one thread may use an instance.
+ */
 public final class Demands {
     /** A listing must show each group with 0.02% of the records, and there can be this many. */
     static final int LISTING_DEPTH = 5_000;
 
-    private Demands() {}
+    private final Function<String, Plan> compiler;
+    private final String site;
+    private Optional<Fleet> fleet = Optional.empty();
+    private Map<Definition, List<Demand>> byDefinition = Map.of();
 
-    /** Empty if the query does not concern that site, or does not fit the schema. */
-    public static Optional<Demand> of(Definition definition, Schema schema, Place place) {
-        try {
-            Plan plan = Plan.compile(schema, definition.sql());
-            return plan.covers(place) ? Optional.of(of(definition, plan)) : Optional.empty();
-        } catch (SqlException _) {
-            return Optional.empty();
-        }
+    public Demands(Function<String, Plan> compiler, String site) {
+        this.compiler = compiler;
+        this.site = site;
     }
 
-    static Demand of(Definition definition, Plan plan) {
+    /** A definition is compiled only if it is new since the last call, or if the fleet has changed. */
+    public List<Demand> of(Catalog catalog) {
+        Map<Definition, List<Demand>> known = catalog.fleet().equals(fleet) ? byDefinition : Map.of();
+        fleet = catalog.fleet();
+        byDefinition = new LinkedHashMap<>();
+        for (Definition definition : catalog.live()) {
+            List<Demand> demands = known.get(definition);
+            byDefinition.put(definition, demands != null ? demands : compile(definition));
+        }
+        return byDefinition.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** The list is empty if the query does not concern this site, or does not fit the schema. */
+    private List<Demand> compile(Definition definition) {
+        Plan plan;
+        try {
+            plan = compiler.apply(definition.sql());
+        } catch (SqlException _) {
+            return List.of();
+        }
+        if (plan.usesRegion()) {
+            return fleet.flatMap(known -> known.site(site).map(member -> byPeriod(definition, plan, known, member)))
+                    .orElse(List.of());
+        }
+        return plan.covers(new Place(site, ""))
+                ? List.of(demand(definition, plan, plan.view().id(), plan.view(), definition.windows(), Long.MAX_VALUE))
+                : List.of();
+    }
+
+    private static List<Demand> byPeriod(Definition definition, Plan plan, Fleet fleet, FleetSite site) {
+        var demands = new ArrayList<Demand>();
+        for (RegionPeriod period : RegionPeriod.allOf(fleet)) {
+            Place place = site.placeAt(period.from());
+            Series windows = definition.windows().startingFrom(period.from());
+            if (windows.first() < period.until() && plan.covers(place)) {
+                View view = plan.view().tests(Column.Location.region) ? Binding.bind(plan.view(), place) : plan.view();
+                demands.add(demand(definition, plan, period.idOf(plan.view()), view, windows, period.until()));
+            }
+        }
+        return demands;
+    }
+
+    private static Demand demand(Definition definition, Plan plan, long id, View view, Series windows, long until) {
         boolean whole =
                 plan.listsAll() && !definition.bounded() && plan.percentiles().isEmpty();
         int depth = plan.limit().orElse(plan.listsAll() ? LISTING_DEPTH : 100);
-        return new Demand(plan.view(), definition.windows(), definition.refreshMillis(), whole, depth, plan.listsAll());
+        return new Demand(id, view, windows, until, definition.refreshMillis(), whole, depth, plan.listsAll());
     }
 }

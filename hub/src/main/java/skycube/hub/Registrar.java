@@ -3,6 +3,7 @@ package skycube.hub;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -174,11 +175,16 @@ final class Registrar {
     Standing standing(String name, Definition definition) {
         Optional<Plan> plan = answers.planOf(definition);
         long view = plan.map(found -> found.view().id()).orElse(0L);
+        Set<Long> reportedAs = answers.viewsOf(definition);
         var bytes = new TreeMap<String, Long>();
         links.lines().stream()
                 .filter(line ->
                         plan.isPresent() && plan.get().covers(line.site().place()))
-                .forEach(line -> bytes.put(line.site().name(), line.bytesPerMinute(view, polledAt.get())));
+                .forEach(line -> bytes.put(
+                        line.site().name(),
+                        reportedAs.stream()
+                                .mapToLong(id -> line.bytesPerMinute(id, polledAt.get()))
+                                .sum()));
         return new Standing(
                 name,
                 definition,

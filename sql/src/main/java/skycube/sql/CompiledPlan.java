@@ -84,6 +84,12 @@ record CompiledPlan(
     }
 
     @Override
+    public boolean usesRegion() {
+        Column region = Column.Location.region;
+        return groupBy.contains(region) || where.tests(region) || view.tests(region);
+    }
+
+    @Override
     public boolean hasHaving() {
         return !having.equals(Condition.TRUE);
     }

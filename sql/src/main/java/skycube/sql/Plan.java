@@ -54,6 +54,9 @@ public interface Plan {
     /** False if WHERE rules out every record of that site by its name or region. */
     boolean covers(Place place);
 
+    /** Whether an answer can depend on which region a site is in. */
+    boolean usesRegion();
+
     /** The view's keys, with any {@link Column.Location}s among them, in the order of GROUP BY. */
     List<Column> groupBy();
 

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Digest;
-import skycube.cube.Place;
 import skycube.cube.Schema;
 
 /**
@@ -40,6 +39,9 @@ public record Fleet(
         implements Catalog.Entry {
     /** Retired sites count too, because the answers of their time name them. */
     public static final int MAX_SITES = 2_000;
+
+    /** Of all sites together. None can be forgotten, because a question about the past goes by the regions of its time. */
+    public static final int MAX_REGION_CHANGES = 256;
 
     public static final String HUBS = "hubs";
     public static final String FINALS = "retention.finals";
@@ -97,6 +99,7 @@ public record Fleet(
     public SortedMap<String, String> settings() {
         var values = new TreeMap<>(Map.of(HUBS, hubNames().toString(), FINALS, String.valueOf(finalsMillis)));
         for (FleetSite site : sites) {
+            values.put(regionOf(site), site.place().region());
             if (site.since() != Long.MIN_VALUE) {
                 values.put(sinceOf(site), String.valueOf(site.since()));
             }
@@ -105,6 +108,14 @@ public record Fleet(
             }
         }
         return values;
+    }
+
+    public static String regionOf(FleetSite site) {
+        return "the region of " + site.name();
+    }
+
+    public int regionChanges() {
+        return sites.stream().mapToInt(site -> site.regionChanges().size()).sum();
     }
 
     public static String sinceOf(FleetSite site) {
@@ -175,20 +186,15 @@ public record Fleet(
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** Says why a site node whose topology gives that schema and place must not run, if it must not. */
-    public Optional<String> conflictWith(Schema siteSchema, Place place) {
-        Place expected = site(place.site()).map(FleetSite::place).orElse(place);
-        if (schema.equals(siteSchema) && expected.equals(place)) {
+    /** Says why a site node whose topology gives that schema must not run, if it must not. */
+    public Optional<String> conflictWith(Schema siteSchema) {
+        if (schema.equals(siteSchema)) {
             return Optional.empty();
         }
         return Optional.of(
-                ("the topology puts this site in %s with the schema %s, but the cluster has it in %s with the schema"
-                                + " %s. Neither can change, since stored totals and answers rest on them: put the topology right")
-                        .formatted(
-                                place.region(),
-                                SchemaFormat.describe(siteSchema),
-                                expected.region(),
-                                SchemaFormat.describe(schema)));
+                ("the topology's schema is %s, but the cluster's is %s. It cannot change, since stored totals"
+                                + " and answers rest on it: put the topology right")
+                        .formatted(SchemaFormat.describe(siteSchema), SchemaFormat.describe(schema)));
     }
 
     public boolean supersedes(Fleet other) {

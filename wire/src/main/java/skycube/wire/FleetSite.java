@@ -15,14 +15,25 @@ import skycube.cube.Span;
  * that start at {@code until} or later.
  *
  * <pre>
- * name region since until hasWriteOff [from agreedBy] losses(from agreedBy log)*
+ * name firstRegion regionChanges(from region)* since until hasWriteOff [from agreedBy] losses(from agreedBy log)*
  * </pre>
  *
+ * @param firstPlace where the site was when it joined the fleet
+ * @param regionChanges the oldest first
  * @param losses the oldest first
  */
-public record FleetSite(Place place, long since, long until, Optional<WriteOff> writeOff, List<DataLoss> losses) {
+public record FleetSite(
+        Place firstPlace,
+        List<RegionChange> regionChanges,
+        long since,
+        long until,
+        Optional<WriteOff> writeOff,
+        List<DataLoss> losses) {
     /** Beyond this the two oldest are merged into one that spans both. */
     public static final int MAX_LOSSES = 16;
+
+    /** In the windows that start at {@code from} or later, the site is in that region. */
+    public record RegionChange(long from, String region) {}
 
     /**
      * Windows that end after {@code from} do without the site.
@@ -44,15 +55,42 @@ public record FleetSite(Place place, long since, long until, Optional<WriteOff> 
     }
 
     public FleetSite {
+        regionChanges = List.copyOf(regionChanges);
         losses = List.copyOf(losses);
     }
 
     public static FleetSite of(Layout.Site site) {
-        return new FleetSite(site.place(), site.since(), site.until(), Optional.empty(), List.of());
+        return new FleetSite(site.place(), List.of(), site.since(), site.until(), Optional.empty(), List.of());
     }
 
     public String name() {
-        return place.site();
+        return firstPlace.site();
+    }
+
+    /** Where the site is after its last change of region, which may lie a few seconds ahead. */
+    public Place place() {
+        return placeAt(Long.MAX_VALUE);
+    }
+
+    /** Where the site is for the whole of a window that starts at that time. */
+    public Place placeAt(long start) {
+        for (RegionChange change : regionChanges.reversed()) {
+            if (change.from <= start) {
+                return new Place(name(), change.region);
+            }
+        }
+        return firstPlace;
+    }
+
+    /** Puts the site in that region from that time on, or from just after its last change if that is later. */
+    public FleetSite withRegion(String region, long time) {
+        if (region.equals(place().region())) {
+            return this;
+        }
+        var next = new ArrayList<>(regionChanges);
+        long earliest = next.isEmpty() ? time : Math.max(time, next.getLast().from + 1);
+        next.add(new RegionChange(Math.ceilDiv(earliest, Span.SLICE_MILLIS) * Span.SLICE_MILLIS, region));
+        return new FleetSite(firstPlace, next, since, until, writeOff, losses);
     }
 
     public boolean existsIn(Span window) {
@@ -81,14 +119,14 @@ public record FleetSite(Place place, long since, long until, Optional<WriteOff> 
     }
 
     public FleetSite withTimes(long newSince, long newUntil) {
-        return new FleetSite(place, newSince, newUntil, writeOff, losses);
+        return new FleetSite(firstPlace, regionChanges, newSince, newUntil, writeOff, losses);
     }
 
     /** A second write-off can only move the first to an earlier time. */
     public FleetSite with(WriteOff next) {
         return writeOff.filter(off -> off.from <= next.from).isPresent()
                 ? this
-                : new FleetSite(place, since, until, Optional.of(next), losses);
+                : new FleetSite(firstPlace, regionChanges, since, until, Optional.of(next), losses);
     }
 
     public FleetSite with(DataLoss loss) {
@@ -99,7 +137,7 @@ public record FleetSite(Place place, long since, long until, Optional<WriteOff> 
             DataLoss second = next.getFirst();
             next.set(0, new DataLoss(Math.min(oldest.from, second.from), second.agreedBy, second.log));
         }
-        return new FleetSite(place, since, until, writeOff, next);
+        return new FleetSite(firstPlace, regionChanges, since, until, writeOff, next);
     }
 
     long firstDifferenceFrom(FleetSite earlier) {
@@ -117,7 +155,9 @@ public record FleetSite(Place place, long since, long until, Optional<WriteOff> 
     }
 
     void write(ByteWriter out) {
-        out.text(place.site()).text(place.region()).signed(since).signed(until).flag(writeOff.isPresent());
+        out.text(name()).text(firstPlace.region());
+        out.list(regionChanges, change -> out.signed(change.from).text(change.region));
+        out.signed(since).signed(until).flag(writeOff.isPresent());
         writeOff.ifPresent(off -> out.signed(off.from).signed(off.agreedBy));
         out.list(losses, loss -> loss.log.write(out.signed(loss.from).signed(loss.agreedBy)));
     }
@@ -125,6 +165,7 @@ public record FleetSite(Place place, long since, long until, Optional<WriteOff> 
     static FleetSite read(ByteReader in) {
         return new FleetSite(
                 new Place(in.text(), in.text()),
+                in.list(() -> new RegionChange(in.signed(), in.text())),
                 in.signed(),
                 in.signed(),
                 in.flag() ? Optional.of(new WriteOff(in.signed(), in.signed())) : Optional.empty(),
@@ -141,10 +182,21 @@ public record FleetSite(Place place, long since, long until, Optional<WriteOff> 
 
     private long earliestChange(FleetSite earlier, Stream<Long> writeOffTimes, Stream<Long> lossTimes) {
         return LongStream.concat(
-                        LongStream.of(earlierIfMoved(since, earlier.since), earlierIfMoved(until, earlier.until)),
+                        LongStream.of(
+                                earlierIfMoved(since, earlier.since),
+                                earlierIfMoved(until, earlier.until),
+                                firstRegionDifference(earlier)),
                         Stream.concat(writeOffTimes, lossTimes).mapToLong(Long::longValue))
                 .min()
                 .orElseThrow();
+    }
+
+    private long firstRegionDifference(FleetSite earlier) {
+        return Stream.concat(regionChanges.stream(), earlier.regionChanges.stream())
+                .filter(change -> !(regionChanges.contains(change) && earlier.regionChanges.contains(change)))
+                .mapToLong(RegionChange::from)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private static long earlierIfMoved(long one, long other) {

@@ -38,7 +38,7 @@ import skycube.wire.Message.Taken;
  * {@link Hello} carries the protocol's version. Lists of definitions and orders are compressed.
  */
 public final class Messages {
-    private static final int VERSION = 9;
+    private static final int VERSION = 10;
 
     private Messages() {}
 

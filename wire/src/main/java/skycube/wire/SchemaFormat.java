@@ -11,7 +11,6 @@ import skycube.cube.Column;
 import skycube.cube.Column.Field;
 import skycube.cube.Column.Level;
 import skycube.cube.Digest;
-import skycube.cube.Place;
 import skycube.cube.Schema;
 
 /**
@@ -25,8 +24,8 @@ public final class SchemaFormat {
     private SchemaFormat() {}
 
     /** Equal for two nodes if every column means the same to both for that site's records. */
-    public static long digest(Schema schema, Place place) {
-        var out = new ByteWriter().text(place.site()).text(place.region());
+    public static long digest(Schema schema, String site) {
+        var out = new ByteWriter().text(site);
         write(schema, out);
         return Digest.of(out.toArray());
     }

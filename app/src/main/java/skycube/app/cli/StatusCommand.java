@@ -1,6 +1,7 @@
 package skycube.app.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -76,7 +77,7 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
     private static List<String> row(JsonNode site, long now) {
         return List.of(
                 site.get("site").asText(),
-                site.get("region").asText(),
+                region(site),
                 state(site, now),
                 site.get("route").asText("-"),
                 seconds(site.get("silent_ms")),
@@ -85,6 +86,17 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
                 Terminal.bytes(site.get("backlog_bytes").asLong()),
                 site.get("windows_owed").asText(),
                 site.get("windows_owed").asInt() == 0 ? "-" : seconds(site.get("ms_to_final")));
+    }
+
+    private static String region(JsonNode site) {
+        JsonNode changes = site.path("region_changes");
+        return site.get("region").asText()
+                + (changes.isEmpty()
+                        ? ""
+                        : " from "
+                                + Instant.ofEpochMilli(changes.get(changes.size() - 1)
+                                        .get("from")
+                                        .asLong()));
     }
 
     private static String state(JsonNode site, long now) {

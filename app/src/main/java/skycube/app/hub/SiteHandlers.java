@@ -86,6 +86,15 @@ record SiteHandlers(Desk desk, Node node) {
                 .toList();
     }
 
+    private static List<ObjectNode> regionChangesOf(FleetSite site) {
+        return site.regionChanges().stream()
+                .map(change -> Json.object()
+                        .put("from", change.from())
+                        .put("region", change.region())
+                        .put("before", site.placeAt(change.from() - 1).region()))
+                .toList();
+    }
+
     /** The hub tells "never" and "unknown" by durations that no real one reaches. */
     static @Nullable Long known(long millis) {
         return millis < 0 || millis > -Now.LONG_AGO / 2 ? null : millis;
@@ -96,6 +105,7 @@ record SiteHandlers(Desk desk, Node node) {
         return Json.object()
                 .put("site", site.site())
                 .put("region", site.region())
+                .putPOJO("region_changes", regionChangesOf(member))
                 .put("route", site.route().isEmpty() ? null : site.route())
                 .put("reachable", site.reachable())
                 .put("retired", site.isRetired())

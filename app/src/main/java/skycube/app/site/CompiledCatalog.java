@@ -1,12 +1,11 @@
 package skycube.app.site;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.app.Halt;
 import skycube.cube.Demand;
 import skycube.cube.Place;
@@ -14,8 +13,8 @@ import skycube.cube.Schema;
 import skycube.hub.Demands;
 import skycube.site.CatalogKeeper;
 import skycube.site.SiteLog;
+import skycube.sql.Plan;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
 import skycube.wire.FleetSite;
 import skycube.wire.Layout;
 import skycube.wire.TopologyRefusedException;
@@ -26,11 +25,14 @@ import skycube.wire.TopologyRefusedException;
  * left to do.
  */
 final class CompiledCatalog implements CatalogKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(CompiledCatalog.class);
+
     private final SiteLog log;
     private final Schema schema;
     private final Place place;
     private final Consumer<List<Demand>> keepViews;
-    private final Map<Definition, Optional<Demand>> demands = new ConcurrentHashMap<>();
+    private final Demands compiler;
+    private volatile List<Demand> demands = List.of();
     private volatile Catalog shown = Catalog.EMPTY;
     private volatile OptionalLong shownInTerm = OptionalLong.empty();
 
@@ -39,6 +41,7 @@ final class CompiledCatalog implements CatalogKeeper {
         this.schema = schema;
         this.place = place;
         this.keepViews = keepViews;
+        compiler = new Demands(sql -> Plan.compile(schema, sql), place.site());
     }
 
     @Override
@@ -51,8 +54,8 @@ final class CompiledCatalog implements CatalogKeeper {
         log.remember(entries);
     }
 
-    Optional<Demand> demandOf(Definition definition) {
-        return demands.computeIfAbsent(definition, _ -> Demands.of(definition, schema, place));
+    List<Demand> demands() {
+        return demands;
     }
 
     /** Held back until all that earlier terms committed is shown: a hub that lost its catalog believes the site's. */
@@ -72,8 +75,22 @@ final class CompiledCatalog implements CatalogKeeper {
     private void requireAgreement(Catalog committed) {
         committed
                 .fleet()
-                .flatMap(fleet -> fleet.conflictWith(schema, place))
+                .flatMap(fleet -> fleet.conflictWith(schema))
                 .ifPresent(reason -> Halt.because(new TopologyRefusedException(reason)));
+    }
+
+    private Optional<String> regionIn(Catalog catalog) {
+        return catalog.fleet()
+                .flatMap(fleet -> fleet.site(place.site()))
+                .map(site -> site.place().region());
+    }
+
+    private void warnOfOtherRegion(String region) {
+        LOG.warn(
+                "This node's topology puts the site in {}, but it goes by the fleet, which has it in {}. To change a"
+                        + " region, restart a hub with the edited topology",
+                place.region(),
+                region);
     }
 
     void refresh() {
@@ -81,12 +98,13 @@ final class CompiledCatalog implements CatalogKeeper {
         Catalog committed = log.catalog();
         if (committed != shown) {
             requireAgreement(committed);
-            List<Definition> live = committed.live();
-            keepViews.accept(live.stream()
-                    .flatMap(definition -> demandOf(definition).stream())
-                    .toList());
+            List<Demand> next = compiler.of(committed);
+            keepViews.accept(next);
+            regionIn(committed)
+                    .filter(region -> !region.equals(regionIn(shown).orElse("")) && !region.equals(place.region()))
+                    .ifPresent(this::warnOfOtherRegion);
+            demands = next;
             shown = committed;
-            demands.keySet().retainAll(new HashSet<>(live));
         }
         shownInTerm = term;
     }

@@ -182,7 +182,7 @@ final class SiteNode {
                 node.site().layout(),
                 cube,
                 catalog,
-                catalog::demandOf,
+                catalog::demands,
                 catalog::leadingTerm,
                 log::history,
                 node.dialer(loop),

@@ -17,8 +17,10 @@ import skycube.app.answers.LookBack;
 import skycube.app.http.Call;
 import skycube.app.http.Problem;
 import skycube.cube.Partial;
+import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Span;
+import skycube.cube.aggregate.Binding;
 import skycube.hub.Answer;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.Look;
@@ -74,14 +76,14 @@ final class SqlApi {
     private Answer compute(Plan plan, Span span, long deadline)
             throws InterruptedException, ExecutionException, TimeoutException {
         FleetSite site = member.get();
-        Look look = cube.look(plan.view(), span);
-        if (!plan.covers(site.place()) || !site.existsIn(span)) {
-            var nothing =
-                    new SiteGroups(plan, site.place(), Partial.empty(plan.view().shape()));
+        Place place = site.placeAt(span.start());
+        Look look = cube.look(Binding.bind(plan.view(), place), span);
+        if (!plan.covers(place) || !site.existsIn(span)) {
+            var nothing = new SiteGroups(plan, place, Partial.empty(plan.view().shape()));
             return answer(plan, span, List.of(), nothing.evaluate(), look.isComplete());
         }
 
-        var groups = new SiteGroups(plan, site.place(), await(look.load(), deadline));
+        var groups = new SiteGroups(plan, place, await(look.load(), deadline));
         Result result = groups.evaluate();
         for (var ranges = groups.rangesToSplit(result); !ranges.isEmpty(); ranges = groups.rangesToSplit(result)) {
             groups.narrow(await(look.split(ranges), deadline));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.CorruptException;
@@ -120,14 +121,14 @@ public final class Answers implements Links.Listener {
 
     /** Whether no answer that rests on that board needs all its groups in memory. */
     public boolean takesTails(BoardId board) {
-        return topics.ofView(board.view()).stream()
+        return topics.ofBoard(board)
                 .allMatch(topic -> topic.takesTails() || !topic.questions().containsKey(board.window()));
     }
 
     /** A site has let a window's records go, so it can never be final unless the other hub has it. */
     @Override
     public void onGone(String site, BoardId board) {
-        topics.ofView(board.view()).forEach(topic -> topic.onGone(site, board.window()));
+        topics.ofBoard(board).forEach(topic -> topic.onGone(site, board.window()));
     }
 
     @Override
@@ -178,6 +179,11 @@ public final class Answers implements Links.Listener {
 
     public Optional<Plan> planOf(Definition definition) {
         return topics.query(definition).map(query -> query.topic().plan());
+    }
+
+    /** The ids under which sites report that query's view. */
+    public Set<Long> viewsOf(Definition definition) {
+        return topics.query(definition).map(query -> query.topic().views()).orElse(Set.of());
     }
 
     public List<Definition> usersOf(long view) {

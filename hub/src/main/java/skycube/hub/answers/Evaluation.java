@@ -111,6 +111,7 @@ final class Evaluation {
                 ? Rollups.of(schema, plan, question.topic().rolledUp(), keys, roll.witnesses)
                 : Optional.empty();
         coverage = roll.witnesses.stream().map(this::coverageOf).toList();
+
         revision = Revision.of(question.window(), roll.witnesses, question.topic()::newestLossAt);
         records = roll.witnesses.stream()
                 .mapToLong(witness -> Steering.totalOf(witness, 0))
@@ -227,7 +228,7 @@ final class Evaluation {
             asks.putAll(Refinement.namesOnly(question.board(), plan, evidence, conclusion.focus));
         }
         var opening = new Ask(
-                question.topic().view(),
+                question.board().view(),
                 question.window(),
                 true,
                 plan.listsAll() ? List.of(Sieve.OPEN) : List.of(),

@@ -236,7 +236,7 @@ final class Evaluator {
     }
 
     private boolean isDisputed(Question question) {
-        return question.topic().sites().stream()
+        return question.topic().sitesIn(question.window()).stream()
                 .anyMatch(site -> links.line(site.name()).isDisputedIn(question.window()));
     }
 
@@ -248,7 +248,7 @@ final class Evaluator {
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new HashMap<>());
-        for (FleetSite site : question.topic().sites()) {
+        for (FleetSite site : question.topic().sitesIn(question.window())) {
             if (!site.existsIn(question.window())) {
                 continue;
             }
@@ -256,7 +256,8 @@ final class Evaluator {
                 roll.writtenOff().add(site.name());
                 continue;
             }
-            Optional<Witness> witness = ledger.witness(site.place(), question.board(), board);
+            Optional<Witness> witness =
+                    ledger.witness(site.placeAt(question.window().start()), question.board(), board);
             witness.ifPresentOrElse(roll.witnesses()::add, () -> roll.unheard().add(site.name()));
             SiteLine line = links.line(site.name());
             if (witness.filter(Witness::isComplete).isEmpty() && !line.isReachable(now)) {
@@ -335,20 +336,20 @@ final class Evaluator {
     }
 
     private boolean hasNewChain(Question question, Now now) {
-        return question.topic().sites().stream()
+        return question.topic().sitesIn(question.window()).stream()
                 .anyMatch(site -> now.since(links.line(site.name()).chainBeganAt()) < NEW_CHAIN_MILLIS);
     }
 
     /** One election is short enough to hold an answer through. */
     private boolean areLeadersChanging(Question question, Now now) {
-        return question.topic().sites().stream()
+        return question.topic().sitesIn(question.window()).stream()
                         .filter(site -> now.since(links.line(site.name()).leaderChangedAt()) < NEW_CHAIN_MILLIS)
                         .count()
                 > 1;
     }
 
     private boolean hasBacklog(Question question) {
-        return question.topic().sites().stream()
+        return question.topic().sitesIn(question.window()).stream()
                 .anyMatch(site -> links.line(site.name()).progress().backlogKilobytes() > 0);
     }
 }

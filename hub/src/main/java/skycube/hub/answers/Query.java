@@ -72,7 +72,7 @@ final class Query {
         this.definition = definition;
         this.topic = topic;
         this.finals = finals;
-        old = from(definition.windows(), finalBefore);
+        old = definition.windows().startingFrom(finalBefore);
     }
 
     Definition definition() {
@@ -145,7 +145,7 @@ final class Query {
     }
 
     void follow(Hub.Follower follower, OptionalLong from, @Nullable Revision after, long time) {
-        var subscription = new Subscription(follower, from(windows(), from.orElse(time + 1)), time, after);
+        var subscription = new Subscription(follower, windows().startingFrom(from.orElse(time + 1)), time, after);
         subscriptions.add(subscription);
         if (from.isEmpty()) {
             newestFinal(time).ifPresent(answer -> subscription.show(Shown.ofFinal(answer)));
@@ -222,10 +222,6 @@ final class Query {
         return topic.questions()
                 .subMap(windows().window(recentFrom), windows().window(oldBefore))
                 .size();
-    }
-
-    private static Series from(Series series, long start) {
-        return start <= series.first() ? series : series.endingAfter(start + series.length() - 1);
     }
 
     private static Series next(Series series) {

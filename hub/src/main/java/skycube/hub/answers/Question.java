@@ -102,7 +102,7 @@ final class Question {
     }
 
     BoardId board() {
-        return new BoardId(topic.view(), window);
+        return new BoardId(topic.view(window), window);
     }
 
     /** By site. */

@@ -1,13 +1,15 @@
 package skycube.hub.answers;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.Answer;
@@ -15,6 +17,7 @@ import skycube.hub.ledger.Ledger;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
+import skycube.wire.RegionPeriod;
 
 /** One plan, and its windows that are not final. All queries with that plan share them. */
 final class Topic {
@@ -23,7 +26,10 @@ final class Topic {
 
     private final Plan plan;
     private final Plan rolledUp;
-    private final long view;
+
+    /** By the start of each {@link RegionPeriod} that matters to the plan, the id under which sites report its view. */
+    private NavigableMap<Long, Long> views = new TreeMap<>();
+
     private final Shape shape;
 
     private final List<Query> queries = new ArrayList<>();
@@ -36,7 +42,7 @@ final class Topic {
     Topic(Plan plan, Fleet fleet) {
         this.plan = plan;
         rolledUp = plan.rolledUp(fleet.schema(), ROLLUP_ROWS);
-        view = plan.view().id();
+
         shape = plan.view().shape();
         onFleet(fleet);
     }
@@ -44,10 +50,16 @@ final class Topic {
     void onFleet(Fleet fleet) {
         var covered = new TreeMap<String, FleetSite>();
         fleet.sites().stream()
-                .filter(site -> plan.covers(site.place()))
+                .filter(site -> plan.covers(site.firstPlace())
+                        || site.regionChanges().stream().anyMatch(change -> plan.covers(site.placeAt(change.from()))))
                 .forEach(site -> covered.put(site.name(), site));
-        if (!covered.equals(sites)) {
+        var ids = new TreeMap<>(Map.of(Long.MIN_VALUE, plan.view().id()));
+        if (plan.usesRegion()) {
+            RegionPeriod.allOf(fleet).forEach(period -> ids.put(period.from(), period.idOf(plan.view())));
+        }
+        if (!covered.equals(sites) || !ids.equals(views)) {
             sites = covered;
+            views = ids;
             questions.values().forEach(Question::onFleetChanged);
         }
     }
@@ -60,8 +72,16 @@ final class Topic {
         return rolledUp;
     }
 
-    long view() {
-        return view;
+    /** The id under which sites report that window. */
+    long view(Span window) {
+        return views.floorEntry(window.start()).getValue();
+    }
+
+    /** The view's own id, and each under which sites report it. */
+    Set<Long> views() {
+        var ids = new TreeSet<>(views.values());
+        ids.add(plan.view().id());
+        return ids;
     }
 
     Shape shape() {
@@ -76,12 +96,15 @@ final class Topic {
                 && plan.groupBy().equals(plan.view().keys());
     }
 
-    Collection<FleetSite> sites() {
-        return sites.values();
+    /** The sites that WHERE does not rule out of that window. */
+    List<FleetSite> sitesIn(Span window) {
+        return sites.values().stream()
+                .filter(site -> site.regionChanges().isEmpty() || plan.covers(site.placeAt(window.start())))
+                .toList();
     }
 
     boolean wasChangedAfter(Span window) {
-        return sites.values().stream().anyMatch(site -> site.wasChangedAfter(window));
+        return sitesIn(window).stream().anyMatch(site -> site.wasChangedAfter(window));
     }
 
     boolean hasLoss(String site, Span window) {

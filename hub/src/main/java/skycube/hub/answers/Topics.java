@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
@@ -60,8 +61,12 @@ final class Topics {
         return byView.getOrDefault(view, List.of());
     }
 
+    Stream<Topic> ofBoard(BoardId board) {
+        return ofView(board.view()).stream().filter(topic -> topic.view(board.window()) == board.view());
+    }
+
     int views() {
-        return byView.size();
+        return (int) all().stream().map(topic -> topic.plan().view()).distinct().count();
     }
 
     Optional<Query> query(Definition definition) {
@@ -70,7 +75,11 @@ final class Topics {
 
     void onFleet(Fleet next) {
         fleet = next;
-        all().forEach(topic -> topic.onFleet(next));
+        byView.clear();
+        for (Topic topic : all()) {
+            topic.onFleet(next);
+            index(topic);
+        }
     }
 
     /** Forgets how far the queries have become final, so that all their windows are opened again. */
@@ -92,7 +101,7 @@ final class Topics {
 
     /** Whether some window that is not final rests on that board. */
     boolean needs(BoardId board) {
-        return ofView(board.view()).stream()
+        return ofBoard(board)
                 .anyMatch(topic -> topic.questions().containsKey(board.window())
                         || topic.queries().stream().anyMatch(query -> query.hasUnopened(board.window())));
     }
@@ -136,13 +145,19 @@ final class Topics {
         }
         Topic topic = byPlan.computeIfAbsent(plan.fingerprint(), _ -> new Topic(plan, fleet));
         if (topic.queries().isEmpty()) {
-            byView.computeIfAbsent(topic.view(), _ -> new ArrayList<>()).add(topic);
+            index(topic);
         }
         byte[] progress = store.get(key(definition));
         var query = new Query(
                 definition, topic, finals, progress == null ? Long.MIN_VALUE : new ByteReader(progress).signed());
         topic.queries().add(query);
         queries.put(definition.id(), query);
+    }
+
+    private void index(Topic topic) {
+        topic.views()
+                .forEach(view ->
+                        byView.computeIfAbsent(view, _ -> new ArrayList<>()).add(topic));
     }
 
     private void remove(Query query) {
@@ -160,8 +175,9 @@ final class Topics {
         }
         if (topic.queries().isEmpty()) {
             byPlan.remove(topic.plan().fingerprint());
-            byView.computeIfPresent(
-                    topic.view(), (_, topics) -> topics.remove(topic) && topics.isEmpty() ? null : topics);
+            topic.views()
+                    .forEach(view -> byView.computeIfPresent(
+                            view, (_, topics) -> topics.remove(topic) && topics.isEmpty() ? null : topics));
         }
     }
 

@@ -199,14 +199,15 @@ public final class FleetKeeper {
             return;
         }
         isRequestAsked = true;
-        var _ = changes.askByFile((present, _) -> request.applyTo(present), now).thenAccept(outcome -> {
-            if (outcome instanceof ChangeOutcome.Refused(String reason)) {
-                refusal = Optional.of(reason);
-            } else {
-                outdated = request.outdatedIn(active.get());
-                settleRequest();
-            }
-        });
+        var _ = changes.askByFile((present, agreedBy) -> request.applyTo(present, agreedBy), now)
+                .thenAccept(outcome -> {
+                    if (outcome instanceof ChangeOutcome.Refused(String reason)) {
+                        refusal = Optional.of(reason);
+                    } else {
+                        outdated = request.outdatedIn(active.get());
+                        settleRequest();
+                    }
+                });
     }
 
     /** A lost hub cannot agree. The version that it may have committed, unknown to this hub, is skipped. */

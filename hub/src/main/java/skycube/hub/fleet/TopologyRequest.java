@@ -17,8 +17,11 @@ import skycube.wire.TopologyRefusedException;
  * @param file the present file, as a draft
  */
 record TopologyRequest(Fleet last, Fleet file) {
-    /** @throws TopologyRefusedException if an edit can never be made safely */
-    Fleet applyTo(Fleet fleet) {
+    /**
+     * @param agreedBy the time by which the hubs will have agreed, and from which a new region can hold
+     * @throws TopologyRefusedException if an edit can never be made safely
+     */
+    Fleet applyTo(Fleet fleet, long agreedBy) {
         List<String> outdated = outdatedIn(fleet);
         Fleet next = file.finalsMillis() == last.finalsMillis() || outdated.contains(Fleet.FINALS)
                 ? fleet
@@ -27,13 +30,18 @@ record TopologyRequest(Fleet last, Fleet file) {
             Optional<FleetSite> before = last.site(wanted.name());
             if (!before.equals(Optional.of(wanted))) {
                 next = next.with(fleet.site(wanted.name())
-                        .map(present -> edited(present, before, wanted, outdated))
+                        .map(present -> edited(present, before, wanted, outdated, agreedBy))
                         .orElseGet(() -> added(wanted)));
             }
         }
         if (next.sites().size() > Math.max(Fleet.MAX_SITES, fleet.sites().size())) {
             throw new TopologyRefusedException(
                     "a cluster can have " + Fleet.MAX_SITES + " sites in its life, the retired ones included");
+        }
+        if (next.regionChanges() > Fleet.MAX_REGION_CHANGES) {
+            throw new TopologyRefusedException("a cluster can have " + Fleet.MAX_REGION_CHANGES
+                    + " changes of region in its life. Put the region back; to have the site in another, retire it and"
+                    + " add it under a new name");
         }
         return changesHubs(fleet) ? next.withHubs(hubsAfter(fleet)) : next;
     }
@@ -95,24 +103,17 @@ record TopologyRequest(Fleet last, Fleet file) {
     }
 
     private static FleetSite edited(
-            FleetSite present, Optional<FleetSite> before, FleetSite wanted, List<String> outdated) {
-        boolean editsRegion =
-                before.filter(old -> old.place().equals(wanted.place())).isEmpty();
-        if (editsRegion && !wanted.place().equals(present.place())) {
-            throw new TopologyRefusedException(("the site %s is in the region %s, and its stored totals and answers say"
-                            + " so. Put that back; to have it in %s, retire it and add it under a new name")
-                    .formatted(
-                            present.name(),
-                            present.place().region(),
-                            wanted.place().region()));
-        }
+            FleetSite present, Optional<FleetSite> before, FleetSite wanted, List<String> outdated, long agreedBy) {
+        boolean editsRegion = !outdated.contains(Fleet.regionOf(wanted))
+                && before.filter(old -> old.place().equals(wanted.place())).isEmpty();
         boolean editsSince = wanted.since() != Long.MIN_VALUE
                 && !outdated.contains(Fleet.sinceOf(wanted))
                 && before.filter(old -> old.since() == wanted.since()).isEmpty();
         boolean editsUntil = wanted.until() != Long.MAX_VALUE
                 && !outdated.contains(Fleet.untilOf(wanted))
                 && before.filter(old -> old.until() == wanted.until()).isEmpty();
-        return present.withTimes(
+        FleetSite placed = editsRegion ? present.withRegion(wanted.place().region(), agreedBy) : present;
+        return placed.withTimes(
                 editsSince ? wanted.since() : present.since(), editsUntil ? wanted.until() : present.until());
     }
 

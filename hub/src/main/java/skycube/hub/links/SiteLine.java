@@ -260,10 +260,8 @@ public final class SiteLine {
     }
 
     private Optional<Refusal> check(Origin origin, Facts facts, Schema schema, KnownLog known) {
-        if (origin.schemaDigest() != SchemaFormat.digest(schema, site.place())) {
-            String reason =
-                    "its topology gives it another schema or region. The cluster has it in %s, with the schema %s"
-                            .formatted(site.place().region(), SchemaFormat.describe(schema));
+        if (origin.schemaDigest() != SchemaFormat.digest(schema, site.name())) {
+            String reason = "its topology gives it another schema. The cluster's is " + SchemaFormat.describe(schema);
             return Optional.of(new Refusal(facts.chain(), reason, Optional.empty()));
         }
         return forkOf(facts, known).map(fork -> new Refusal(facts.chain(), explain(fork), Optional.of(fork)));

@@ -249,7 +249,7 @@ final class AssemblerTest {
         var status = new Status(
                 WINDOW, fresh, SEALED_AT, 0, withholds ? new Withheld(caps, caps, true, null) : null, List.of());
         List<Block> blocks = hits.isEmpty() ? List.of() : List.of(new Block(List.of(WINDOW), totals));
-        var report = new Report(topic.view(), SHAPE, SEALED_AT, List.of(), false, blocks, List.of(status));
+        var report = new Report(topic.view(WINDOW), SHAPE, SEALED_AT, List.of(), false, blocks, List.of(status));
         var progress = new Progress(SEALED_AT, true, WINDOW.end(), 0, 0, 0);
         ledger.commit(
                 List.of(new Ledger.Arrival(site, chain, 0, progress, Optional.empty(), 0, new Frame(List.of(report)))),

@@ -12,6 +12,7 @@ import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.wire.Fleet;
 import skycube.wire.Layout;
+import skycube.wire.RegionPeriod;
 import skycube.wire.TopologyRefusedException;
 
 class TopologyRequestTest {
@@ -19,7 +20,7 @@ class TopologyRequestTest {
 
     @Test
     void theLastSiteThatAClusterMayHaveIsAddedAndCanBeStored() {
-        Fleet full = new TopologyRequest(nearlyFull, fileWith(0, Fleet.MAX_SITES)).applyTo(nearlyFull);
+        Fleet full = new TopologyRequest(nearlyFull, fileWith(0, Fleet.MAX_SITES)).applyTo(nearlyFull, 0);
 
         var out = new ByteWriter();
         full.write(out);
@@ -31,14 +32,14 @@ class TopologyRequestTest {
     void oneMoreIsRefusedAlsoIfTheFileHasDroppedOldSites() {
         var request = new TopologyRequest(nearlyFull, fileWith(Fleet.MAX_SITES - 1, Fleet.MAX_SITES + 1));
 
-        assertThatThrownBy(() -> request.applyTo(nearlyFull))
+        assertThatThrownBy(() -> request.applyTo(nearlyFull, 0))
                 .isInstanceOf(TopologyRefusedException.class)
                 .hasMessageContaining("2000 sites in its life");
     }
 
     @Test
     void leavingOutASiteAsksForNothing() {
-        assertThat(new TopologyRequest(nearlyFull, fileWith(5, 10)).applyTo(nearlyFull))
+        assertThat(new TopologyRequest(nearlyFull, fileWith(5, 10)).applyTo(nearlyFull, 0))
                 .isEqualTo(nearlyFull);
     }
 
@@ -49,11 +50,36 @@ class TopologyRequestTest {
         Fleet second = brief.founded(0).succeeding(usual.founded(0), 2);
         Fleet third = second.withFinalsMillis(usual.finalsMillis()).succeeding(second, 3);
 
-        assertThat(new TopologyRequest(usual, brief).applyTo(third)).isEqualTo(third);
+        assertThat(new TopologyRequest(usual, brief).applyTo(third, 0)).isEqualTo(third);
         assertThat(new TopologyRequest(usual.withHistory(third.history()), brief)
-                        .applyTo(third)
+                        .applyTo(third, 0)
                         .finalsMillis())
                 .isEqualTo(30_000);
+    }
+
+    @Test
+    void theLastChangeOfRegionThatAClusterMayHaveCanBeStoredAndOneMoreIsRefused() {
+        Fleet fleet = fileIn("region 0").founded(0);
+        for (int change = 1; change <= Fleet.MAX_REGION_CHANGES; change++) {
+            fleet = new TopologyRequest(fileIn("region " + (change - 1)), fileIn("region " + change)).applyTo(fleet, 1);
+        }
+        Fleet full = fleet;
+
+        var out = new ByteWriter();
+        full.write(out);
+        assertThat(Fleet.read(new ByteReader(out.toArray()))).isEqualTo(full);
+        assertThat(RegionPeriod.allOf(full))
+                .map(RegionPeriod::digest)
+                .doesNotHaveDuplicates()
+                .hasSize(Fleet.MAX_REGION_CHANGES + 1);
+        assertThatThrownBy(() -> new TopologyRequest(fileIn("europe"), fileIn("emea")).applyTo(full, 1))
+                .isInstanceOf(TopologyRefusedException.class)
+                .hasMessageContaining("256 changes of region");
+    }
+
+    private static Fleet fileIn(String region) {
+        var site = new Layout.Site(new Place("fra", region), "east");
+        return Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of(site)), 60_000);
     }
 
     private static Fleet fileWith(int firstSite, int endSite) {

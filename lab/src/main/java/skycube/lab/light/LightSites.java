@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,7 +35,6 @@ import skycube.site.CatalogKeeper;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
@@ -59,7 +57,7 @@ public final class LightSites implements AutoCloseable {
     private final Reel reel;
     private final ExecutorService loader = Executors.newWorkStealingPool();
     private final Map<String, Plan> plans = new ConcurrentHashMap<>();
-    private final Map<Definition, Optional<Demand>> demands = new ConcurrentHashMap<>();
+
     private final List<LinkLoop> loops = new ArrayList<>();
 
     private final Map<String, LightCube> cubes = new HashMap<>();
@@ -86,12 +84,13 @@ public final class LightSites implements AutoCloseable {
         var loop = new LinkLoop();
         loops.add(loop);
         LogHistory history = LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false));
+        var keeper = new Keeper(cube, new Demands(this::plan, site.name()));
         loop.start(new Uplink(new Uplink.Parts(
                 topology.layout(),
                 site.layout(),
                 cube,
-                new Keeper(cube, place),
-                definition -> demand(definition, place),
+                keeper,
+                () -> keeper.demands,
                 () -> OptionalLong.of(1),
                 () -> history,
                 Node.open(topology, Identity.Role.SITE, name, data.resolve(name), null)
@@ -152,20 +151,15 @@ public final class LightSites implements AutoCloseable {
         return plans.computeIfAbsent(sql, _ -> Plan.compile(topology.schema(), sql));
     }
 
-    private Optional<Demand> demand(Definition definition, Place place) {
-        return plan(definition.sql()).covers(place)
-                ? demands.computeIfAbsent(definition, _ -> Demands.of(definition, topology.schema(), place))
-                : Optional.empty();
-    }
-
-    private final class Keeper implements CatalogKeeper {
+    private static final class Keeper implements CatalogKeeper {
         private final LightCube cube;
-        private final Place place;
+        private final Demands compiler;
+        private List<Demand> demands = List.of();
         private Catalog catalog = Catalog.EMPTY;
 
-        Keeper(LightCube cube, Place place) {
+        Keeper(LightCube cube, Demands compiler) {
             this.cube = cube;
-            this.place = place;
+            this.compiler = compiler;
         }
 
         @Override
@@ -176,10 +170,8 @@ public final class LightSites implements AutoCloseable {
         @Override
         public void remember(List<Catalog.Entry> entries) {
             catalog = catalog.with(entries);
-            cube.keep(catalog.live().stream()
-                    .flatMap(definition -> demand(definition, place).stream())
-                    .map(Demand::view)
-                    .collect(Collectors.toSet()));
+            demands = compiler.of(catalog);
+            cube.keep(demands.stream().map(Demand::view).collect(Collectors.toSet()));
         }
     }
 }

@@ -60,7 +60,7 @@ final class Historian {
 
     private void check(Question question, Span span, Hub.Lookup lookup, long askedAt) {
         boolean isFinal = lookup instanceof Hub.Found(Answer answer)
-                && new Oracle(question, simulation.histories())
+                && new Oracle(question, simulation.histories(), simulation.judge())
                         .check(answer, false, world.timeline().now())
                         .answer()
                         .isFinal();

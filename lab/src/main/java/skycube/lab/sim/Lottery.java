@@ -52,11 +52,14 @@ final class Lottery {
             Where.places("site = 's1'", place -> place.site().equals("s1")),
             Where.places("region = 'r1'", place -> place.region().equals("r1")));
 
-    /** A site applies this by the region in its own file. It came later, so the first seeds keep what they drew. */
+    /** A site applies this while it totals. It came later, so the first seeds keep what they drew. */
     private static final Where REGION_FILTER = Where.records(
             "region = 'r0' OR status = 404", hit -> hit.place().region().equals("r0") || hit.status() == 404);
 
     private static final long SEEDS_WITHOUT_REGION_FILTER = 5_000;
+
+    /** Each seed above this changes regions, besides what it draws otherwise. */
+    private static final long SEEDS_WITH_FEW_REGION_CHANGES = 20_000;
 
     private static final List<Kind> AROUND_HUBS = List.of(
             Kind.CUT_HUB_LINK,
@@ -160,6 +163,15 @@ final class Lottery {
         long memoryBytes = one(1 << 18, 64 << 20);
         if (seed > SEEDS_WITHOUT_REGION_FILTER) {
             queries.add(standing(Question.by("site", Value.HITS).where(REGION_FILTER), true));
+        }
+        if (seed > SEEDS_WITH_FEW_REGION_CHANGES) {
+            Question byRegion = question(Question.by(one("region", "region domain"), one(Value.values()))
+                    .where(one(Where.ALL, REGION_FILTER, FEW_SITES.getLast())));
+            queries.add(standing(byRegion, false));
+            lookBacks = List.of(byRegion);
+            for (int left = random.nextInt(1, 4); left > 0; left--) {
+                actions.add(new Action(Action.Kind.EDIT_REGION_AT_HUB, random.nextInt(2), random.nextInt(2), start()));
+            }
         }
         return new Scenario(seed, sites, load, memoryBytes, queries, lookBacks, faults, actions);
     }

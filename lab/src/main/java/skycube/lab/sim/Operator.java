@@ -147,7 +147,7 @@ final class Operator {
                     simulation,
                     query,
                     definition,
-                    new Oracle(query.question(), simulation.histories()),
+                    new Oracle(query.question(), simulation.histories(), simulation.judge()),
                     world.timeline().now());
             IntStream.range(0, 2).forEach(hub -> readers.add(new Reader(standing, hub)));
             roamer = new Roamer(standing);

@@ -6,7 +6,7 @@ import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.wire.Layout;
 
-/** Gives nodes a file with another region or another rule for a level, and puts that right after a while. */
+/** Gives nodes a file with another region or rule for a level. Only a region at a hub is accepted; the rest is put right. */
 final class RuleEdits {
     private final Tools tools;
 
@@ -15,6 +15,7 @@ final class RuleEdits {
     }
 
     void editRegionAt(SimulatedHub hub, Producer site) {
+        site.history().onMembershipChange();
         site.history().onOtherRules();
         tools.files.ask(
                 hub, file -> Topologies.withOtherRegion(file, site.history().name()), _ -> {});

@@ -32,9 +32,8 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
 
     /** Those of {@link #sites} that this hub's fleet has had in that window for the last 15 s. */
     IntStream sitesOwing(Span window, int hub) {
-        return sites().filter(site -> simulation
-                .judge()
-                .hasBeenIn(window, simulation.histories().get(site).name(), hub));
+        return sites().filter(site ->
+                simulation.judge().hasBeenIn(window, simulation.histories().get(site), query.question(), hub));
     }
 
     Revision check(Answer answer, int hub, @Nullable Revision earlier) {
@@ -52,7 +51,8 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
                 simulation.judge().onFinal(definition.id(), query.question(), revision, hub);
             }
             if (earlier != null) {
-                revision.requireNoRegressFrom(earlier, simulation.judge().withdrawnSites(earlier, revision));
+                revision.requireNoRegressFrom(
+                        earlier, simulation.judge().withdrawnSites(query.question(), earlier, revision));
             }
             simulation.onChecked(definition.name(), answer);
             return revision;

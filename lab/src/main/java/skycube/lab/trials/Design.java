@@ -28,7 +28,15 @@ enum Design {
 
     Demand demand(Demand usual) {
         return this == WHOLE
-                ? new Demand(usual.view(), usual.windows(), usual.refreshMillis(), true, usual.depth(), true)
+                ? new Demand(
+                        usual.id(),
+                        usual.view(),
+                        usual.windows(),
+                        usual.until(),
+                        usual.refreshMillis(),
+                        true,
+                        usual.depth(),
+                        true)
                 : usual;
     }
 

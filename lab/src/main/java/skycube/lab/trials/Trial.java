@@ -3,10 +3,9 @@ package skycube.lab.trials;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import skycube.cube.Demand;
 import skycube.hub.Hub;
@@ -21,7 +20,6 @@ import skycube.site.CatalogKeeper;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
 
 /** Runs one {@link Setup} until all its windows are final. */
 final class Trial implements Seams {
@@ -32,7 +30,7 @@ final class Trial implements Seams {
     private final Setup setup;
     private final Findings findings;
     private final Map<String, Plan> plans = new HashMap<>();
-    private final Map<String, Optional<Demand>> demands = new HashMap<>();
+
     private final World world;
     private final Timeline timeline;
     private final Watch watch;
@@ -66,15 +64,14 @@ final class Trial implements Seams {
     @Override
     public Uplink.Parts uplink(Uplink.Parts parts) {
         LightCube cube = setup.cube(parts.site(), task -> timeline.after(10, task), timeline::now);
-        Function<Definition, Optional<Demand>> demandOf = definition -> demands.computeIfAbsent(
-                parts.site().name() + definition.idText(),
-                _ -> parts.demands().apply(definition).map(setup.design()::demand));
+        Supplier<List<Demand>> demands =
+                () -> parts.demands().get().stream().map(setup.design()::demand).toList();
         return new Uplink.Parts(
                 parts.layout(),
                 parts.site(),
                 cube,
-                new Keeper(parts.catalog(), cube, demandOf),
-                demandOf,
+                new Keeper(parts.catalog(), cube, demands),
+                demands,
                 parts.leadingTerm(),
                 parts.history(),
                 parts.dialer(),
@@ -123,10 +120,10 @@ final class Trial implements Seams {
     private static final class Keeper implements CatalogKeeper {
         private final CatalogKeeper log;
         private final LightCube cube;
-        private final Function<Definition, Optional<Demand>> demands;
+        private final Supplier<List<Demand>> demands;
         private Catalog kept = Catalog.EMPTY;
 
-        Keeper(CatalogKeeper log, LightCube cube, Function<Definition, Optional<Demand>> demands) {
+        Keeper(CatalogKeeper log, LightCube cube, Supplier<List<Demand>> demands) {
             this.log = log;
             this.cube = cube;
             this.demands = demands;
@@ -136,10 +133,7 @@ final class Trial implements Seams {
         public Catalog catalog() {
             if (kept != log.catalog()) {
                 kept = log.catalog();
-                cube.keep(kept.live().stream()
-                        .flatMap(definition -> demands.apply(definition).stream())
-                        .map(Demand::view)
-                        .collect(Collectors.toSet()));
+                cube.keep(demands.get().stream().map(Demand::view).collect(Collectors.toSet()));
             }
             return kept;
         }

@@ -188,11 +188,6 @@ class FleetChangesTest {
     }
 
     @Test
-    void anEditedRegionIsRefused() {
-        assertRefused(file -> Topologies.withOtherRegion(file, "s1"), "is in the region r0");
-    }
-
-    @Test
     void anEditedRuleIsRefused() {
         assertRefused(Topologies::withOtherRule, "it cannot change");
     }

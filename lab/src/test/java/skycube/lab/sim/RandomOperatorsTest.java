@@ -18,7 +18,10 @@ class RandomOperatorsTest {
     @Test
     void everyPromiseHoldsWhateverAnOperatorDoes() {
         Stream<Scenario> operated = Stream.of(
-                        LongStream.rangeClosed(1, 100), LongStream.rangeClosed(5_001, 5_040), LongStream.of(PAST_FINDS))
+                        LongStream.rangeClosed(1, 100),
+                        LongStream.rangeClosed(5_001, 5_040),
+                        LongStream.rangeClosed(20_001, 20_020),
+                        LongStream.of(PAST_FINDS))
                 .flatMapToLong(seeds -> seeds)
                 .mapToObj(Scenario::operated);
         Stream<Scenario> slipped = LongStream.concat(LongStream.rangeClosed(1, 16), LongStream.of(PAST_SLIP_FINDS))

@@ -26,7 +26,9 @@ import skycube.wire.Report.Status;
  * position and sends more of what was withheld, so it can only tighten an answer.
  */
 final class Channel {
-    private final long id;
+    private final View view;
+    private final long idOnLink;
+    private final long idInCube;
     private final Shape shape;
     private final Windows windows;
     private final Cadence cadence = new Cadence();
@@ -42,10 +44,16 @@ final class Channel {
     private long position;
     private long wantedBytes;
 
-    Channel(Cube cube, View view, Schema schema) {
-        id = view.id();
+    Channel(Cube cube, long idOnLink, View view, Schema schema) {
+        this.view = view;
+        this.idOnLink = idOnLink;
+        idInCube = view.id();
         shape = view.shape();
         windows = new Windows(cube, view, schema);
+    }
+
+    boolean reports(View wanted) {
+        return view.equals(wanted);
     }
 
     Windows windows() {
@@ -93,7 +101,7 @@ final class Channel {
     }
 
     void onCut(Cube.Cut cut) {
-        SortedMap<Long, Partial> increments = cut.increments().get(id);
+        SortedMap<Long, Partial> increments = cut.increments().get(idInCube);
         if (increments != null && continuous) {
             increments.forEach((slice, increment) ->
                     pending.computeIfAbsent(slice, _ -> new ArrayList<>()).add(increment));
@@ -164,7 +172,7 @@ final class Channel {
             statuses.add(outbox.drain((int) Math.max(Outbox.FEW_GROUPS, share), draft.number(), blocks, now));
         }
         statuses.sort(Comparator.comparing(Status::window));
-        int bytes = draft.add(new Report(id, shape, position, series, cadence.isSlowed(), blocks, statuses));
+        int bytes = draft.add(new Report(idOnLink, shape, position, series, cadence.isSlowed(), blocks, statuses));
         price.learn(cellsIn(blocks), bytes);
         return bytes;
     }

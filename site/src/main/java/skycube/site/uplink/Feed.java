@@ -91,7 +91,9 @@ final class Feed {
 
     void demand(SortedMap<Long, List<Demand>> byView, Now now) {
         for (long view : List.copyOf(channels.keySet())) {
-            if (!byView.containsKey(view)) {
+            if (!(byView.get(view) instanceof List<Demand> demands
+                    && requireNonNull(channels.get(view))
+                            .reports(demands.getFirst().view()))) {
                 Channel channel = requireNonNull(channels.remove(view));
                 channel.windows().close();
                 due.remove(channel);
@@ -101,6 +103,7 @@ final class Feed {
                         view,
                         _ -> new Channel(
                                 parts.cube(),
+                                view,
                                 demands.getFirst().view(),
                                 parts.layout().schema()))
                 .demand(demands, cut.sealedBefore()));

@@ -5,9 +5,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +21,6 @@ import skycube.site.Cube;
 import skycube.wire.Catalog;
 import skycube.wire.Chain;
 import skycube.wire.Connection;
-import skycube.wire.Definition;
 import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
 import skycube.wire.FrameCodec;
@@ -52,7 +53,7 @@ public final class Uplink implements Endpoint {
     private static final long TURN_MILLIS = 40;
 
     /**
-     * @param demands what a definition asks of this site, if anything
+     * @param demands what the catalog asks of this site; it is never older than the catalog that was read before it
      * @param leadingTerm see {@link SiteLog#leadingTerm}
      * @param history see {@link SiteLog#history}
      * @param memoryBytes how much the uplink may hold for sealed windows that it could load again
@@ -62,7 +63,7 @@ public final class Uplink implements Endpoint {
             Layout.Site site,
             Cube cube,
             CatalogKeeper catalog,
-            Function<Definition, Optional<Demand>> demands,
+            Supplier<List<Demand>> demands,
             Supplier<OptionalLong> leadingTerm,
             Supplier<LogHistory> history,
             Connection.Dialer dialer,
@@ -79,12 +80,13 @@ public final class Uplink implements Endpoint {
     private final Parts parts;
     private final LinkControl budget;
     private final List<HubLine> lines;
-    private final DemandBook demands;
+
     private OptionalLong term = OptionalLong.empty();
     /** It ends with this node's own epoch while the node leads, and holds every position that is reported. */
     private LogHistory history = LogHistory.EMPTY;
 
     private @Nullable Broadcast broadcast;
+    private Catalog lastCatalog = Catalog.EMPTY;
     private long catalogChangedAt;
     private long rememberedAt = Now.LONG_AGO;
     private List<Catalog.Entry> remembering = List.of();
@@ -98,7 +100,7 @@ public final class Uplink implements Endpoint {
     public Uplink(Parts parts) {
         this.parts = parts;
         budget = parts.budget();
-        demands = new DemandBook(parts.demands());
+
         lines = parts.layout().hubs().stream()
                 .sorted(Comparator.comparing(hub -> !hub.equals(parts.site().home())))
                 .map(hub -> new HubLine(parts.site().name(), hub, parts.dialer(), budget))
@@ -240,10 +242,11 @@ public final class Uplink implements Endpoint {
     }
 
     private void shareCatalog(Catalog catalog, Now now) {
-        if (demands.update(catalog)) {
+        if (catalog != lastCatalog) {
+            lastCatalog = catalog;
             catalogChangedAt = now.elapsed();
             if (broadcast != null) {
-                broadcast.feed().demand(demands.byView(), now);
+                broadcast.feed().demand(demandsByView(), now);
             }
         }
         var unstored = new ArrayList<Catalog.Entry>();
@@ -285,10 +288,15 @@ public final class Uplink implements Endpoint {
             var chain = new Chain(leadingTerm, chainsBegun++);
             LOG.info("Beginning {}", chain);
             var origin = new Origin(
-                    SchemaFormat.digest(parts.layout().schema(), parts.site().place()), history.tail(Origin.EPOCHS));
+                    SchemaFormat.digest(parts.layout().schema(), parts.site().name()), history.tail(Origin.EPOCHS));
             broadcast = new Broadcast(new Feed(parts), new Delivery(chain, origin, lines, budget, now), now.elapsed());
-            broadcast.feed().demand(demands.byView(), now);
+            broadcast.feed().demand(demandsByView(), now);
         }
+    }
+
+    private SortedMap<Long, List<Demand>> demandsByView() {
+        return parts.demands().get().stream()
+                .collect(Collectors.groupingBy(Demand::id, TreeMap::new, Collectors.toList()));
     }
 
     private void endChain() {

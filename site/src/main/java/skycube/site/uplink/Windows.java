@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -76,7 +77,7 @@ final class Windows {
     private final SortedMap<Span, CompletableFuture<Partial>> loads = new TreeMap<>();
     private final SortedMap<Span, List<Ask>> waiting = new TreeMap<>();
     private final List<Splitting> splittings = new ArrayList<>();
-    private List<Series> demanded = List.of();
+    private List<Demand> demanded = List.of();
 
     Windows(Cube cube, View view, Schema schema) {
         this.cube = cube;
@@ -87,28 +88,41 @@ final class Windows {
 
     void demand(List<Demand> demands) {
         demanded = demands.stream()
-                .map(Demand::windows)
-                .distinct()
-                .sorted(Comparator.comparingLong(Series::first))
+                .sorted(Comparator.comparingLong(demand -> demand.windows().first()))
                 .toList();
         demands.forEach(demand -> wish(demand.windows().length()));
         wishes.forEach((length, wish) -> wish.demand(demands.stream()
                 .filter(demand -> demand.windows().length() == length)
                 .toList()));
-        if (followed.removeIf(one -> demanded.stream().noneMatch(series -> hasSameRhythm(series, one.series)))) {
+        dropUndemanded();
+    }
+
+    /** A series is followed until the last window that is demanded of it has been sealed and reported. */
+    private void dropUndemanded() {
+        if (followed.removeIf(one -> demanded.stream()
+                .noneMatch(
+                        demand -> hasSameRhythm(demand.windows(), one.series) && one.open.first() < demand.until()))) {
             forgetUnfollowed();
         }
     }
 
+    /** What is left of each demand that still has a window which is not sealed. */
+    private List<Series> unsealed(long sealedBefore) {
+        return demanded.stream()
+                .flatMap(demand -> Stream.of(demand.windows().endingAfter(sealedBefore))
+                        .filter(rest -> rest.first() < demand.until()))
+                .toList();
+    }
+
     /** Whether some demand is not followed yet. */
     boolean lacksSeries(long sealedBefore) {
-        return demanded.stream().anyMatch(series -> isNew(series.endingAfter(sealedBefore)));
+        return unsealed(sealedBefore).stream().anyMatch(this::isNew);
     }
 
     /** Starts to follow what is demanded. All increments up to the cube's latest cut must have been handed out. */
     void follow(long sealedBefore) {
-        for (Series demand : demanded) {
-            Series series = demand.endingAfter(sealedBefore);
+        dropUndemanded();
+        for (Series series : unsealed(sealedBefore)) {
             if (isNew(series)) {
                 LongStream.concat(LongStream.of(sealedBefore - 1), Arrays.stream(cube.openSlices()))
                         .boxed()

@@ -34,7 +34,7 @@ final class ChannelTest {
     @Test
     void noTopUpHoldsTheLinkForOverASecondAndAHalfWhenAFloodsCheapNamesRunOut() {
         var cube = new SealedCube(Map.of(FIRST, flood(100_000, 100_000), SECOND, flood(200_000, 100_000)));
-        var channel = new Channel(cube, VIEW, Schema.CDN);
+        var channel = new Channel(cube, VIEW.id(), VIEW, Schema.CDN);
 
         assertThat(groupsSent(channel, FIRST)).isEqualTo(100_000);
         assertThat(groupsSent(channel, SECOND)).isEqualTo(200_000);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -95,7 +94,7 @@ final class FeedTest {
                 site,
                 new SealedCube(Map.of(WINDOW, flood)),
                 new NoCatalog(),
-                _ -> Optional.empty(),
+                List::of,
                 OptionalLong::empty,
                 () -> LogHistory.EMPTY,
                 _ -> {

@@ -28,6 +28,7 @@ class WindowsTest {
     private static final Column PATH = Schema.CDN.column("path").orElseThrow();
     private static final View VIEW = new View(Filter.ALL, List.of(PATH), List.of(View.Measure.RECORDS), List.of());
 
+    private final MemoryRecords records = new MemoryRecords();
     private final List<Runnable> tasks = new ArrayList<>();
 
     @Test
@@ -49,8 +50,26 @@ class WindowsTest {
                 .allMatch(outbox -> outbox.window().start() >= KEPT_FROM);
     }
 
+    @Test
+    void aDemandWithAnEndIsFollowedUntilItsLastWindowHasBeenReportedAsSealed() {
+        var sliding = new Series(2 * MINUTE, MINUTE, SEALED);
+        var windows = new Windows(cubeWithExpiredRecords(), VIEW, Schema.CDN);
+        windows.demand(List.of(new Demand(1, VIEW, sliding, SEALED + MINUTE, 5_000, true, 0, true)));
+        windows.follow(SEALED);
+        windows.poll(true, _ -> {}, new Now(0, 0));
+
+        records.seal(2, SEALED + 2 * MINUTE, new Horizon(START, KEPT_FROM, 0, 0, 0));
+        windows.follow(SEALED + 2 * MINUTE);
+        windows.seal(SEALED + 2 * MINUTE);
+        assertThat(windows.readySeries()).containsExactly(sliding);
+
+        windows.follow(SEALED + 2 * MINUTE);
+        windows.poll(true, _ -> {}, new Now(0, 0));
+        assertThat(windows.readySeries()).isEmpty();
+        assertThat(windows.lacksSeries(SEALED + 2 * MINUTE)).isFalse();
+    }
+
     private SiteCube cubeWithExpiredRecords() {
-        var records = new MemoryRecords();
         records.seal(1, SEALED, new Horizon(START, KEPT_FROM, 0, 0, 0));
         var cube = new SiteCube(new SiteCube.Parts(
                 Schema.CDN,

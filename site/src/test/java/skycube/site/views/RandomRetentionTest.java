@@ -53,7 +53,7 @@ class RandomRetentionTest {
             restart(site.nodes.get(random.nextInt(3)), random);
             site.nodes.forEach(node -> node.isUp = false);
             Schema renamed = withALevelRenamed(site.schema, random);
-            if (fleet.conflictWith(renamed, Oracle.PLACE).isEmpty()) {
+            if (fleet.conflictWith(renamed).isEmpty()) {
                 site.schema = renamed;
             }
             site.nodes.forEach(Node::start);

@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Place;
 import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.lab.sim.world.SimulatedHub;
@@ -40,7 +41,7 @@ public final class FleetJudge {
     private record Key(long query, Span window) {}
 
     /** @param holders for each hub that has shown it, how many disks that hub had lost by then */
-    private record Final(Question question, Revision revision, Map<SimulatedHub, Integer> holders) {}
+    private record Final(Question question, Revision revision, Regions regions, Map<SimulatedHub, Integer> holders) {}
 
     private record WriteOff(String site, long from, long agreedAt) {}
 
@@ -90,28 +91,58 @@ public final class FleetJudge {
     }
 
     /** Whether every version that this hub has gone by in the last 15 s counts the site in that window. */
-    public boolean hasBeenIn(Span window, String site, int hub) {
+    public boolean hasBeenIn(Span window, History site, Question question, int hub) {
         look();
         return versionsSince(world.timeline().now(), world.hubs().get(hub))
-                .allMatch(fleet -> fleet.site(site)
+                .allMatch(fleet -> fleet.site(site.name())
                         .filter(member -> isBetweenTimes(member, window) && !isWrittenOff(member, window))
+                        .filter(_ -> question.where()
+                                .covers()
+                                .test(Regions.of(fleet, window, question).place(site.place())))
                         .isPresent());
     }
 
-    /** The sites of the earlier answer whose records an operator's change has taken out of the later one. */
-    public Set<String> withdrawnSites(Revision earlier, Revision later) {
-        List<Fleet> versions = world.hubs().stream()
-                .flatMap(hub -> versionsSince(earlier.readAt(), hub))
+    /** Each place that the site has in some window. */
+    Stream<Place> placesOf(History site) {
+        Stream<Place> later = Stream.ofNullable(newest)
+                .flatMap(fleet -> fleet.site(site.name()).stream())
+                .flatMap(member -> member.regionChanges().stream())
+                .map(change -> new Place(site.name(), change.region()));
+        return Stream.concat(Stream.of(site.place()), later);
+    }
+
+    /** A final answer must go by the newest version. Any other may go by one that a hub has had in the last 15 s. */
+    List<Regions> regionsAllowedIn(Answer answer, Question question) {
+        Stream<Fleet> older = answer.isFinal()
+                ? Stream.empty()
+                : versionsSince(world.timeline().now());
+        List<Regions> allowed = Stream.concat(newest().stream(), older)
+                .map(fleet -> Regions.of(fleet, answer.window(), question))
+                .distinct()
                 .toList();
+        return allowed.isEmpty() ? List.of(Regions.UNCHANGED) : allowed;
+    }
+
+    /** The sites of the earlier answer whose records an operator's change has taken out of the later one. */
+    public Set<String> withdrawnSites(Question question, Revision earlier, Revision later) {
+        List<Fleet> versions = versionsSince(earlier.readAt()).toList();
+        Span window = later.answer().window();
+        // A hub that learns of a new region only after the window has begun starts the window's answer over.
+        boolean startsOver = versions.stream()
+                        .map(fleet -> Regions.of(fleet, window, question))
+                        .distinct()
+                        .count()
+                > 1;
         return earlier.answer().sites().stream()
                 .map(Answer.Coverage::site)
-                .filter(site -> isWithdrawn(
-                        site,
-                        versions.stream()
-                                .flatMap(fleet -> fleet.site(site).stream())
-                                .toList(),
-                        earlier,
-                        later))
+                .filter(site -> startsOver
+                        || isWithdrawn(
+                                site,
+                                versions.stream()
+                                        .flatMap(fleet -> fleet.site(site).stream())
+                                        .toList(),
+                                earlier,
+                                later))
                 .collect(Collectors.toSet());
     }
 
@@ -130,6 +161,10 @@ public final class FleetJudge {
         boolean isLossNew = versions.stream().map(FleetSite::losses).distinct().count() > 1
                 || (later.hasDataLoss(site) && !earlier.hasDataLoss(site));
         return isLossNew && (!isCovered || later.hasDataLoss(site));
+    }
+
+    private Stream<Fleet> versionsSince(long time) {
+        return world.hubs().stream().flatMap(hub -> versionsSince(time, hub));
     }
 
     /** The versions on which an answer may rest that this hub has shown at that time or later. */
@@ -153,7 +188,11 @@ public final class FleetJudge {
         Span window = revision.answer().window();
         NO_FINAL_IS_EARLY.require(
                 window.end() <= world.timeline().now(), "it ends at %s", Timeline.format(window.end()));
-        var shown = new Final(question, revision, new HashMap<>());
+        var shown = new Final(
+                question,
+                revision,
+                regionsAllowedIn(revision.answer(), question).getFirst(),
+                new HashMap<>());
         var key = new Key(query, window);
         Final first = finals.get(key);
         if (givenUp.contains(key + describe(shown))) {
@@ -225,9 +264,17 @@ public final class FleetJudge {
     private void requireSites(Final known, Fleet fleet) {
         Answer answer = known.revision().answer();
         Span window = answer.window();
+        Regions regions = Regions.of(fleet, window, known.question());
+        FINALS_HAVE_THE_FLEETS_SITES.require(
+                regions.equals(known.regions()),
+                "the final from %s went by %s, but version %d gives it %s",
+                Timeline.format(window.start()),
+                known.regions(),
+                fleet.version(),
+                regions);
         var expected = new TreeSet<String>();
         for (History history : histories) {
-            if (known.question().where().covers().test(history.place())
+            if (known.question().where().covers().test(regions.place(history.place()))
                     && fleet.site(history.name()).orElse(null) instanceof FleetSite site
                     && isBetweenTimes(site, window)) {
                 expected.add(site.name());

@@ -13,6 +13,10 @@ public record Hit(
         long status,
         long bytes,
         long latency) {
+    Hit at(Place other) {
+        return new Hit(time, other, domain, parent, path, section, status, bytes, latency);
+    }
+
     Object get(String column) {
         return switch (column) {
             case "domain" -> domain;

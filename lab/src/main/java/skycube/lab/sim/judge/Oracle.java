@@ -20,24 +20,27 @@ public final class Oracle {
     private static final int CACHED_TRUTHS = 8;
 
     /** A window's covered records only ever grow at their ends, so their number at each site says which they are. */
-    private record Covered(Span window, List<Receipts> logs, List<Integer> counts) {}
+    private record Covered(Span window, List<Receipts> logs, List<Integer> counts, Regions regions) {}
 
     private record Truth(Map<List<Object>, Line> groups, List<Line> rows) {}
 
     private final Question question;
     private final List<History> histories;
+    private final FleetJudge judge;
     private final LinkedHashMap<Covered, Truth> truths = new LinkedHashMap<>();
 
     /** @param histories grows when a site is added */
-    public Oracle(Question question, List<History> histories) {
+    public Oracle(Question question, List<History> histories, FleetJudge judge) {
         this.question = question;
         this.histories = histories;
+        this.judge = judge;
     }
 
-    /** The sites that the query concerns. */
+    /** The sites that the query concerns in some window. */
     public List<History> sites() {
         return histories.stream()
-                .filter(history -> question.where().covers().test(history.place()))
+                .filter(history ->
+                        judge.placesOf(history).anyMatch(question.where().covers()))
                 .toList();
     }
 
@@ -48,15 +51,17 @@ public final class Oracle {
         List<History> sites = sites();
         sites.stream().filter(site -> !site.mayBeLeftOut()).forEach(site -> revision.requireNamed(site.name()));
         var failures = new ArrayList<Violation>();
-        for (List<Receipts> logs : combinations(sites)) {
-            try {
-                checkAgainst(logs, revision, mustBeOfUse);
-            } catch (Violation violation) {
-                failures.add(violation);
-                continue;
+        for (Regions regions : judge.regionsAllowedIn(answer, question)) {
+            for (List<Receipts> logs : combinations(sites)) {
+                try {
+                    checkAgainst(logs, regions, revision, mustBeOfUse);
+                } catch (Violation violation) {
+                    failures.add(violation);
+                    continue;
+                }
+                logs.forEach(log -> requireLossReported(answer, log));
+                return revision;
             }
-            logs.forEach(log -> requireLossReported(answer, log));
-            return revision;
         }
         throw failures.size() == 1 && sites.stream().noneMatch(History::hadOtherRules)
                 ? failures.getFirst()
@@ -86,7 +91,7 @@ public final class Oracle {
                 log.site());
     }
 
-    private void checkAgainst(List<Receipts> logs, Revision revision, boolean mustBeOfUse) {
+    private void checkAgainst(List<Receipts> logs, Regions regions, Revision revision, boolean mustBeOfUse) {
         Answer answer = revision.answer();
         var hits = new ArrayList<Hit>();
         var counts = new ArrayList<Integer>();
@@ -95,7 +100,8 @@ public final class Oracle {
             log.collect(answer.window(), revision.through(log.site()), hits);
             counts.add(hits.size());
         }
-        Truth truth = truth(new Covered(answer.window(), logs, counts), hits);
+        hits.replaceAll(regions::place);
+        Truth truth = truth(new Covered(answer.window(), logs, counts, regions), hits);
         if (answer.exact()) {
             checkExact(revision.lines(), truth.rows());
         } else {

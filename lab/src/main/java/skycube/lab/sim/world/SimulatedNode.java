@@ -1,9 +1,7 @@
 package skycube.lab.sim.world;
 
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -11,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Booked;
 import skycube.cube.Demand;
 import skycube.cube.Now;
+import skycube.cube.Schema;
 import skycube.hub.Demands;
 import skycube.site.CatalogKeeper;
 import skycube.site.PaneSource;
@@ -23,8 +22,8 @@ import skycube.site.uplink.Uplink;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.MemoryPaneStore;
 import skycube.site.views.SiteCube;
+import skycube.sql.Plan;
 import skycube.wire.Catalog;
-import skycube.wire.Definition;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
@@ -42,7 +41,8 @@ public final class SimulatedNode implements CatalogKeeper {
     private final Machine machine;
     private MemoryRecords records = new MemoryRecords();
     private LogState state = new LogState(records);
-    private final Map<Definition, Optional<Demand>> demands = new HashMap<>();
+    private Demands compiler;
+    private List<Demand> demands = List.of();
     private MemoryPaneStore panes = new MemoryPaneStore();
     private SiteClock clock = new SiteClock();
     private @Nullable SiteCube cube;
@@ -60,6 +60,7 @@ public final class SimulatedNode implements CatalogKeeper {
         this.world = world;
         this.site = site;
         this.file = file;
+        this.compiler = compilerFor(file.schema());
         this.memoryBytes = memoryBytes;
         this.random = world.random();
         this.machine = new Machine(site.layout().name(), world.timeline(), random);
@@ -82,7 +83,7 @@ public final class SimulatedNode implements CatalogKeeper {
                 entry(),
                 cube,
                 this,
-                this::demandOf,
+                () -> demands,
                 this::leadingTerm,
                 state::history,
                 world.network().dialer(machine),
@@ -104,7 +105,7 @@ public final class SimulatedNode implements CatalogKeeper {
     public void restartWith(Layout next) {
         kill();
         file = next;
-        demands.clear();
+        compiler = compilerFor(file.schema());
         world.timeline().after(RESTART_MILLIS, this::start);
     }
 
@@ -121,6 +122,7 @@ public final class SimulatedNode implements CatalogKeeper {
         state.announceTo(new Deaf());
         cubeListens = false;
         shown = Catalog.EMPTY;
+        demands = List.of();
         clock = new SiteClock();
         stepDown();
         if (random.nextInt(3) == 0) {
@@ -184,9 +186,8 @@ public final class SimulatedNode implements CatalogKeeper {
         }
         if (shown != state.catalog()) {
             shown = state.catalog();
-            cube.keepFor(shown.live().stream()
-                    .flatMap(definition -> demandOf(definition).stream())
-                    .toList());
+            demands = compiler.of(shown);
+            cube.keepFor(demands);
         }
     }
 
@@ -221,8 +222,8 @@ public final class SimulatedNode implements CatalogKeeper {
         return believedTerm != NO_TERM && cubeListens ? OptionalLong.of(believedTerm) : OptionalLong.empty();
     }
 
-    private Optional<Demand> demandOf(Definition definition) {
-        return demands.computeIfAbsent(definition, _ -> Demands.of(definition, file.schema(), entry().place()));
+    private Demands compilerFor(Schema schema) {
+        return new Demands(sql -> Plan.compile(schema, sql), site.layout().name());
     }
 
     private Layout.Site entry() {
@@ -232,7 +233,7 @@ public final class SimulatedNode implements CatalogKeeper {
     private boolean conflictsWithFleet() {
         return state.catalog()
                 .fleet()
-                .flatMap(fleet -> fleet.conflictWith(file.schema(), entry().place()))
+                .flatMap(fleet -> fleet.conflictWith(file.schema()))
                 .isPresent();
     }
 

@@ -1,0 +1,249 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.sql.Row;
+import skycube.wire.FleetSite;
+import skycube.wire.Layout;
+import skycube.wire.Message;
+import skycube.wire.Messages;
+
+/** The site s1 goes from the region r0, which it shares with s0, to r1, where s2 is. */
+@Execution(CONCURRENT)
+class RegionChangesTest {
+    private static final long WINDOW_MILLIS = 20_000;
+    private static final long SLIDE_MILLIS = 5_000;
+    private static final String COUNT = "SELECT count(*) AS n FROM requests WHERE site = 's1'";
+    private static final String LABELLED =
+            "SELECT region, count(*) AS n, count(*) FILTER (WHERE region = 'r0') AS in_r0"
+                    + " FROM requests WHERE site = 's1' GROUP BY region";
+    private static final String IN_R1 = "SELECT site, count(*) AS n FROM requests WHERE region = 'r1' GROUP BY site";
+
+    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final Layout founded = hubs.world().layout();
+    private final Layout moved = Topologies.withOtherRegion(founded, "s1");
+
+    @BeforeEach
+    void putQueries() {
+        put("count", COUNT, OptionalLong.empty());
+        put("labelled", LABELLED, OptionalLong.empty());
+        put("in-r1", IN_R1, OptionalLong.empty());
+        hubs.run(20);
+    }
+
+    @Test
+    void eachSlidingWindowGoesByTheRegionAtItsStart() {
+        long askedAt = now();
+        restart(EAST, moved);
+        long from = changes().getFirst().from();
+        hubs.run(70);
+
+        assertThat(from).isBetween(askedAt + 10_000, askedAt + 20_000);
+        assertFinals("r0", from - WINDOW_MILLIS, from);
+        assertFinals("r1", from, from + 30_000);
+    }
+
+    @Test
+    void aSiteThatWasCutOffMeanwhileIsCountedUnderItsNewRegion() {
+        List.of("east", "west").forEach(hub -> {
+            hubs.world().network().cut("s1", hub);
+            hubs.world().network().cut(hub, "s1");
+        });
+        restart(EAST, moved);
+        long from = changes().getFirst().from();
+        hubs.run(25);
+        List.of("east", "west").forEach(hub -> {
+            hubs.world().network().mend("s1", hub);
+            hubs.world().network().mend(hub, "s1");
+        });
+        hubs.run(70);
+
+        assertFinals("r0", from - WINDOW_MILLIS, from);
+        assertFinals("r1", from, from + 40_000);
+    }
+
+    @Test
+    void emptiedHubsWithEitherFileRemakeTheFinalsOfAChangeAndItsReversal() {
+        restart(EAST, moved);
+        hubs.run(10);
+        restart(EAST, founded);
+        List<FleetSite.RegionChange> changes = changes();
+        hubs.run(60);
+        hubs.world().hubs().forEach(SimulatedHub::kill);
+        hubs.world().hubs().forEach(hub -> hub.replaceDisk(new Disk()));
+        hubs.machine(WEST).setFile(moved);
+        hubs.world().hubs().forEach(SimulatedHub::start);
+        hubs.run(60);
+
+        assertThat(changes()).isEqualTo(changes).hasSize(2);
+        assertFinals(
+                "r0", changes.getFirst().from() - 10_000, changes.getFirst().from());
+        assertFinals("r1", changes.getFirst().from(), changes.getLast().from());
+        assertFinals("r0", changes.getLast().from(), changes.getLast().from() + 10_000);
+    }
+
+    @Test
+    void aQuestionAboutThePastGoesByTheRegionsOfItsTime() {
+        restart(EAST, moved);
+        long from = changes().getFirst().from();
+        hubs.run(60);
+        String sql = LABELLED.replace("AS n", "AS records").replace("'r0')", "'r0' AND bytes >= 0)");
+        put("later", sql, OptionalLong.of(from - 10_000));
+        hubs.run(20);
+
+        for (long start = from - 10_000; start < from + 10_000; start += SLIDE_MILLIS) {
+            var span = new Span(start, start + WINDOW_MILLIS);
+            var expected = rowsOfFinal(EAST, "labelled", start);
+            assertThat(rowsOfFinal(WEST, "later", start)).isEqualTo(expected);
+            assertThat(rowsOf(hubs.call(
+                            WEST, (hub, now) -> hub.lookBack(sql.replace(">= 0", "<> 1"), span, 20_000, now))))
+                    .isEqualTo(expected);
+            assertThat(expected.getFirst().getFirst()).isEqualTo(start < from ? "r0" : "r1");
+        }
+    }
+
+    @Test
+    void theRegionInASiteNodesFileChangesNothingBeforeOrAfter() {
+        List<SimulatedNode> nodes = hubs.world().sites().get(1).nodes();
+        nodes.forEach(node -> node.restartWith(moved));
+        hubs.run(20);
+        assertThat(changes()).isEmpty();
+        restart(EAST, moved);
+        long from = changes().getFirst().from();
+        hubs.run(20);
+        nodes.forEach(node -> node.restartWith(founded));
+        hubs.run(60);
+
+        assertThat(nodes).allMatch(node -> node.machine().isUp());
+        assertFinals("r0", from - 40_000, from);
+        assertFinals("r1", from, from + 30_000);
+    }
+
+    @Test
+    void aHubThatMissedAChangeAndItsReversalDoesNotRepeatTheChange() {
+        restart(EAST, moved);
+        restart(EAST, founded);
+
+        restart(WEST, moved);
+
+        assertThat(changes()).map(FleetSite.RegionChange::region).containsExactly("r1", "r0");
+        assertThat(hubs.hub(WEST).status(hubs.machine(WEST).machine().now()).warnings())
+                .singleElement()
+                .asString()
+                .contains("it is outdated", "the region of s1");
+    }
+
+    @Test
+    void aChangeWaitsForTheOtherHubAndHoldsFromAfterItsReturn() {
+        hubs.machine(WEST).kill();
+        restart(EAST, moved);
+        hubs.run(30);
+        assertThat(changes()).isEmpty();
+        long returnedAt = now();
+        hubs.machine(WEST).start();
+        hubs.run(80);
+
+        long from = changes().getFirst().from();
+        assertThat(from).isGreaterThanOrEqualTo(returnedAt + 10_000);
+        assertFinals("r0", from - 50_000, from);
+        assertFinals("r1", from, from + 10_000);
+    }
+
+    @Test
+    void aHubThatIsCutOffBeforeItLearnsTheOutcomeMakesNoFinalUnderTheOldRegion() {
+        hubs.put(EAST, "nowhere", "SELECT count(*) AS n FROM requests WHERE region = 'r1' AND site = 's1'");
+        List<String> others = List.of("west", "s0", "s1", "s2");
+        var isProposed = new AtomicBoolean();
+        hubs.world().network().addTap((_, _, message, _) -> {
+            if (Messages.decode(message) instanceof Message.Proposal && !isProposed.getAndSet(true)) {
+                others.forEach(other -> hubs.world().network().cut(other, "east"));
+            }
+        });
+        restart(EAST, moved);
+        hubs.run(60);
+        long from = hubs.hub(WEST)
+                .fleet()
+                .site("s1")
+                .orElseThrow()
+                .regionChanges()
+                .getFirst()
+                .from();
+        assertThat(changes()).isEmpty();
+        assertThat(hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.answer("nowhere", from, null, now)))
+                .isInstanceOfSatisfying(
+                        Hub.Found.class,
+                        found -> assertThat(found.answer().isFinal()).isFalse());
+
+        others.forEach(other -> hubs.world().network().mend(other, "east"));
+        hubs.run(60);
+
+        assertThat(rowsOfFinal(EAST, "nowhere", from)).isEqualTo(rowsOfFinal(WEST, "nowhere", from));
+        assertFinals("r0", from - 10_000, from);
+        assertFinals("r1", from, from + 30_000);
+    }
+
+    /** Holds both hubs' finals against the count of a query that does not name the region. */
+    private void assertFinals(String region, long firstStart, long endStart) {
+        for (long start = firstStart; start < endStart; start += SLIDE_MILLIS) {
+            long count = (Long) rowsOfFinal(EAST, "count", start).getFirst().getFirst();
+            for (int hub : List.of(EAST, WEST)) {
+                assertThat(rowsOfFinal(hub, "labelled", start))
+                        .containsExactly(List.of(region, count, region.equals("r0") ? count : 0L));
+                assertThat(rowsOfFinal(hub, "in-r1", start))
+                        .filteredOn(row -> "s1".equals(row.getFirst()))
+                        .isEqualTo(region.equals("r1") ? List.of(List.of("s1", count)) : List.of());
+            }
+        }
+    }
+
+    private List<List<Object>> rowsOfFinal(int hub, String query, long start) {
+        return rowsOf(hubs.call(hub, (it, now) -> it.answer(query, start, null, now)));
+    }
+
+    private static List<List<Object>> rowsOf(Hub.Lookup lookup) {
+        Answer answer = ((Hub.Found) lookup).answer();
+        assertThat(answer.isFinal()).as("%s is final", answer).isTrue();
+        return answer.rows().page(0, 10).stream()
+                .map(row -> row.values().stream()
+                        .map(value -> ((Row.Exact) value).value())
+                        .toList())
+                .toList();
+    }
+
+    private void put(String name, String sql, OptionalLong since) {
+        var request = new Hub.Request(name, sql, WINDOW_MILLIS, SLIDE_MILLIS, 5_000, false, since, "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+    }
+
+    private void restart(int number, Layout file) {
+        SimulatedHub hub = hubs.machine(number);
+        hub.kill();
+        hub.setFile(file);
+        hub.start();
+        hubs.run(12);
+    }
+
+    private List<FleetSite.RegionChange> changes() {
+        return hubs.hub(EAST).fleet().site("s1").orElseThrow().regionChanges();
+    }
+
+    private long now() {
+        return hubs.world().timeline().now();
+    }
+}
