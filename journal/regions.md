@@ -57,3 +57,6 @@ The eight tests of `RegionChangesTest` cover sliding windows, a site that is cut
 outdated files. `RegionChangeTest` follows the runbook on real processes. `simulate --operators --seeds 20001..20200` checked
 319,976 answers, and found no violation. With one id for all periods, seven of the eight failed, and so did all 20 seeds
 that we ran.
+
+Seed 20251 found a fault that has nothing to do with regions. A write-off that held, and only waited for a site's copy, was answered
+"nothing has changed" once a later change had been proposed. One flag had meant both "was proposed" and "is the latest proposal".

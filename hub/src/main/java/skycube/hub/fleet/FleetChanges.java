@@ -32,7 +32,10 @@ final class FleetChanges {
         final long askedAt;
         final boolean isCommand;
         final CompletableFuture<ChangeOutcome> outcome = new CompletableFuture<>();
+        /** Whether this hub's latest proposal is for this change, so that a rejection is about it. */
         boolean isProposed;
+        /** Whether it was ever proposed, or was found in force. */
+        boolean mayHold;
 
         Change(Edit edit, long askedAt, boolean isCommand) {
             this.edit = edit;
@@ -88,6 +91,7 @@ final class FleetChanges {
         try {
             Fleet next = change.edit.apply(fleet, time + AGREEMENT_MILLIS);
             if (next.equals(fleet)) {
+                change.mayHold = true;
                 return links.isStoredElsewhere(fleet) && copies.isAtSiteIfPossible(now)
                         ? Optional.of(new Made())
                         : Optional.empty();
@@ -108,6 +112,7 @@ final class FleetChanges {
             if (fleet.hubs().size() == 1 || links.hasHeardPeerSince(change.askedAt)) {
                 agreement.propose(next.succeeding(fleet, fleet.version() + 1));
                 changes.forEach(each -> each.isProposed = each == change);
+                change.mayHold = true;
             }
             return Optional.empty();
         } catch (TopologyRefusedException refusal) {
@@ -120,7 +125,7 @@ final class FleetChanges {
             return Optional.empty();
         }
         return Optional.of(new Unsettled(
-                change.isProposed
+                change.mayHold
                         ? "the other hub, or a site within reach, did not confirm it in time. It may still take effect, and asking again is safe"
                         : "nothing has changed, because both hubs must agree and the other is out of reach. Bring it"
                                 + " back, or replace or remove it in the topology, and ask again. If this hub's topology has"

@@ -276,6 +276,26 @@ class FleetChangesTest {
     }
 
     @Test
+    void aWriteOffThatHoldsIsNotCalledUnchangedBecauseALaterOneIsInDoubt() {
+        hubs.world().network().addTap((_, _, message, _) -> {
+            if (Messages.decode(message) instanceof Message.Proposal proposal
+                    && proposal.next().version() == 3) {
+                hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
+            }
+        });
+
+        var first = hubs.hub(EAST)
+                .writeOff("s1", at(40), hubs.machine(EAST).machine().now());
+        writeOff(EAST, "s2", 40);
+
+        assertThat(status(EAST, "s1").member().writeOff()).isPresent();
+        assertThat(first.getNow(null))
+                .isInstanceOfSatisfying(
+                        ChangeOutcome.Unsettled.class,
+                        outcome -> assertThat(outcome.reason()).contains("It may still take effect"));
+    }
+
+    @Test
     void afterAChangeOneHubAloneMakesFinals() {
         writeOff(EAST, "s1", 25);
         runUntil(50);
