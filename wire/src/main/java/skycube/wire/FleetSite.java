@@ -32,6 +32,9 @@ public record FleetSite(
     /** Beyond this the two oldest are merged into one that spans both. */
     public static final int MAX_LOSSES = 16;
 
+    /** A site refuses a record whose time lies further ahead than this. */
+    public static final long MAX_AHEAD_MILLIS = 600_000;
+
     /** In the windows that start at {@code from} or later, the site is in that region. */
     public record RegionChange(long from, String region) {}
 
@@ -51,6 +54,11 @@ public record FleetSite(
     public record DataLoss(long from, long agreedBy, LogHistory log) {
         public long epoch() {
             return log.newest().id();
+        }
+
+        /** No lost record was booked this late. The last of them may have been dated as far ahead as a site allows. */
+        public long to() {
+            return agreedBy + MAX_AHEAD_MILLIS;
         }
     }
 
@@ -102,14 +110,19 @@ public record FleetSite(
     }
 
     public boolean hasLossIn(Span window) {
-        return losses.stream().anyMatch(loss -> window.end() > loss.from && window.start() < loss.agreedBy);
+        return losses.stream().anyMatch(loss -> window.end() > loss.from && window.start() < loss.to());
     }
 
     /** Whether a hub could have made the window final with records of this site that no longer count. */
     public boolean wasChangedAfter(Span window) {
         return writeOff.filter(off -> window.end() > off.from && window.end() <= off.agreedBy)
                         .isPresent()
-                || losses.stream().anyMatch(loss -> window.end() > loss.from && window.end() <= loss.agreedBy);
+                || lostDataAfter(window);
+    }
+
+    /** Whether a hub could have made the window final with records that this site has lost since. */
+    public boolean lostDataAfter(Span window) {
+        return losses.stream().anyMatch(loss -> window.end() > loss.from && window.end() <= loss.agreedBy);
     }
 
     /** Whether the records that it saves at that time count. */

@@ -101,7 +101,7 @@ final class Restores {
         var empty = new SimulatedLog();
         Runnable endExcuse = tools.begin(Fault.Kind.KILL_SITE, site);
         site.setQuiet(tools.random.nextBoolean());
-        site.history().onRestore(empty, tools.now());
+        site.history().onRestore(empty);
         startOn(empty, site, () -> {
             requireReasonSoon(site);
             whenRefused(
@@ -136,7 +136,7 @@ final class Restores {
                 "takes %s back from position %d to %d",
                 site.history().name(), site.history().site().log().position(), copy.position());
         endOutage = tools.begin(Fault.Kind.KILL_SITE, site);
-        site.history().onRestore(copy, tools.now());
+        site.history().onRestore(copy);
         startOn(copy, site, then);
     }
 

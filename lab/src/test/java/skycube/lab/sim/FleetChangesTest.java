@@ -383,7 +383,11 @@ class FleetChangesTest {
         assertThat(answer(EAST, "all", 40).sites())
                 .filteredOn(Answer.Coverage::dataLoss)
                 .hasSize(1);
-        assertThat(answer(EAST, "all", 120).sites()).noneMatch(Answer.Coverage::dataLoss);
+        runUntil(770);
+        assertThat(answer(EAST, "all", 120).sites())
+                .filteredOn(Answer.Coverage::dataLoss)
+                .hasSize(1);
+        assertThat(answer(EAST, "all", 720).sites()).noneMatch(Answer.Coverage::dataLoss);
     }
 
     @ParameterizedTest(name = "its disk is emptied: {0}")
@@ -466,7 +470,7 @@ class FleetChangesTest {
     private void startOn(SimulatedLog log) {
         site(1).nodes().forEach(SimulatedNode::kill);
         hubs.producer(1).onLogReplaced();
-        hubs.producer(1).history().onRestore(log, hubs.world().timeline().now());
+        hubs.producer(1).history().onRestore(log);
         site(1).replaceLog(log);
         hubs.run(1);
         site(1).nodes().forEach(SimulatedNode::start);

@@ -2,6 +2,7 @@ package skycube.site.ingest;
 
 import java.time.Duration;
 import java.time.Instant;
+import skycube.wire.FleetSite;
 
 /** The limits on a line, other than JSON's grammar and the schema. */
 final class Rules {
@@ -11,13 +12,12 @@ final class Rules {
     /** Of arrays and objects, counting the record itself. */
     static final int MAX_DEPTH = 128;
 
-    private static final long MAX_AHEAD_MILLIS = Duration.ofMinutes(10).toMillis();
     private static final long MAX_BEHIND_MILLIS = Duration.ofDays(7).toMillis();
 
     private Rules() {}
 
     static boolean isTimely(long time, long nowMillis) {
-        return time <= nowMillis + MAX_AHEAD_MILLIS && time >= nowMillis - MAX_BEHIND_MILLIS;
+        return time <= nowMillis + FleetSite.MAX_AHEAD_MILLIS && time >= nowMillis - MAX_BEHIND_MILLIS;
     }
 
     static String whyNotTimely(long time, long nowMillis) {

@@ -48,8 +48,8 @@ public final class History {
     }
 
     /** Call it just before the site's log is replaced by that old copy of it, or by that empty log. */
-    public void onRestore(SimulatedLog copy, long now) {
-        logs.add(present().restoredAs(copy, now));
+    public void onRestore(SimulatedLog copy) {
+        logs.add(present().restoredAs(copy));
     }
 
     /** The site is being added, retired, written off or put in another region, so only the fleet says which answers must name it. */

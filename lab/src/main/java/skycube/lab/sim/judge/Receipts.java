@@ -19,7 +19,7 @@ final class Receipts {
     private final String site;
     private final SimulatedLog log;
     private final TreeMap<Long, List<Part>> bySlice = new TreeMap<>();
-    /** The slices that had begun when this log took another's place, and in which it lacks some of the other's records. */
+    /** The slices in which this log lacks some records of one whose place it took. */
     private final List<Long> lostSlices = new ArrayList<>();
 
     Receipts(String site, SimulatedLog log) {
@@ -28,13 +28,13 @@ final class Receipts {
     }
 
     /** The receipts of an old copy of this log, or of an empty one, which takes its place now. */
-    Receipts restoredAs(SimulatedLog copy, long now) {
+    Receipts restoredAs(SimulatedLog copy) {
         var restored = new Receipts(site, copy);
         restored.lostSlices.addAll(lostSlices);
         bySlice.values().stream().flatMap(List::stream).forEach(part -> {
             if (part.position() <= copy.position()) {
                 restored.add(part);
-            } else if (part.slice() <= now) {
+            } else {
                 restored.lostSlices.add(part.slice());
             }
         });
