@@ -10,7 +10,7 @@ import skycube.cube.ByteWriter;
  * epoch's id and a position name one prefix of one log, even after positions were lost and given out again.
  *
  * <pre>
- * logId:8 createdMillis count (id:8 afterPosition sealedBefore startMillis lossAccepted)*
+ * logId:8 createdMillis count (id:8 afterPosition sealedBefore startMillis flags)*    flags: 1 lossAccepted, 2 beganOnCopies
  * </pre>
  *
  * @param logId the id of the log's first epoch, or 0 before that
@@ -25,15 +25,31 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
      * @param afterPosition the log's position just before the epoch
      * @param sealedBefore the log's sealed time just before the epoch
      * @param lossAccepted whether it is the first epoch after an operator accepted a loss of data
+     * @param beganOnCopies whether two or three of the nodes had just started on copied folders, which may be old
      */
-    public record Epoch(long id, long afterPosition, long sealedBefore, long startMillis, boolean lossAccepted) {
+    public record Epoch(
+            long id,
+            long afterPosition,
+            long sealedBefore,
+            long startMillis,
+            boolean lossAccepted,
+            boolean beganOnCopies) {
+        public Epoch(long id, long afterPosition, long sealedBefore, long startMillis, boolean lossAccepted) {
+            this(id, afterPosition, sealedBefore, startMillis, lossAccepted, false);
+        }
+
         public void write(ByteWriter out) {
             out.fixed(id).varint(afterPosition).varint(sealedBefore);
-            out.signed(startMillis).flag(lossAccepted);
+            out.signed(startMillis).varint((lossAccepted ? 1 : 0) | (beganOnCopies ? 2 : 0));
         }
 
         public static Epoch read(ByteReader in) {
-            return new Epoch(in.fixed(), in.varint(), in.varint(), in.signed(), in.flag());
+            long id = in.fixed();
+            long afterPosition = in.varint();
+            long sealedBefore = in.varint();
+            long startMillis = in.signed();
+            int flags = in.below(4);
+            return new Epoch(id, afterPosition, sealedBefore, startMillis, (flags & 1) != 0, (flags & 2) != 0);
         }
     }
 

@@ -18,11 +18,11 @@ final class EpochStarter {
     }
 
     /** Whatever is proposed after this call follows the epoch's command in the log. */
-    synchronized void onLeading(long term, long wallMillis) {
+    synchronized void onLeading(long term, long wallMillis, boolean isOnCopies) {
         if (term != proposedTerm || proposal.isCompletedExceptionally()) {
             proposedTerm = term;
             long id = random.nextLong(1, Long.MAX_VALUE);
-            proposal = proposer.propose(Commands.encode(new Command.BeginEpoch(term, id, wallMillis)));
+            proposal = proposer.propose(Commands.encode(new Command.BeginEpoch(term, id, wallMillis, isOnCopies)));
         }
     }
 }

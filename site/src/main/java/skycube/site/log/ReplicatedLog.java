@@ -72,6 +72,7 @@ public final class ReplicatedLog implements SiteLog {
     private final SegmentStore store;
     private final List<PeerNode> peers;
     private final Hint hint;
+    private final CopyDetector copies;
     private final Gate gate;
     private final Membership membership;
     private final Admission admission;
@@ -107,6 +108,7 @@ public final class ReplicatedLog implements SiteLog {
                 (producer, batch) -> sealer.onBatch(producer, batch, siteNow()),
                 config.listener()::discardFrom);
         hint = new Hint(surroundings.hints(), config.folder());
+        copies = new CopyDetector(config.folder());
         gate = new Gate(hint, () -> segments.suspectCount() == 0);
         var incarnations = new Incarnations(config.node(), hint);
         membership = new Membership(config.node(), incarnations, gate, peers, surroundings::now);
@@ -152,6 +154,7 @@ public final class ReplicatedLog implements SiteLog {
             log.engine.tend();
             log.recovery.poll(log.fullDisks(), surroundings.now());
             log.pollSettings();
+            log.noteIfCurrent();
         });
         log.loops.start("log-ticker", TICK, log::tick);
         log.loops.start("log-proposer", Duration.ZERO, log.proposer::turn);
@@ -333,9 +336,27 @@ public final class ReplicatedLog implements SiteLog {
     private OptionalLong beginEpochIfLeading() {
         OptionalLong term = engine.raft().map(Raft::leadingTerm).orElse(OptionalLong.empty());
         if (term.isPresent() && term.getAsLong() != replica.summary().epochTerm()) {
-            epochs.onLeading(term.getAsLong(), clockMillis());
+            epochs.onLeading(term.getAsLong(), clockMillis(), isQuorumOnCopies());
         }
         return term;
+    }
+
+    /** Every saved record is on two disks, so one old copy loses none. */
+    private boolean isQuorumOnCopies() {
+        long peersOnCopies = peers.stream()
+                .flatMap(peer -> peer.lastStatus().stream())
+                .filter(Status::isOnCopy)
+                .count();
+        return peersOnCopies + (copies.isCopy() ? 1 : 0) >= 2;
+    }
+
+    /** A folder counts as a copy until the log has an epoch that can say so. */
+    private void noteIfCurrent() {
+        if (recovery.caughtUp()
+                .filter(raft -> raft.term() == replica.summary().epochTerm())
+                .isPresent()) {
+            copies.onCaughtUp();
+        }
     }
 
     /** To the seals, a full disk is a failed node, and a site that refuses records has no quorum. */
@@ -453,6 +474,7 @@ public final class ReplicatedLog implements SiteLog {
                 replica.summary().applied(),
                 leads,
                 isDiskFull,
+                copies.isCopy(),
                 store.keptFrom(),
                 standing);
     }

@@ -13,6 +13,7 @@ import skycube.site.log.raft.Mark;
  * @param unsettledMillis see {@link Arrivals#unsettledMillis}
  * @param rolledUpBefore see {@link LogConfig#rolledUpBefore}
  * @param leads whether it leads, in which case {@code applied} is all that earlier terms committed, or more
+ * @param isOnCopy see {@link CopyDetector}
  * @param keptFrom records before this time have expired
  */
 record Status(
@@ -24,10 +25,11 @@ record Status(
         EntryId applied,
         boolean leads,
         boolean isDiskFull,
+        boolean isOnCopy,
         long keptFrom,
         Standing standing) {
     /** "SKYLOG", and the version of all that a site's nodes say to each other. */
-    private static final long MAGIC_AND_VERSION = 0x534b_594c_4f47_0002L;
+    private static final long MAGIC_AND_VERSION = 0x534b_594c_4f47_0003L;
 
     byte[] encode() {
         var out = new ByteWriter()
@@ -38,7 +40,7 @@ record Status(
                 .signed(rolledUpBefore);
         mark.write(out);
         applied.write(out);
-        standing.write(out.flag(leads).flag(isDiskFull).varint(keptFrom));
+        standing.write(out.flag(leads).flag(isDiskFull).flag(isOnCopy).varint(keptFrom));
         return out.toArray();
     }
 
@@ -54,6 +56,7 @@ record Status(
                 in.signed(),
                 Mark.read(in),
                 EntryId.read(in),
+                in.flag(),
                 in.flag(),
                 in.flag(),
                 in.varint(),

@@ -151,6 +151,10 @@ final class NodeMain implements SiteLog.Listener {
                     String.valueOf(log.history().epochs().stream()
                             .filter(epoch -> epoch.lossAccepted())
                             .count());
+                case "copies" ->
+                    String.valueOf(log.history().epochs().stream()
+                            .filter(epoch -> epoch.beganOnCopies())
+                            .count());
                 case "sealed" -> String.valueOf(log.figures().sealedBefore());
                 case "keptFrom" -> String.valueOf(log.records().keptFrom());
                 case "batches" -> batches(Long.parseLong(words[1]));

@@ -19,6 +19,7 @@ public final class SimulatedLog {
 
     private final TreeMap<Long, Long> sealPositions = new TreeMap<>();
     private long term;
+    private boolean isOnCopies;
 
     /** What a backup of the site's folders would hold now. */
     public SimulatedLog copy() {
@@ -31,6 +32,12 @@ public final class SimulatedLog {
     /** Does what the file {@code accept-data-loss} does to the next term. */
     public void acceptDataLoss() {
         term = Terms.afterAcceptedLoss(term);
+    }
+
+    /** The nodes will notice that their folders were copied. Without this call, a copy is like a snapshot of their disks. */
+    public SimulatedLog onCopiedFolders() {
+        isOnCopies = true;
+        return this;
     }
 
     public long position() {
@@ -48,6 +55,13 @@ public final class SimulatedLog {
 
     LogState state() {
         return state;
+    }
+
+    /** True at most once, for the next epoch. */
+    boolean takeIsOnCopies() {
+        boolean was = isOnCopies;
+        isOnCopies = false;
+        return was;
     }
 
     long nextTerm() {

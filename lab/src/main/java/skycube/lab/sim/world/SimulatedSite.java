@@ -117,7 +117,8 @@ public final class SimulatedSite {
             commit(new Command.BeginEpoch(
                     term,
                     epochIds.nextLong(1, Long.MAX_VALUE),
-                    winner.siteTime().wall()));
+                    winner.siteTime().wall(),
+                    log.takeIsOnCopies()));
             winner.lead(term);
             var policy = new SealPolicy(LATENESS_MILLIS, log.state().sealedBefore() == 0, winner.siteTime());
             reign = new Reign(winner, world.seams().sealing(policy, winner.siteTime()));

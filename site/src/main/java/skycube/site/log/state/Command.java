@@ -18,7 +18,11 @@ public sealed interface Command {
     record Remember(List<Catalog.Entry> entries) implements Command {}
 
     /** A leader's first command in its term. See {@link skycube.wire.LogHistory}. */
-    record BeginEpoch(long term, long id, long startMillis) implements Command {}
+    record BeginEpoch(long term, long id, long startMillis, boolean isOnCopies) implements Command {
+        public BeginEpoch(long term, long id, long startMillis) {
+            this(term, id, startMillis, false);
+        }
+    }
 
     /** Changes these settings, and leaves the others. */
     record Configure(SiteSettings changes) implements Command {}

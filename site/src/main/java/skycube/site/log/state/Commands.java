@@ -20,6 +20,7 @@ import skycube.wire.Catalog;
  * 3 term id:8 startMillis
  * 4 changes     see {@link SiteSettings}
  * 5 asOf keepFrom
+ * 6 like 3, for an epoch that begins on copied folders
  * </pre>
  */
 public final class Commands {
@@ -40,8 +41,8 @@ public final class Commands {
             case Command.Seal(long before, long keepFrom) ->
                 out.oneByte(1).varint(before).varint(keepFrom);
             case Command.Remember(List<Catalog.Entry> entries) -> Catalog.write(entries, out.oneByte(2));
-            case Command.BeginEpoch(long term, long id, long startMillis) ->
-                out.oneByte(3).varint(term).fixed(id).signed(startMillis);
+            case Command.BeginEpoch(long term, long id, long startMillis, boolean isOnCopies) ->
+                out.oneByte(isOnCopies ? 6 : 3).varint(term).fixed(id).signed(startMillis);
             case Command.Configure(SiteSettings changes) -> changes.write(out.oneByte(4));
             case Command.Expire(long asOf, long keepFrom) ->
                 out.oneByte(5).varint(asOf).varint(keepFrom);
@@ -51,13 +52,14 @@ public final class Commands {
 
     public static Command decode(Schema schema, byte[] bytes) {
         var in = new ByteReader(bytes);
-        return switch (in.below(6)) {
+        return switch (in.below(7)) {
             case 0 -> readSave(schema, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
             case 2 -> new Command.Remember(Catalog.read(in));
             case 3 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
             case 4 -> new Command.Configure(SiteSettings.read(in));
-            default -> new Command.Expire(in.varint(), in.varint());
+            case 5 -> new Command.Expire(in.varint(), in.varint());
+            default -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), true);
         };
     }
 

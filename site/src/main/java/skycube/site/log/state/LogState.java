@@ -123,8 +123,8 @@ public final class LogState {
     private void begin(Command.BeginEpoch epoch) {
         if (epoch.term() > epochTerm) {
             boolean lossAccepted = Terms.isLossAcceptedBetween(epochTerm, epoch.term());
-            history = history.with(
-                    new LogHistory.Epoch(epoch.id(), position, sealedBefore, epoch.startMillis(), lossAccepted));
+            history = history.with(new LogHistory.Epoch(
+                    epoch.id(), position, sealedBefore, epoch.startMillis(), lossAccepted, epoch.isOnCopies()));
             epochTerm = epoch.term();
         }
     }

@@ -1,0 +1,66 @@
+package skycube.site.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Disk;
+
+/**
+ * Tells whether a node's folder has been copied or restored since the node last caught up. The folder holds an empty file
+ * and a note of that file's change time, which the kernel sets and no copying program can preserve. A snapshot of a whole
+ * file system does preserve it, and is not noticed. Safe for any thread.
+ */
+final class CopyDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyDetector.class);
+
+    private final Path marker;
+    private final Path note;
+    private volatile boolean isCopy;
+    private boolean isNoted;
+
+    CopyDetector(Path folder) {
+        marker = folder.resolve("original");
+        note = folder.resolve("original.ctime");
+        isNoted = matchesNote();
+        isCopy = !isNoted && Files.exists(note);
+    }
+
+    boolean isCopy() {
+        return isCopy;
+    }
+
+    /** The folder now has all that the site has, whatever it was before. One thread calls it. */
+    void onCaughtUp() {
+        if (isNoted) {
+            return;
+        }
+        isCopy = false;
+        isNoted = true;
+        try {
+            Disk.replace(marker, new byte[0]);
+            Disk.replace(note, changeTime());
+        } catch (IOException e) {
+            LOG.warn(
+                    "Cannot write {}, so the next start may misjudge whether the folder is a copy: {}",
+                    note,
+                    e.toString());
+        }
+    }
+
+    private boolean matchesNote() {
+        try {
+            return Arrays.equals(Files.readAllBytes(note), changeTime());
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private byte[] changeTime() throws IOException {
+        return Files.getAttribute(marker, "unix:ctime").toString().getBytes(UTF_8);
+    }
+}
