@@ -28,6 +28,10 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot reach the other hub", runbook: the-hubs-are-apart}
+      - alert: SkycubeFinalsMayDiffer
+        expr: time() - max by (site) (skycube_site_finals_may_differ_to_timestamp_seconds) < 3600
+        labels: {severity: critical}
+        annotations: {summary: "The hubs have counted different histories of the log of {{ $labels.site }}", runbook: finals-may-differ}
       - alert: SkycubeTopologyDiffers
         expr: skycube_topology_differs == 1
         for: 15m

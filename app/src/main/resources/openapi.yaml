@@ -369,7 +369,7 @@ components:
               through: {type: integer}
               complete: {type: boolean}
               late: {type: integer}
-              data_loss: {type: boolean, description: The site may have lost records of this window.}
+              data_loss: {type: boolean, description: The site may have lost records of this window or is sending it again after a loss.}
               degraded_by: {$ref: "#/components/schemas/Degradations"}
         missing: {$ref: "#/components/schemas/Names"}
         written_off: {$ref: "#/components/schemas/Names"}
@@ -422,6 +422,11 @@ components:
         until: {type: [integer, "null"]}
         written_off_from: {type: [integer, "null"]}
         data_losses: {$ref: "#/components/schemas/DataLosses"}
+        finals_held_after: {type: [integer, "null"], description: Later windows stay open until the hubs agree on the history of its log.}
+        finals_may_differ:
+          type: [object, "null"]
+          description: The hubs' finals with this site can differ for windows that end in this span.
+          properties: {from: {type: integer}, to: {type: integer}}
         silent_ms: {type: [integer, "null"]}
         position: {type: integer}
         bytes_received: {type: integer}

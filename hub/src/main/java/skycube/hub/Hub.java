@@ -143,6 +143,9 @@ public final class Hub implements Endpoint {
      * @param route the hub that the site's frames come through, or empty if none do
      * @param isRetired whether its nodes need not run: it has yet to begin, or has left and no window needs it
      * @param refusal why this hub takes none of its frames
+     * @param finalsInDoubt the hubs have counted different histories of its log, so their finals of windows that end in
+     *     this span can differ. It is empty again once those have expired.
+     * @param finalsHeldAfter later windows stay open until the hubs agree on the history of its log
      * @param silentMillis since it was last heard
      * @param linkRate the site's estimate, in bytes a second
      * @param windowsOwed windows, counted once for each plan, that wait for this site although they or its service have ended
@@ -154,6 +157,8 @@ public final class Hub implements Endpoint {
             boolean reachable,
             boolean isRetired,
             Optional<String> refusal,
+            Optional<Span> finalsInDoubt,
+            OptionalLong finalsHeldAfter,
             long silentMillis,
             long position,
             long bytesReceived,
@@ -274,9 +279,11 @@ public final class Hub implements Endpoint {
 
     /** While {@code waitingFor} is present, no other question may be put. */
     public Status status(Now now) {
+        long time = links.latestTime(now);
         List<SiteStatus> sites = links.lines().stream()
-                .map(line -> statusOf(line, now))
+                .map(line -> statusOf(line, time, now))
                 .filter(site -> !site.isRetired()
+                        || site.finalsInDoubt().isPresent()
                         || site.member().since() > now.wall()
                         || parts.layout().site(site.site()).isPresent())
                 .toList();
@@ -291,13 +298,16 @@ public final class Hub implements Endpoint {
                 sites);
     }
 
-    private SiteStatus statusOf(SiteLine line, Now now) {
+    private SiteStatus statusOf(SiteLine line, long time, Now now) {
         boolean isRetired = waitingFor.isEmpty() && answers.isRetired(line.site());
         return line.status(
                 parts.name(),
                 links.peer().name().orElse(""),
                 answers.debtOf(line.site().name()),
                 isRetired,
+                line.divergenceUpTo(time)
+                        .filter(span -> span.end() > time - active.get().finalsMillis()),
+                links.finalsHeldAfter(line.site().name()),
                 now);
     }
 

@@ -171,12 +171,17 @@ public sealed interface Message {
 
     /**
      * Between hubs: how far the sender has heard each site's log, so that a hub which has heard less refuses a restored log
-     * too. It is sent when a session begins, and whenever the sender begins to refuse a log.
+     * too. It lists every site when a session begins, and later those whose history has changed.
      */
     record LogsHeard(List<LogHeard> logs) implements Message {}
 
     /** @param lossEpoch names the site's newest accepted loss that the sender has acted on, or is 0 */
     record LogHeard(String site, LogHistory history, long position, long lossEpoch) {}
+
+    /** Between hubs: the sender has heard more of logs whose histories it has already sent on this session. */
+    record PositionsHeard(List<PositionHeard> positions) implements Message {}
+
+    record PositionHeard(String site, long position) {}
 
     /** Between hubs: a message of a site, or one for it. */
     record Relayed(String site, Message message) implements Message {}

@@ -21,6 +21,8 @@ import skycube.wire.Message.Lost;
 import skycube.wire.Message.Orders;
 import skycube.wire.Message.Origin;
 import skycube.wire.Message.Outlook;
+import skycube.wire.Message.PositionHeard;
+import skycube.wire.Message.PositionsHeard;
 import skycube.wire.Message.Progress;
 import skycube.wire.Message.Proposal;
 import skycube.wire.Message.Pulse;
@@ -38,7 +40,7 @@ import skycube.wire.Message.Taken;
  * {@link Hello} carries the protocol's version. Lists of definitions and orders are compressed.
  */
 public final class Messages {
-    private static final int VERSION = 10;
+    private static final int VERSION = 11;
 
     private Messages() {}
 
@@ -104,6 +106,8 @@ public final class Messages {
                                         .write(out.text(log.site())
                                                 .varint(log.position())
                                                 .fixed(log.lossEpoch())));
+            case PositionsHeard(var positions) ->
+                out.oneByte(27).list(positions, heard -> out.text(heard.site()).varint(heard.position()));
         };
     }
 
@@ -134,6 +138,7 @@ public final class Messages {
             case 24 -> new Message.SiteCopy(in.varint(), in.flag());
             case 25 -> new Message.MembershipWanted();
             case 26 -> new Message.Removed(Fleet.read(unpack(in)));
+            case 27 -> new PositionsHeard(in.list(() -> new PositionHeard(in.text(), in.varint())));
             default -> throw new CorruptException("no message has the tag " + tag + " here");
         };
     }

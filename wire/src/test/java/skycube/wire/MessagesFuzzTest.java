@@ -41,6 +41,7 @@ final class MessagesFuzzTest {
             new Message.SiteCopy(3, true),
             new Message.MembershipWanted(),
             new Message.LogsHeard(List.of(new Message.LogHeard("fra", LOG, 7, 0))),
+            new Message.PositionsHeard(List.of(new Message.PositionHeard("fra", 8))),
             new Message.Definitions(List.of(FLEET)),
             new Message.Facts(
                     new Chain(1, 0),

@@ -62,16 +62,42 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
                         notes(status));
     }
 
-    private static String notes(JsonNode status) {
+    static String notes(JsonNode status) {
         Stream<String> refusals = status.get("sites")
                 .valueStream()
                 .filter(site -> site.hasNonNull("refused"))
                 .map(site -> "the site %s is refused: %s"
                         .formatted(
                                 site.get("site").asText(), site.get("refused").asText()));
-        return Stream.concat(status.get("warnings").valueStream().map(JsonNode::asText), refusals)
+        Stream<String> doubts = status.get("sites")
+                .valueStream()
+                .filter(site -> site.hasNonNull("finals_may_differ"))
+                .map(StatusCommand::doubt);
+        Stream<String> holds = status.get("sites")
+                .valueStream()
+                .filter(site -> site.hasNonNull("finals_held_after") && !site.hasNonNull("refused"))
+                .map(StatusCommand::hold);
+        return Stream.of(status.get("warnings").valueStream().map(JsonNode::asText), refusals, doubts, holds)
+                .flatMap(notes -> notes)
                 .map(note -> "\n\nNote that " + note + ".")
                 .collect(Collectors.joining());
+    }
+
+    private static String hold(JsonNode site) {
+        return ("the site %s may have been put back to old copies, so its windows after %s stay open until both hubs have"
+                        + " checked its log. Bring the other hub back, or remove it if it is lost")
+                .formatted(
+                        site.get("site").asText(),
+                        Instant.ofEpochMilli(site.get("finals_held_after").asLong()));
+    }
+
+    private static String doubt(JsonNode site) {
+        return ("the hubs have counted different histories of the log of %s, so their finals with that site can differ for"
+                        + " windows that end between %s and %s. See \"Finals may differ\" in the runbook")
+                .formatted(
+                        site.get("site").asText(),
+                        Instant.ofEpochMilli(site.at("/finals_may_differ/from").asLong()),
+                        Instant.ofEpochMilli(site.at("/finals_may_differ/to").asLong()));
     }
 
     private static List<String> row(JsonNode site, long now) {

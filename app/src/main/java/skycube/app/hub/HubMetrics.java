@@ -2,6 +2,7 @@ package skycube.app.hub;
 
 import java.util.Locale;
 import skycube.app.http.Metrics;
+import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 
@@ -31,6 +32,7 @@ final class HubMetrics {
         metrics.gauge("skycube_queries", "Standing queries.", status.queries());
         metrics.gauge("skycube_views", "Distinct views that the standing queries need.", status.views());
         status.sites().stream().filter(site -> !site.isRetired()).forEach(site -> report(site, metrics));
+        status.sites().forEach(site -> reportDoubt(site, metrics));
         if (status.waitingFor().isEmpty()) {
             desk.ask((hub, _) -> hub.queries()).forEach(query -> report(query, metrics));
         }
@@ -76,6 +78,21 @@ final class HubMetrics {
                     "by",
                     way.name().toLowerCase(Locale.ROOT));
         }
+    }
+
+    static void reportDoubt(Hub.SiteStatus site, Metrics metrics) {
+        Span span = site.finalsInDoubt().orElse(new Span(0, 0));
+        String[] labels = {"site", site.site(), "region", site.region()};
+        metrics.gauge(
+                "skycube_site_finals_may_differ_from_timestamp_seconds",
+                "The hubs' finals with the site can differ for windows that end after this time.",
+                span.start() / 1e3,
+                labels);
+        metrics.gauge(
+                "skycube_site_finals_may_differ_to_timestamp_seconds",
+                "The hubs' finals with the site are the same again for windows that end after this time. 0 if they never differed.",
+                span.end() / 1e3,
+                labels);
     }
 
     private static void report(Hub.Standing query, Metrics metrics) {

@@ -82,7 +82,7 @@ record SiteHandlers(Desk desk, Node node) {
 
     private static List<ObjectNode> lossesOf(FleetSite site) {
         return site.losses().stream()
-                .map(loss -> Json.object().put("from", loss.from()).put("to", loss.agreedBy()))
+                .map(loss -> Json.object().put("from", loss.from()).put("to", loss.to()))
                 .toList();
     }
 
@@ -116,6 +116,17 @@ record SiteHandlers(Desk desk, Node node) {
                         "written_off_from",
                         member.writeOff().map(FleetSite.WriteOff::from).orElse(null))
                 .putPOJO("data_losses", lossesOf(member))
+                .putPOJO(
+                        "finals_may_differ",
+                        site.finalsInDoubt()
+                                .map(span ->
+                                        Json.object().put("from", span.start()).put("to", span.end()))
+                                .orElse(null))
+                .put(
+                        "finals_held_after",
+                        site.finalsHeldAfter().isPresent()
+                                ? site.finalsHeldAfter().getAsLong()
+                                : null)
                 .put("silent_ms", known(site.silentMillis()))
                 .put("position", site.position())
                 .put("bytes_received", site.bytesReceived())

@@ -94,6 +94,9 @@ final class Evaluation {
     private final Evidence evidence;
     private final Optional<Groups> rollups;
     private final List<Coverage> coverage;
+    /** The sites that have lost records of this window, and not only what they had delivered of it. */
+    private final List<String> sitesWithLoss;
+
     private final Revision revision;
     private final long records;
     private final long cells;
@@ -111,7 +114,11 @@ final class Evaluation {
                 ? Rollups.of(schema, plan, question.topic().rolledUp(), keys, roll.witnesses)
                 : Optional.empty();
         coverage = roll.witnesses.stream().map(this::coverageOf).toList();
-
+        sitesWithLoss = coverage.stream()
+                .filter(Coverage::dataLoss)
+                .map(Coverage::site)
+                .filter(site -> question.topic().hasLoss(site, question.window()))
+                .toList();
         revision = Revision.of(question.window(), roll.witnesses, question.topic()::newestLossAt);
         records = roll.witnesses.stream()
                 .mapToLong(witness -> Steering.totalOf(witness, 0))
@@ -170,7 +177,7 @@ final class Evaluation {
                 revision.text(),
                 isFinal,
                 exact,
-                exact ? coverage.stream().map(Evaluation::undegraded).toList() : coverage,
+                exact ? coverage.stream().map(this::undegraded).toList() : coverage,
                 roll.missing(),
                 roll.writtenOff,
                 plan.outputs(),
@@ -288,17 +295,18 @@ final class Evaluation {
                 witness.isComplete(),
                 witness.sheet() == null ? 0 : witness.sheet().late(),
                 degradedBy,
-                question.topic().hasLoss(witness.site(), question.window()));
+                question.topic().hasLoss(witness.site(), question.window())
+                        || question.topic().startsOver(witness.site(), question.window()));
     }
 
-    /** What a site withheld from an exact answer made no difference to it. */
-    private static Coverage undegraded(Coverage site) {
+    /** What a site withheld from an exact answer made no difference to it. Nor did its starting over, once it is complete. */
+    private Coverage undegraded(Coverage site) {
         return new Coverage(
                 site.site(),
                 site.through(),
                 site.complete(),
                 site.late(),
                 site.degradedBy().contains(Degradation.TIME) ? Set.of(Degradation.TIME) : Set.of(),
-                site.dataLoss());
+                site.complete() ? sitesWithLoss.contains(site.site()) : site.dataLoss());
     }
 }

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Crew;
 import skycube.hub.Hub;
@@ -55,6 +56,7 @@ final class Evaluator {
     private final Crew crew;
     private final Finals finals;
     private final Assembler assembler;
+    private final LossGate lossGate;
     private final List<Concluded> concluded = new ArrayList<>();
     private Fleet fleet;
     /** Windows that end after this must stay open for now. */
@@ -72,6 +74,7 @@ final class Evaluator {
         this.crew = crew;
         this.finals = finals;
         assembler = new Assembler(ledger, crew, finals, this::finish);
+        lossGate = new LossGate(finals);
     }
 
     void onFleet(Fleet next) {
@@ -151,12 +154,14 @@ final class Evaluator {
         var gatherings = new ArrayList<Supplier<Evaluation>>();
         for (Question question : questions) {
             question.onEvaluating();
+            List<FleetSite> leftOut = lossGate.closedTo(question, mayPeerHaveFinal(question));
             gatherings.add(() -> {
                 Board board = boardOf(question);
-                Evaluation.Roll roll = callRoll(question, board, now);
+                Evaluation.Roll roll = callRoll(question, board, leftOut, now);
                 return Evaluation.gather(question, fleet.schema(), board, roll, mayBeFinal(question, roll, endedBy));
             });
         }
+        lossGate.sync();
         var cheap = new ArrayList<Evaluation>();
         for (Evaluation evaluation : crew.map(gatherings, Supplier::get)) {
             if (evaluation.mayBeFinal() && boardOf(evaluation.question()) instanceof Board board) {
@@ -232,15 +237,23 @@ final class Evaluator {
                 || fleet.isDraft()
                 || isDisputed(question)
                 || (roll.witnesses().isEmpty() && end > endedBy));
-        return !question.isFinalDeferred() && (fleet.hubs().size() == 1 || !question.isUnsettledAtPeer());
+        return !question.isFinalDeferred() && !mayPeerHaveFinal(question);
+    }
+
+    private boolean mayPeerHaveFinal(Question question) {
+        return fleet.hubs().size() > 1 && question.isUnsettledAtPeer();
     }
 
     private boolean isDisputed(Question question) {
-        return question.topic().sitesIn(question.window()).stream()
-                .anyMatch(site -> links.line(site.name()).isDisputedIn(question.window()));
+        Span window = question.window();
+        return question.topic().sitesIn(window).stream()
+                .anyMatch(site ->
+                        window.end() > links.finalsHeldAfter(site.name()).orElse(Long.MAX_VALUE)
+                                && site.existsIn(window)
+                                && !site.isWrittenOffIn(window));
     }
 
-    private Evaluation.Roll callRoll(Question question, @Nullable Board board, Now now) {
+    private Evaluation.Roll callRoll(Question question, @Nullable Board board, List<FleetSite> leftOut, Now now) {
         var roll = new Evaluation.Roll(
                 fleet.version(),
                 new ArrayList<>(),
@@ -256,8 +269,10 @@ final class Evaluator {
                 roll.writtenOff().add(site.name());
                 continue;
             }
-            Optional<Witness> witness =
-                    ledger.witness(site.placeAt(question.window().start()), question.board(), board);
+            Optional<Witness> witness = leftOut.contains(site)
+                    ? Optional.of(
+                            Witness.atStartOfLog(site.placeAt(question.window().start())))
+                    : witnessOf(site, question, board);
             witness.ifPresentOrElse(roll.witnesses()::add, () -> roll.unheard().add(site.name()));
             SiteLine line = links.line(site.name());
             if (witness.filter(Witness::isComplete).isEmpty() && !line.isReachable(now)) {
@@ -269,6 +284,15 @@ final class Evaluator {
             }
         }
         return roll;
+    }
+
+    /** A site that starts over after a loss stays in the answer, so that its entry can carry the mark. */
+    private Optional<Witness> witnessOf(FleetSite site, Question question, @Nullable Board board) {
+        return ledger.witness(site.placeAt(question.window().start()), question.board(), board)
+                .or(() -> question.topic().startsOver(site.name(), question.window())
+                        ? Optional.of(Witness.atStartOfLog(
+                                site.placeAt(question.window().start())))
+                        : Optional.empty());
     }
 
     private Advice advise(Concluded one, Now now) {

@@ -31,6 +31,7 @@ import skycube.wire.Plain;
  * key     'f', the hour of the window's end, plan, start, end, part
  * part 0  the number of rows; the fleet's version; the sites (name, through, late, data loss); the sites written off
  * part n  {@value #ROWS_IN_PART} rows, column after column, each value a tag and its bytes, under zstd
+ * part -1 what {@link LossGate} has noted of the window, which thereby expires with the answer
  * </pre>
  */
 final class Finals {
@@ -38,6 +39,7 @@ final class Finals {
 
     private static final char TABLE = 'f';
     private static final byte[] EXPIRED_UP_TO = {'e'};
+    private static final int NOTE = -1;
     private static final long HOUR_MILLIS = 3_600_000;
 
     private final Store store;
@@ -56,6 +58,14 @@ final class Finals {
 
     void putPart(long plan, Span window, int part, byte[] bytes) {
         store.write(List.of(new Store.Put(key(plan, window, part), bytes)));
+    }
+
+    byte @Nullable [] note(long plan, Span window) {
+        return part(plan, window, NOTE);
+    }
+
+    void putNote(long plan, Span window, byte[] note) {
+        putPart(plan, window, NOTE, note);
     }
 
     /** Completes an answer, and syncs it. */

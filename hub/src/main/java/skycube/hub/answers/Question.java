@@ -303,6 +303,10 @@ final class Question {
         return expiredAtSite || isUnsettledAtPeer();
     }
 
+    boolean needsPeersWord() {
+        return needsPeersWord;
+    }
+
     /** Whether the other hub may still turn out to have a final answer from an earlier version of the fleet. */
     boolean isUnsettledAtPeer() {
         return needsPeersWord && denials < DENIALS;

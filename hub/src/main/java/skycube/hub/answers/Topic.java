@@ -111,6 +111,17 @@ final class Topic {
         return sites.get(site) instanceof FleetSite found && found.hasLossIn(window);
     }
 
+    /**
+     * Whether a reader may have seen that window with facts of the site that a loss of data has made this hub drop. A
+     * hub drops them all, also in windows from before the loss.
+     */
+    boolean startsOver(String site, Span window) {
+        return sites.get(site) instanceof FleetSite found
+                && !found.losses().isEmpty()
+                && window.start() < found.losses().getLast().to()
+                && queries.stream().anyMatch(query -> query.definition().createdAt() <= newestLossAt(site));
+    }
+
     /** When the site's newest loss of data was agreed, or 0. */
     long newestLossAt(String site) {
         return sites.get(site) instanceof FleetSite found && !found.losses().isEmpty()

@@ -56,15 +56,37 @@ public record KnownLog(LogHistory history, long position, long lossEpoch) {
                 .map(from -> new Fork(from, log, !declared.isEmpty()));
     }
 
+    /** The sealed time at which two hubs' logs part, if neither is a prefix of the other. */
+    public Optional<Long> partingFrom(KnownLog other) {
+        return isPrefixOf(other) || other.isPrefixOf(this) ? Optional.empty() : Optional.of(partedAt(other.history));
+    }
+
+    /** Whether the other holds all that this one does. */
+    public boolean isPrefixOf(KnownLog other) {
+        return history.epochs().isEmpty()
+                || (!other.history.epochs().isEmpty()
+                        && position <= other.position
+                        && isPrefix(history, position, other.history));
+    }
+
+    public KnownLog at(long newPosition) {
+        return new KnownLog(history, newPosition, lossEpoch);
+    }
+
+    /** Nothing is known but the newest loss. */
+    public KnownLog forgotten() {
+        return new KnownLog(LogHistory.EMPTY, 0, lossEpoch);
+    }
+
     KnownLog advancedTo(Optional<LogHistory> log, long reported) {
         return new KnownLog(log.orElse(history), Math.max(position, reported), lossEpoch);
     }
 
-    void write(ByteWriter out) {
+    public void write(ByteWriter out) {
         history.write(out.varint(position).fixed(lossEpoch));
     }
 
-    static KnownLog read(ByteReader in) {
+    public static KnownLog read(ByteReader in) {
         long position = in.varint();
         long lossEpoch = in.fixed();
         return new KnownLog(LogHistory.read(in), position, lossEpoch);

@@ -1,6 +1,7 @@
 package skycube.hub.ledger;
 
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
 import skycube.cube.Place;
 import skycube.wire.Report.Withheld;
 
@@ -16,6 +17,11 @@ public record Witness(
         long cutAt,
         boolean slowed,
         @Nullable Sheet sheet) {
+    /** The site's part up to position 0, which is before every record. */
+    public static Witness atStartOfLog(Place place) {
+        return new Witness(place, 0, Now.LONG_AGO, false, null);
+    }
+
     public String site() {
         return place.site();
     }

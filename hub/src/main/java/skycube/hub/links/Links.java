@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,7 +27,6 @@ import skycube.cube.Span;
 import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.ledger.BoardId;
-import skycube.hub.ledger.KnownLog;
 import skycube.hub.ledger.Ledger;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
@@ -96,6 +96,7 @@ public final class Links {
     private final Peer peer;
     private final MembershipCheck membership;
     private final LastHeard lastHeard;
+    private final LogExchange logs;
     private final SortedMap<String, SiteLine> lines = new TreeMap<>();
     /** Lines of sites that only a draft had. An evaluation that is under way may still name them. */
     private final Map<String, SiteLine> droppedLines = new TreeMap<>();
@@ -110,9 +111,7 @@ public final class Links {
     private Set<String> postponedSites = Set.of();
     private boolean owesAcknowledgements;
     private Fleet fleet;
-    /** The sessions with the other hub on which a {@link Message.LogsHeard} was last sent, and received. */
-    private @Nullable Session logsSentOn;
-
+    /** The session with the other hub on which a {@link Message.LogsHeard} was last received. */
     private @Nullable Session logsHeardOn;
 
     public Links(Hub.Parts parts, Ledger ledger, Crew crew, Now start) {
@@ -122,6 +121,7 @@ public final class Links {
         peer = new Peer(parts.layout(), parts.name(), parts.dialer());
         membership = new MembershipCheck(parts.layout(), parts.dialer(), start);
         lastHeard = new LastHeard(parts.store());
+        logs = new LogExchange(parts.store(), ledger);
         fleet = parts.draft();
     }
 
@@ -133,10 +133,16 @@ public final class Links {
         for (FleetSite site : next.sites()) {
             SiteLine line = Objects.requireNonNullElseGet(
                     droppedLines.remove(site.name()),
-                    () -> new SiteLine(site, parts.codec(), lastHeard.silentMillis(site.name(), now), now));
+                    () -> new SiteLine(
+                            site,
+                            logs.stored(site.name()),
+                            parts.codec(),
+                            lastHeard.silentMillis(site.name(), now),
+                            now));
             line.update(site);
             lines.put(site.name(), line);
         }
+        logs.onFleet(lines.keySet());
     }
 
     /** What the other hub has said about changing the fleet since the last call. */
@@ -198,6 +204,17 @@ public final class Links {
 
     public SiteLine line(String site) {
         return requireNonNull(lines.getOrDefault(site, droppedLines.get(site)));
+    }
+
+    /**
+     * Windows with the site that end after this time must stay open, because the other hub has counted another history
+     * of its log, or may have.
+     */
+    public OptionalLong finalsHeldAfter(String site) {
+        PeerLog peerLog = line(site).peerLog();
+        return peerLog.isUnresolved() || fleet.hubs().size() == 1
+                ? peerLog.disputedFrom()
+                : peerLog.unconfirmedCopyIn(ledger.knownLog(site));
     }
 
     public boolean isStoredElsewhere(Catalog.Entry entry) {
@@ -318,6 +335,7 @@ public final class Links {
 
     /** Applies some of the frames that have come, one from each site in turn. */
     public List<Ledger.News> receive(Predicate<BoardId> takesTails, Now now) {
+        boolean hasWritten = logs.apply(lines);
         withFrames.removeIf(line -> !line.hasFrames());
         var turn = new ArrayList<SiteLine>();
         for (long bytes = 0;
@@ -330,6 +348,9 @@ public final class Links {
                 .flatMap(Optional::stream)
                 .toList();
         turn.stream().filter(SiteLine::hasFrames).forEach(withFrames::add);
+        if (hasWritten && arrivals.isEmpty()) {
+            parts.store().sync(); // Otherwise the commit syncs it.
+        }
         return arrivals.isEmpty() ? List.of() : ledger.commit(arrivals, takesTails);
     }
 
@@ -385,7 +406,9 @@ public final class Links {
         peer.poll(catalog, now);
         membership.poll(peer, now);
         lastHeard.save(lines(), now);
-        tellLogsHeard(now);
+        if (peer.session() instanceof Session session) {
+            logs.tell(session, lines.values(), now);
+        }
         long behind = sitesBehind(now);
         for (Caller caller : List.copyOf(callers.values())) {
             // A site that the fleet lacks is told nothing, so it lets none of its records expire.
@@ -407,27 +430,9 @@ public final class Links {
         });
     }
 
-    private void tellLogsHeard(Now now) {
-        if (peer.session() instanceof Session session && session != logsSentOn) {
-            var logs = new ArrayList<Message.LogHeard>();
-            for (String site : lines.keySet()) {
-                KnownLog known = ledger.knownLog(site);
-                logs.add(new Message.LogHeard(site, known.history(), known.position(), known.lossEpoch()));
-            }
-            session.send(new Message.LogsHeard(logs), now);
-            logsSentOn = session;
-        }
-    }
-
-    private void onLogsHeard(List<Message.LogHeard> logs) {
+    private void onLogsHeard(List<Message.LogHeard> heard) {
         logsHeardOn = peer.session();
-        for (Message.LogHeard log : logs) {
-            if (lines.get(log.site()) instanceof SiteLine line
-                    && !log.history().epochs().isEmpty()) {
-                line.onPeersLog(
-                        new KnownLog(log.history(), log.position(), log.lossEpoch()), ledger.knownLog(log.site()));
-            }
-        }
+        heard.forEach(logs::onHeard);
     }
 
     /**
@@ -461,11 +466,7 @@ public final class Links {
         if (postponedSites.contains(site)) {
             return Optional.of("the hubs have yet to agree on a later `since` for it. Its records are kept meanwhile");
         }
-        boolean wasForked = line.fork().isPresent();
         Optional<String> refusal = line.refuse(facts, fleet.schema(), ledger.knownLog(site));
-        if (!wasForked && line.fork().isPresent()) {
-            logsSentOn = null;
-        }
         if (refusal.isPresent()) {
             return refusal;
         }
@@ -488,7 +489,8 @@ public final class Links {
                 var _ = onFacts(site, facts, true, arrivedAt, now);
             }
             case Message.AboutFleet about -> fleetMessages.add(about);
-            case Message.LogsHeard(var logs) -> onLogsHeard(logs);
+            case Message.LogsHeard(var heard) -> onLogsHeard(heard);
+            case Message.PositionsHeard(var positions) -> positions.forEach(logs::onHeard);
             case Taken taken -> peer.onTaken(taken, now);
             default -> {
                 peer.onBulk(

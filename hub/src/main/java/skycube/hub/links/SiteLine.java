@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,10 +64,7 @@ public final class SiteLine {
 
     private FleetSite site;
     private @Nullable Refusal refusal;
-    /** What the other hub last said that it had heard of the site's log. */
-    private KnownLog peersLog = KnownLog.NONE;
-
-    private long disputedFrom = Long.MAX_VALUE;
+    private PeerLog peerLog;
     private @Nullable Facts firstFrame;
     private Chain chain = Chain.NONE;
     private FrameCodec.@Nullable Decoder decoder;
@@ -96,8 +94,9 @@ public final class SiteLine {
     private Set<Answer.Degradation> degradations = Set.of();
     private long degradedAt = Now.LONG_AGO;
 
-    SiteLine(FleetSite site, FrameCodec codec, long earlierSilenceMillis, Now now) {
+    SiteLine(FleetSite site, PeerLog peerLog, FrameCodec codec, long earlierSilenceMillis, Now now) {
         this.earlierSilenceMillis = earlierSilenceMillis;
+        this.peerLog = peerLog;
         this.site = site;
         this.codec = codec;
         heardAt = now.elapsed();
@@ -108,30 +107,31 @@ public final class SiteLine {
     }
 
     void update(FleetSite newVersion) {
-        if (!newVersion.losses().equals(site.losses())) {
-            disputedFrom = Long.MAX_VALUE;
-        }
         site = newVersion;
     }
 
-    /** Whether the two hubs have facts of that window from different histories of the log, and no loss is accepted yet. */
-    public boolean isDisputedIn(Span window) {
-        return window.end() > disputedFrom && site.existsIn(window) && !site.isWrittenOffIn(window);
+    /** The hubs' finals with this site can differ if their windows end in this span, which is cut off at that time. */
+    public Optional<Span> divergenceUpTo(long time) {
+        return peerLog.divergence()
+                .map(span -> peerLog.isUnresolved()
+                        ? new Span(span.start(), Math.max(Span.sliceOf(time), span.start()))
+                        : span);
+    }
+
+    PeerLog peerLog() {
+        return peerLog;
     }
 
     /** A chain that lacks what the other hub has heard is dropped, so the site's next one will be refused. */
-    void onPeersLog(KnownLog theirs, KnownLog own) {
-        peersLog = theirs;
-        if (theirs.lossEpoch() == own.lossEpoch()) {
-            own.forkOf(theirs.history(), theirs.position())
-                    .ifPresent(fork -> disputedFrom = Math.min(disputedFrom, fork.from()));
-        }
+    void onPeerLog(PeerLog next, KnownLog own) {
+        peerLog = next;
         if (firstFrame != null && forkOf(firstFrame, own).isPresent()) {
             dropChain();
         }
     }
 
     private Optional<KnownLog.Fork> forkOf(Facts first, KnownLog own) {
+        KnownLog peersLog = peerLog.heard();
         boolean isPeersLogOfUse = peersLog.lossEpoch() == own.lossEpoch()
                 && !peersLog.history().epochs().isEmpty();
         return (isPeersLogOfUse ? Stream.of(own, peersLog) : Stream.of(own))
@@ -211,8 +211,15 @@ public final class SiteLine {
         return leaderChangedAt;
     }
 
-    /** @param isRetired see {@link Hub.SiteStatus} */
-    public Hub.SiteStatus status(String hub, String otherHub, Backlog.Debt debt, boolean isRetired, Now now) {
+    /** {@link Hub.SiteStatus} explains the parameters. */
+    public Hub.SiteStatus status(
+            String hub,
+            String otherHub,
+            Backlog.Debt debt,
+            boolean isRetired,
+            Optional<Span> finalsInDoubt,
+            OptionalLong finalsHeldAfter,
+            Now now) {
         String route = !isSpeaking(now) ? "" : relayed ? otherHub : hub;
         Set<Answer.Degradation> degradedBy = now.since(degradedAt) < UNREACHABLE_MILLIS ? degradations : Set.of();
         return new Hub.SiteStatus(
@@ -221,6 +228,8 @@ public final class SiteLine {
                 isSpeaking(now) && refusal == null,
                 isRetired,
                 Optional.ofNullable(refusal).map(Refusal::reason),
+                finalsInDoubt,
+                finalsHeldAfter,
                 silentMillis(now),
                 progress.position(),
                 meter.total(),

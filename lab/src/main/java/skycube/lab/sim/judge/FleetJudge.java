@@ -155,12 +155,9 @@ public final class FleetJudge {
         if (!isCovered && !later.answer().missing().contains(site)) {
             return versions.stream().anyMatch(member -> !isBetweenTimes(member, window));
         }
-        if (earlier.hasDataLoss(site) && isCovered && later.answer().isFinal() && !later.hasDataLoss(site)) {
-            return true; // The window was final at the other hub before the loss, and a final never changes.
-        }
         boolean isLossNew = versions.stream().map(FleetSite::losses).distinct().count() > 1
                 || (later.hasDataLoss(site) && !earlier.hasDataLoss(site));
-        return isLossNew && (!isCovered || later.hasDataLoss(site));
+        return isLossNew && later.hasDataLoss(site);
     }
 
     private Stream<Fleet> versionsSince(long time) {

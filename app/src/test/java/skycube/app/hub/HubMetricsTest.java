@@ -1,0 +1,47 @@
+package skycube.app.hub;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import skycube.app.http.Metrics;
+import skycube.cube.Place;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.wire.FleetSite;
+import skycube.wire.Layout;
+
+class HubMetricsTest {
+    @Test
+    void theSpanOfFinalsThatMayDifferIsGivenInSecondsBySite() {
+        var member = FleetSite.of(new Layout.Site(new Place("fra", "europe"), "east"));
+        Optional<Span> inDoubt = Optional.of(new Span(60_000, 120_000));
+        var site = new Hub.SiteStatus(
+                member,
+                "",
+                true,
+                false,
+                Optional.empty(),
+                inDoubt,
+                OptionalLong.empty(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                Set.of(),
+                0,
+                0,
+                0);
+        var metrics = new Metrics();
+
+        HubMetrics.reportDoubt(site, metrics);
+
+        assertThat(new String(metrics.toBytes(), UTF_8))
+                .contains("differ_from_timestamp_seconds{site=\"fra\",region=\"europe\"} 60")
+                .contains("differ_to_timestamp_seconds{site=\"fra\",region=\"europe\"} 120");
+    }
+}

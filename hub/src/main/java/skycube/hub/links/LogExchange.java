@@ -1,0 +1,138 @@
+package skycube.hub.links;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Now;
+import skycube.hub.Store;
+import skycube.hub.ledger.KnownLog;
+import skycube.hub.ledger.Ledger;
+import skycube.wire.Message.LogHeard;
+import skycube.wire.Message.LogsHeard;
+import skycube.wire.Message.PositionHeard;
+import skycube.wire.Message.PositionsHeard;
+import skycube.wire.Session;
+
+/**
+ * Tells the other hub how far this one has heard each site's log, and stores what the other says. A hub can then refuse
+ * a restored log that lacks only what the other has counted, also after a restart and while the other is down.
+ *
+ * <pre>
+ * key    'o', site
+ * value  {@link PeerLog}
+ * </pre>
+ */
+final class LogExchange {
+    private static final Logger LOG = LoggerFactory.getLogger(LogExchange.class);
+    private static final char TABLE = 'o';
+
+    private final Store store;
+    private final Ledger ledger;
+    /** The maps are by site, and hold only sites of either hub's fleet. */
+    private final Map<String, KnownLog> told = new HashMap<>();
+
+    private final Map<String, KnownLog> said = new HashMap<>();
+    private final Set<String> changed = new TreeSet<>();
+    private @Nullable Session toldOn;
+
+    LogExchange(Store store, Ledger ledger) {
+        this.store = store;
+        this.ledger = ledger;
+    }
+
+    PeerLog stored(String site) {
+        return store.get(keyOf(site)) instanceof byte[] bytes ? PeerLog.read(new ByteReader(bytes)) : PeerLog.NONE;
+    }
+
+    /** Sends every log when a session begins, and afterwards only what has changed. */
+    void tell(Session session, Collection<SiteLine> lines, Now now) {
+        boolean isNewSession = session != toldOn;
+        if (isNewSession) {
+            toldOn = session;
+            told.clear();
+        }
+        var logs = new ArrayList<LogHeard>();
+        var positions = new ArrayList<PositionHeard>();
+        for (SiteLine line : lines) {
+            String site = line.site().name();
+            KnownLog known = ledger.knownLog(site);
+            KnownLog last = told.put(site, known);
+            if (last == null || !last.at(known.position()).equals(known)) {
+                logs.add(new LogHeard(site, known.history(), known.position(), known.lossEpoch()));
+            } else if (known.position() > last.position() && !line.isRelayed()) {
+                positions.add(new PositionHeard(site, known.position()));
+            }
+        }
+        if (isNewSession || !logs.isEmpty()) {
+            session.send(new LogsHeard(logs), now);
+        }
+        if (!positions.isEmpty()) {
+            session.send(new PositionsHeard(positions), now);
+        }
+    }
+
+    /** The new version may have a loss, or a site of which the other hub has already spoken. */
+    void onFleet(Set<String> sites) {
+        changed.addAll(sites);
+    }
+
+    void onHeard(LogHeard log) {
+        said.put(log.site(), new KnownLog(log.history(), log.position(), log.lossEpoch()));
+        changed.add(log.site());
+    }
+
+    void onHeard(PositionHeard heard) {
+        if (said.computeIfPresent(heard.site(), (_, log) -> log.at(heard.position())) != null) {
+            changed.add(heard.site());
+        }
+    }
+
+    /** Brings the lines up to date with what has been heard. Returns whether it wrote anything, which the caller syncs. */
+    boolean apply(Map<String, SiteLine> lines) {
+        var changes = new ArrayList<Store.Change>();
+        for (String site : changed) {
+            if (lines.get(site) instanceof SiteLine line) {
+                apply(line, changes);
+            }
+        }
+        changed.clear();
+        if (!changes.isEmpty()) {
+            store.write(changes);
+        }
+        return !changes.isEmpty();
+    }
+
+    private void apply(SiteLine line, List<Store.Change> changes) {
+        String site = line.site().name();
+        KnownLog own = ledger.knownLog(site);
+        PeerLog before = line.peerLog();
+        PeerLog next = before.updated(said.getOrDefault(site, KnownLog.NONE), own, line.site());
+        line.onPeerLog(next, own);
+        if (next.isUnresolved() && !before.isUnresolved()) {
+            LOG.error(
+                    "The hubs have counted different histories of the log of {}, so their final answers with that site"
+                            + " can differ for the windows from {} until now. See \"Finals may differ\" in the runbook",
+                    site,
+                    Instant.ofEpochMilli(next.divergence().orElseThrow().start()));
+        }
+        if (!next.equals(before)) {
+            var out = new ByteWriter();
+            next.write(out);
+            changes.add(new Store.Put(keyOf(site), out.toArray()));
+        }
+    }
+
+    private static byte[] keyOf(String site) {
+        return new ByteWriter().oneByte(TABLE).text(site).toArray();
+    }
+}

@@ -1,0 +1,98 @@
+package skycube.hub.links;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Span;
+import skycube.hub.ledger.KnownLog;
+import skycube.wire.FleetSite;
+import skycube.wire.LogHistory.Epoch;
+
+/**
+ * What a hub knows of how far the other hub has heard one site's log, and whether the two have counted different
+ * histories of it.
+ *
+ * <pre>
+ * knownLog hasDivergence [from to]
+ * </pre>
+ *
+ * @param divergence the hubs' finals of windows that end in this span can differ. It ends when the loss was accepted,
+ *     and until then at {@link #UNRESOLVED}.
+ */
+record PeerLog(KnownLog heard, Optional<Span> divergence) {
+    static final PeerLog NONE = new PeerLog(KnownLog.NONE, Optional.empty());
+    private static final long UNRESOLVED = Long.MAX_VALUE;
+
+    /** Takes in what the other hub has said last, and any loss that this hub has acted on since the last call. */
+    PeerLog updated(KnownLog said, KnownLog own, FleetSite site) {
+        PeerLog present = heard.lossEpoch() == own.lossEpoch() ? this : afterLoss(own, site);
+        return said.lossEpoch() == own.lossEpoch() && present.givesWayTo(said, own)
+                ? new PeerLog(said, present.divergence).comparedWith(own)
+                : present.comparedWith(own);
+    }
+
+    /** Where the hubs' histories part, as long as no loss is accepted. */
+    OptionalLong disputedFrom() {
+        return isUnresolved() ? OptionalLong.of(divergence.orElseThrow().start()) : OptionalLong.empty();
+    }
+
+    boolean isUnresolved() {
+        return divergence.filter(span -> span.end() == UNRESOLVED).isPresent();
+    }
+
+    /**
+     * If the site has started on copied folders and the other hub has not been heard to follow it since, returns the
+     * copies' sealed time. The other hub may have counted records that they lack. One that has never been heard to know
+     * the log is not waited for.
+     */
+    OptionalLong unconfirmedCopyIn(KnownLog own) {
+        List<Epoch> theirs = heard.history().epochs();
+        OptionalLong from = OptionalLong.empty();
+        for (Epoch epoch : own.history().epochs().reversed()) {
+            if (theirs.isEmpty()
+                    || theirs.contains(epoch)
+                    || epoch.afterPosition() < theirs.getLast().afterPosition()) {
+                break;
+            }
+            from = epoch.beganOnCopies() ? OptionalLong.of(epoch.sealedBefore()) : from;
+        }
+        return from;
+    }
+
+    /** The other hub may have lost its disk and heard less since, or another history. What it once heard still counts. */
+    private boolean givesWayTo(KnownLog said, KnownLog own) {
+        return heard.isPrefixOf(said)
+                || (own.partingFrom(said).isPresent() && own.partingFrom(heard).isEmpty());
+    }
+
+    private PeerLog afterLoss(KnownLog own, FleetSite site) {
+        return new PeerLog(
+                own.forgotten(),
+                divergence.map(span -> isUnresolved()
+                        ? new Span(
+                                span.start(),
+                                Span.sliceOf(site.losses().getLast().agreedBy()))
+                        : span));
+    }
+
+    /** A second divergence extends the first, so that one span names every final in doubt. */
+    private PeerLog comparedWith(KnownLog own) {
+        return own.partingFrom(heard)
+                .map(from -> Math.min(from, divergence.map(Span::start).orElse(from)))
+                .map(from -> new PeerLog(heard, Optional.of(new Span(from, UNRESOLVED))))
+                .orElse(this);
+    }
+
+    void write(ByteWriter out) {
+        heard.write(out);
+        out.flag(divergence.isPresent());
+        divergence.ifPresent(span -> out.signed(span.start()).signed(span.end()));
+    }
+
+    static PeerLog read(ByteReader in) {
+        return new PeerLog(
+                KnownLog.read(in), in.flag() ? Optional.of(new Span(in.signed(), in.signed())) : Optional.empty());
+    }
+}
