@@ -50,6 +50,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [fleet](fleet.md): one description of the cluster that two hubs agree on, and a site's log that forks.
 - [hub-membership](hub-membership.md): when a starting hub may serve, and why no quorum of sites can fence a removed one.
 - [regions](regions.md): changing a site's region, with one value for it throughout each answer.
+- [data-loss](data-loss.md): noticing a restored site with one hub, marking what regresses, and the case that cannot be closed.
 - [silent-differences](silent-differences.md): SQL that DuckDB reads otherwise, scrapes that were cut off, and the locale.
 - [console](console.md): charts that claim nothing that was not measured.
 

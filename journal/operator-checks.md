@@ -19,8 +19,8 @@ operator can say that records are to be given up, so a fork is now kept until a 
 
 **One hub knew, and did not tell the other.** A site was restored while a hub was down. That hub came back, saw nothing wrong, and
 made four finals without the lost records. The hubs now exchange how far they have heard each log. The second check then
-stopped the hub that knew, too. That case stays open: to the other hub it looks just like a power cut at the site, and waiting
-after every power cut would make finals need both hubs.
+stopped the hub that knew, too. That case is now [closed for copied folders](data-loss.md). A snapshot looks just like a power cut
+at the site, and waiting after every power cut would make finals need both hubs.
 
 **"Differs from the last file" is not enough.** A node that had missed two edits and was then given the first undid the second.
 Replaced values are now remembered.
@@ -39,7 +39,6 @@ Most others were wrong exit codes, misleading messages and gaps in the documents
 
 - An emptied hub that reaches nobody serves after 8 s, and knows no queries until a link returns.
 - A hub that has just started names no site as missing for 15 s.
-- After `accept-data-loss` a site can be missing from an open answer for some seconds, before it returns with the mark.
 
 The three checks hardly tried bounds, thin links or wrong clocks.
 
