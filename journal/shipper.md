@@ -57,6 +57,40 @@ lines have one time, `FileMatcher` lets each text stand for one file only. A sec
 doubt. The rule applies only once a repeated record has been seen, or every copy of a file with one record would be refused.
 `RepeatedLinesTest` draws such logs, with both rotations, compression and crashes.
 
+A match of fewer than four lines within one whole second is now treated so even before any repeat has been seen.
+
+## Lines that turn up elsewhere
+
+Comparing lines in their places cannot see `cat`, `tail` or `sed -i.bak`, which shift them, so such files were sent again.
+`CopiedLines` now looks up every unread line of a file among the sampled lines of all texts, before any of it is sent. The
+price is a hash for each line, and a second reading of a backlog that exceeds a batch.
+
+One equal line proves nothing in a log with whole seconds. But two files of a log share at most the second of their rotation,
+so lines of two times at the same distance do. Each text therefore also keeps its last four lines and the last of an earlier time.
+
+We considered replacing `FileMatcher` with a running hash and lines sampled by their content, and did not build it. The hash
+cannot separate the hard cases, in which the bytes really are equal. One line sampled in each 256 KiB would be 4.6 million
+in a week at 2 MB/s, in a checkpoint that is written five times a second. So a piece from a file's middle can still escape.
+
+## Files that move out of sight
+
+Names cannot find them: `other/access.log.1` or `access.2.log` may be another log's. So `MovedFiles` searches by text, once,
+when a text vanishes. The file that it finds shows where rotation puts files and how it names them, which also yields the
+generations that came and went meanwhile. If it finds nothing, it logs an error and does not refuse: the file may simply
+have been deleted, and stopping would save none of its lines.
+
+## What cannot be told apart
+
+Each row's two histories leave the same files. `AmbiguousFilesTest` runs both.
+
+| one history | the other | the shipper |
+| --- | --- | --- |
+| a log was copied when it had one line | a second file began in that second with an equal line | refuses |
+| a rotated file of one second was put back as the log | it was deleted, and the new log got equal lines | refuses |
+| a log moved, and its state was lost | another machine's log begins with equal lines | refuses |
+| a log grew | it was emptied, and got the same lines again and more | takes it as grown, or it would stop at each new line |
+| a new log holds a copy of the last line read | an equal request came in that second | sends it, or it would stop at ordinary rotations |
+
 ## A batch belongs to a site
 
 Only the site that saved a batch can recognise it. URLs do not tell sites apart, since a site's addresses change and
@@ -80,10 +114,18 @@ lines, and the rotated one 7.
 
 In two more runs a state that was one batch old was refused with 1, and a damaged one with 2. Neither saved a line twice.
 
-The first row is a slip as small as a mistyped `--state`, so we did not leave it at that. A shipper's name was random, which
-made a lost state look like a first start. It now comes from the machine and the log's path, and the site's 409 tells the
-two apart. The operator then chooses between the two rows. After that choice the name is random again: the old name may
-belong to a shipper that still runs, with other logs.
+The first row is a slip as small as a mistyped `--state`, so we did not leave it at that. Our first mend named the producer
+after the machine and the log's path, so that the site's 409 showed a lost state. It missed a log that had moved, and every
+state made after such a refusal, whose name had to be random.
+
+Now the site knows a log by its text. Before a file's lines are sent, the shipper has the site remember a *mark*: a hash of
+the file up to one of its first four records. For a log that is new to its state, it asks for those marks. It asks only
+then, because logs on two machines can begin with the same health check, and that must not stop a running shipper. Marks
+are kept apart from producers, and the oldest of 50,000 is dropped: 1,000 shippers that rotate hourly make 192,000 in eight
+days, and a site refuses batches beyond about 130,000 producers.
+
+Sending a file's first batch under the mark's name would have needed no change at the site. But if two machines then used
+one name, a retry could no longer learn whether it had been saved.
 
 A producer for each file, named by its first record and numbered by offset, would let the site remember everything. It was
 rejected because a site holds its seal for a producer that falls silent, so each rotation would delay finals.
@@ -102,6 +144,11 @@ The build runs 30 seeds; 5,000 passed. It found two needless refusals in the new
 With a mend taken out, these many of the 30 seeds fail: parting within a header, 30; the lock, 28; a moved log is not new,
 14; the batch's site, 2. Seeds cannot put a rotation between two reads of one look, so `FileIdentityTest` also rotates from
 another thread. Without the second comparison after each read, it failed in 4 runs of 20; with it, in none of 20.
+
+`RandomSlipsTest` adds lost states, edits, joins, cuts, `olddir` and `extension`, with ten seeds for each kind and for their
+mixture. Before these mends 73 of its 80 runs failed, at least five of each kind. The marks shifted
+`RandomOperationsTest`'s draws, and 2 of 600 seeds then lost lines to an older fault: a second spelling of a log's path
+made the log count as new, if every known file of it was gone. Paths are now resolved before they are compared.
 
 Real processes: 1,217,601 lines were written in 60 s, through 50 rotations of both kinds with gzip, 30 SIGKILLs of the
 shipper and one of each site node. None was lost or saved twice. `RealSourcesTest` does the like with a real nginx.

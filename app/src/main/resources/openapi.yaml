@@ -37,7 +37,7 @@ paths:
       summary: Save a batch of records
       security: [{ingest: []}]
       parameters:
-        - {name: Skycube-Producer, in: header, schema: {type: string, maxLength: 128}}
+        - {name: Skycube-Producer, in: header, description: "Names that begin with skycube-mark: are the shipper's.", schema: {type: string, maxLength: 128}}
         - {name: Skycube-Sequence, in: header, schema: {type: integer, minimum: 0}}
         - {name: Skycube-Site, in: header, description: A node of another site replies 421., schema: {type: string}}
         - {name: Content-Encoding, in: header, schema: {enum: [gzip, zstd]}}

@@ -33,7 +33,14 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
     }
 
     /** Who sent a batch, for exactly-once. {@code bodyHash} tells a retry from another body under the same number. */
-    record Sender(String producer, long sequence, long bodyHash) {}
+    record Sender(String producer, long sequence, long bodyHash) {
+        public static final String MARK_PREFIX = "skycube-mark:";
+
+        /** Whether an empty batch from this sender sets or asks for a mark, which is a name that the site remembers. */
+        public boolean isMark() {
+            return producer.startsWith(MARK_PREFIX);
+        }
+    }
 
     /** A line that was not saved, numbered from 1. */
     record Rejection(int line, String error) {}

@@ -37,6 +37,18 @@ final class Doubts {
         return originalOf(file, match, all).map(original -> repeats(file, original));
     }
 
+    static String holdsLinesOf(FileProgress source, LogFile file) {
+        String other =
+                source.lastRead().map(read -> "what was then " + read.path()).orElse("a file that is gone");
+        return file.listed().path() + " holds lines that were read from " + other
+                + ". It may have been edited, cut at its start or joined to another file";
+    }
+
+    static String repeatsGoneFile(LogFile file) {
+        return file.listed().path() + " begins with the same records as a rotated file that is gone."
+                + " It may be a copy, or another log with equal lines";
+    }
+
     static String repeats(LogFile file, LogFile other) {
         return file.listed().path() + " begins with the same records as "
                 + other.listed().path() + ". It may be a copy, or another log with equal lines";

@@ -61,7 +61,9 @@ final class FileMatcher {
                         .thenComparing(Match.QUALITY)
                         .thenComparing(match -> match.progress().wasWrittenIn(file)));
         if (own.isPresent()) {
-            return new Choice(own.get(), Optional.empty(), true);
+            return own.get().progress().wasRotatedAwayFrom(file)
+                    ? new Choice(own.get(), Optional.of(Doubts.repeatsGoneFile(file)), false)
+                    : new Choice(own.get(), Optional.empty(), true);
         }
         Optional<String> doubt = free.isEmpty()
                 ? doubtAmongHeld(matches, file)
@@ -104,11 +106,12 @@ final class FileMatcher {
         return holder != null
                 && holder != file
                 && holder.hasName()
+                && !holder.listed().uncompressedPath().equals(file.listed().uncompressedPath())
                 && (holder.isCompressed()
                         || progress.compareWith(holder.content()).kind() == Kind.COMPLETE);
     }
 
-    /** Whether all the matching records have one time, and some log is known to repeat a record. */
+    /** Whether all the matching records have one time, and are few or from logs that repeat their records. */
     private boolean mayBeChance(Match match, LogFile file) throws IOException {
         if (!match.sharesRecord() || match.sameUntil() > MAX_CHANCE_BYTES) {
             return false;
@@ -117,14 +120,19 @@ final class FileMatcher {
         var times = new HashSet<String>();
         var records = new HashSet<Long>();
         boolean repeats = false;
+        int matching = 0;
         for (int at = 0; at < head.length && times.size() <= 1; at = Lines.end(head, at)) {
             byte[] line = Arrays.copyOfRange(head, at, Lines.end(head, at));
             Optional<String> time = format.timeOf(line);
             if (at < match.sameUntil()) {
                 time.ifPresent(times::add);
+                matching += time.isPresent() ? 1 : 0;
             }
             repeats |= time.isPresent() && !records.add(SampledLine.hash(line, 0, line.length));
         }
-        return times.size() == 1 && (repeats || table.hasRepeatedRecords());
+        return times.size() == 1
+                && (repeats
+                        || table.hasRepeatedRecords()
+                        || !LineFormat.isConvincing(matching, times.iterator().next()));
     }
 }

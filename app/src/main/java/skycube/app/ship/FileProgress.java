@@ -1,11 +1,15 @@
 package skycube.app.ship;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.stream.Stream;
 import skycube.app.ship.Match.Kind;
 import skycube.app.ship.SampledLine.Found;
 import skycube.cube.ByteReader;
@@ -45,6 +49,12 @@ final class FileProgress {
     private long finishedArchive;
 
     private long lastSeenMillis;
+
+    private final LastLines lastLines = new LastLines();
+    /** Up to here the lines that follow the text need no search for copied lines. */
+    private long searchedUntil;
+    /** Where the text was last read, until its file is gone and has been searched for. */
+    private Optional<LastRead> lastRead = Optional.empty();
 
     FileProgress(long key, List<SampledLine> header, long inode) {
         this.key = key;
@@ -119,6 +129,58 @@ final class FileProgress {
         }
     }
 
+    /** Whether the text is a rotated file's, and this is a live file in which it was not written. */
+    boolean wasRotatedAwayFrom(LogFile file) {
+        return file.isLive() && livePath.isEmpty() && hasRecordBefore(end()) && !wasWrittenIn(file);
+    }
+
+    Optional<LastRead> lastRead() {
+        return lastRead;
+    }
+
+    void readIn(LogFile file, boolean hasMore) {
+        if (file.hasName()) {
+            ListedFile listed = file.listed();
+            lastRead = Optional.of(
+                    new LastRead(listed.log(), listed.path(), listed.modified().toMillis(), hasMore));
+        }
+    }
+
+    void forgetLastRead() {
+        lastRead = Optional.empty();
+        forgetLivePath();
+    }
+
+    long searchedUntil() {
+        return searchedUntil;
+    }
+
+    void searchedUpTo(long offset) {
+        searchedUntil = offset;
+    }
+
+    /** The sampled lines from the first record on. Of equal ones it gives the last. */
+    Collection<SampledLine> distinctSampledLines() {
+        var byHash = new LinkedHashMap<Long, SampledLine>();
+        Stream.concat(sample.stream(), lastLines.all().stream())
+                .filter(line -> hasRecordBefore(line.end()))
+                .forEach(line -> byHash.put(line.hash(), line));
+        return List.copyOf(byHash.values());
+    }
+
+    /** A hash of the text up to the end of each of its first few records, as far as they were read. */
+    List<Long> openingHashes() {
+        var hashes = new ArrayList<Long>();
+        var stream = Hashing.xxh3_64().hashStream();
+        for (SampledLine line : sample) {
+            stream.putLong(line.hash());
+            if (isInOpening(line.end()) && hashes.size() < LineFormat.CONVINCING_LINES) {
+                hashes.add(stream.getAsLong());
+            }
+        }
+        return hashes;
+    }
+
     boolean wasWrittenIn(LogFile file) {
         return inode == file.inode() && createdMicros == file.listed().createdMicros();
     }
@@ -163,7 +225,8 @@ final class FileProgress {
     }
 
     /** Takes in lines that were read at that offset, which is not before {@link #end}. */
-    void add(long offset, byte[] lines, Predicate<byte[]> isRecord) {
+    void add(long offset, byte[] lines, LineFormat format) {
+        lastLines.add(offset, lines, format);
         finishedArchive = 0; // No archive is known to hold the longer text.
         if (sample.size() > headerLines
                 && !holdsPowerOfTwo(sample.getLast())
@@ -173,7 +236,7 @@ final class FileProgress {
         for (int at = 0; at < lines.length && isInHeader(offset + at); at = Lines.end(lines, at)) {
             addLineAt(at, offset, lines);
             headerLines++;
-            if (isRecord.test(Arrays.copyOfRange(lines, at, Lines.end(lines, at)))) {
+            if (format.hasRecord(Arrays.copyOfRange(lines, at, Lines.end(lines, at)))) {
                 firstRecordEnd = end();
             }
         }
@@ -192,6 +255,8 @@ final class FileProgress {
         out.fixed(key).list(sample, line -> line.write(out)).fixed(inode);
         out.varint(headerLines).varint(firstRecordEnd).flag(skipsTheRest);
         out.text(livePath).fixed(createdMicros).fixed(finishedArchive).varint(lastSeenMillis);
+        lastLines.write(out);
+        out.varint(searchedUntil).list(lastRead.stream().toList(), read -> read.write(out));
     }
 
     static FileProgress read(ByteReader in) {
@@ -203,6 +268,9 @@ final class FileProgress {
         progress.createdMicros = in.fixed();
         progress.finishedArchive = in.fixed();
         progress.lastSeenMillis = in.varint();
+        progress.lastLines.read(in);
+        progress.searchedUntil = in.varint();
+        progress.lastRead = in.list(() -> LastRead.read(in)).stream().findFirst();
         return progress;
     }
 
@@ -219,9 +287,7 @@ final class FileProgress {
 
     private void addLineAt(int index, long offset, byte[] lines) {
         if (offset + index >= end()) {
-            int from = Lines.start(lines, index);
-            int to = Lines.end(lines, index);
-            sample.add(new SampledLine(offset + from, to - from, SampledLine.hash(lines, from, to)));
+            sample.add(SampledLine.at(index, offset, lines));
         }
     }
 

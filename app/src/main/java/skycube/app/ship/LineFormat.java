@@ -11,6 +11,16 @@ interface LineFormat {
 
     Pattern TIME = Pattern.compile("\"ts\"\\s*:([^,}]+)");
 
+    Pattern WHOLE_SECOND = Pattern.compile("\\s*([1-9]\\d*000|\"[^\".]*\")\\s*");
+
+    /** Within one whole second, two files can have fewer different lines than this in common by chance. */
+    int CONVINCING_LINES = 4;
+
+    /** Whether that many different lines with this one time are more than two logs have in common by chance. */
+    static boolean isConvincing(int lines, String time) {
+        return lines >= CONVINCING_LINES || !WHOLE_SECOND.matcher(time).matches();
+    }
+
     byte[] toJsonLines(byte[] lines);
 
     /** Whether a site might save one of these lines. It saves none without a time, such as a header or a blank line. */

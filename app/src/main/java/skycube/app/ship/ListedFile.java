@@ -38,6 +38,11 @@ record ListedFile(Path path, Id id, long createdMicros, FileTime modified, Path 
         }
     }
 
+    /** The same for a file and for what a compressor makes of it. */
+    Path uncompressedPath() {
+        return Path.of(RotatedNames.withoutCompression(path.toString()));
+    }
+
     /** Empty if the path leads to no regular file, which in the midst of a rotation is usual. */
     static Optional<ListedFile> at(Path path, Path log, Role role) throws IOException {
         try {

@@ -24,6 +24,7 @@ import skycube.cube.Disk;
 final class LogFinder {
     private final List<Path> logs;
     private final SortedMap<Path, SortedSet<Path>> linkTargets;
+    private final List<RotationPlace> places;
     private final LogLocks locks;
 
     /** The files with one name, or with a rotated form of it, in one folder. */
@@ -33,7 +34,9 @@ final class LogFinder {
      * @param linkTargets for each log, the files to which it has been a symbolic link. They are followed as rotated
      *     files for as long as they exist, and the finder keeps the map up to date.
      */
-    LogFinder(List<Path> logs, SortedMap<Path, SortedSet<Path>> linkTargets, LogLocks locks) {
+    LogFinder(
+            List<Path> logs, SortedMap<Path, SortedSet<Path>> linkTargets, List<RotationPlace> places, LogLocks locks) {
+        this.places = places;
         this.logs = logs;
         this.linkTargets = linkTargets;
         this.locks = locks;
@@ -62,6 +65,18 @@ final class LogFinder {
         return found.values();
     }
 
+    /** The log and the files to which it has been a link, each in its real folder. None if it is not an argument. */
+    List<Path> realPathsOf(Path log) throws IOException {
+        var paths = new ArrayList<Path>();
+        soughtByFolder()
+                .forEach((folder, names) -> names.forEach((name, sought) -> {
+                    if (sought.log().equals(log)) {
+                        paths.add(folder.resolve(name));
+                    }
+                }));
+        return paths;
+    }
+
     private SortedMap<Path, Map<String, Sought>> soughtByFolder() throws IOException {
         var folders = new TreeMap<Path, Map<String, Sought>>();
         for (Path log : logs) {
@@ -80,6 +95,14 @@ final class LogFinder {
             seek(log, new Sought(log, true), folders);
         }
         return folders;
+    }
+
+    /** The same path for every spelling of a log and every link to it, whether or not the file exists just now. */
+    static Path resolved(Path log) throws IOException {
+        Path file = Files.isSymbolicLink(log) ? targetOf(log) : log;
+        return realPath(requireNonNull(file.getParent()))
+                .map(folder -> folder.resolve(nameOf(file)))
+                .orElse(file);
     }
 
     /** In the midst of a rotation a link leads nowhere, and the rotated files are still beside where it points. */
@@ -118,6 +141,28 @@ final class LogFinder {
                         .ifPresent(files::add);
             }
         }
+        files.addAll(listPlaces(folder, sought));
+        return files;
+    }
+
+    private List<ListedFile> listPlaces(Path folder, Map<String, Sought> sought) throws IOException {
+        var files = new ArrayList<ListedFile>();
+        var listings = new HashMap<Path, List<Path>>();
+        for (RotationPlace place : places) {
+            Sought owner = sought.get(place.logName());
+            if (owner != null) {
+                List<Path> listing = listings.get(place.folder());
+                listing = listing == null ? entries(folder.resolve(place.folder())) : listing;
+                listings.put(place.folder(), listing);
+                for (Path path : listing) {
+                    if (place.fits(nameOf(path))) {
+                        ListedFile.at(path, owner.log(), Role.ROTATED)
+                                .filter(file -> file.modified().toMillis() >= place.sinceMillis())
+                                .ifPresent(files::add);
+                    }
+                }
+            }
+        }
         return files;
     }
 
@@ -137,7 +182,7 @@ final class LogFinder {
         }
     }
 
-    private static String nameOf(Path path) {
+    static String nameOf(Path path) {
         return String.valueOf(path.getFileName());
     }
 }

@@ -15,9 +15,17 @@ final class NewLogs {
     private NewLogs() {}
 
     /** The logs that are surely new. If an earlier log is no longer named, any unknown name may be that log, moved. */
-    static Set<Path> among(List<Path> logs, Set<Path> earlier, ProgressTable table) {
-        var unknown = new HashSet<>(logs);
-        unknown.removeAll(earlier);
+    static Set<Path> among(List<Path> logs, Set<Path> earlier, ProgressTable table) throws IOException {
+        var followed = new HashSet<Path>();
+        for (Path log : earlier) {
+            followed.add(LogFinder.resolved(log));
+        }
+        var unknown = new HashSet<Path>();
+        for (Path log : logs) {
+            if (!followed.contains(LogFinder.resolved(log))) {
+                unknown.add(log);
+            }
+        }
         return logs.containsAll(earlier) || table.isEmpty() ? unknown : Set.of();
     }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -94,18 +95,15 @@ final class ProgressTable {
                 .findFirst();
     }
 
-    /** Warns once of each live file that has not been seen for that long, under any name. */
-    void reportVanished(long unseenMillis) {
-        for (FileProgress progress : all) {
-            if (!progress.livePath().isEmpty() && nowMillis - progress.lastSeenMillis() >= unseenMillis) {
-                LOG.warn(
-                        "The file that was {} is gone, after {} bytes of it were read. Any later lines are not saved."
-                                + " If it was moved, add its new name to the arguments",
-                        progress.livePath(),
-                        progress.end());
-                progress.forgetLivePath();
-            }
-        }
+    /** The texts that no file has held for that long, and that have not been searched for. */
+    List<FileProgress> vanished(long unseenMillis) {
+        return all.stream()
+                .filter(text -> text.lastRead().isPresent() && nowMillis - text.lastSeenMillis() >= unseenMillis)
+                .toList();
+    }
+
+    List<FileProgress> texts() {
+        return Collections.unmodifiableList(all);
     }
 
     /** Call this only when every file has just been looked at, or a text that a file still holds may be forgotten. */

@@ -9,7 +9,13 @@ final class RotatedNames {
     private static final Pattern SUFFIX =
             Pattern.compile("([-._]\\d[-._:T\\d]*|\\.old|\\.bak)?(\\.gz|\\.zst|\\.xz|\\.bz2)?");
 
+    private static final Pattern COMPRESSION = Pattern.compile("\\.(gz|zst|xz|bz2)$");
+
     private RotatedNames() {}
+
+    static String withoutCompression(String name) {
+        return COMPRESSION.matcher(name).replaceFirst("");
+    }
 
     /** The names of the logs of which a file with this name would be a rotated file. */
     static List<String> logsOf(String name) {

@@ -18,6 +18,13 @@ record SampledLine(long offset, int length, long hash) {
         return Hashing.xxh3_64().hashBytesToLong(bytes, from, to - from);
     }
 
+    /** The line that holds this byte of the lines, which were read at that offset. */
+    static SampledLine at(int index, long offset, byte[] lines) {
+        int from = Lines.start(lines, index);
+        int to = Lines.end(lines, index);
+        return new SampledLine(offset + from, to - from, hash(lines, from, to));
+    }
+
     long end() {
         return offset + length;
     }

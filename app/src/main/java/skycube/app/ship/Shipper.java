@@ -4,12 +4,14 @@ import com.github.luben.zstd.Zstd;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.app.Failure;
 
 /**
  * Reads, notes down, sends, and begins again. One batch is under way at a time, so the log files are the only queue.
@@ -34,8 +36,12 @@ final class Shipper implements Closeable {
     private final Courier courier;
     private final LogLocks locks;
     private final OpenFiles files;
+    private final MovedFiles movedFiles;
+    private final SiteMarks marks;
+    private final UnsentLines unsent;
     private final LogReader reader;
     private final FormatCheck formatCheck;
+    private final boolean isFirstStart;
     private ShipperCheckpoint checkpoint;
     private volatile boolean isStopping;
 
@@ -45,19 +51,22 @@ final class Shipper implements Closeable {
         List<Path> logs =
                 options.logs().stream().map(LogFinder::checked).distinct().toList();
         Optional<ShipperCheckpoint> stored = ShipperCheckpoint.load(options.state());
-        boolean startsAnew = options.fromEnd() || options.whenUnsure() == WhenUnsure.SEND;
+        isFirstStart = stored.isEmpty();
         checkpoint = stored.isPresent()
                 ? stored.get()
-                : ShipperCheckpoint.first(startsAnew ? ProducerNames.random() : ProducerNames.of(logs));
-        Set<Path> newLogs = NewLogs.among(logs, checkpoint.logs().keySet(), checkpoint.progress());
+                : ShipperCheckpoint.first("ship-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
+        Set<Path> earlierLogs = Set.copyOf(checkpoint.logs().keySet());
         checkpoint.logs().keySet().retainAll(logs);
         locks = new LogLocks(options.cluster());
-        files = new OpenFiles(new LogFinder(logs, checkpoint.logs(), locks));
-        var unsent = new UnsentLines(checkpoint.progress(), options.format(), options.whenUnsure());
+        var finder = new LogFinder(logs, checkpoint.logs(), checkpoint.places(), locks);
+        files = new OpenFiles(finder);
+        movedFiles = new MovedFiles(finder, checkpoint.places(), options.state());
+        marks = new SiteMarks(courier);
+        unsent = new UnsentLines(checkpoint.progress(), options.format(), options.whenUnsure());
         reader = new LogReader(files, checkpoint.progress(), unsent);
         formatCheck = new FormatCheck(options.format(), options.whenUnsure());
         try {
-            begin(stored.isEmpty(), newLogs, unsent);
+            begin(logs, earlierLogs);
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -71,6 +80,9 @@ final class Shipper implements Closeable {
             save(checkpoint.withoutBatch());
         }
         checkpoint = checkpoint.boundTo(ShipperCheckpoint.NO_SITE); // The arguments may name another site now.
+        if (!checkpoint.marksToAsk().isEmpty()) {
+            checkNewLogs();
+        }
         boolean isDone = false;
         while (!isDone && !isStopping) {
             isDone = shipBatch(once);
@@ -89,7 +101,7 @@ final class Shipper implements Closeable {
         files.close();
     }
 
-    private void begin(boolean isFirstStart, Set<Path> newLogs, UnsentLines unsent) throws IOException {
+    private void begin(List<Path> logs, Set<Path> earlierLogs) throws IOException {
         List<LogFile> found = files.look();
         if (isFirstStart && options.fromEnd()) {
             for (LogFile file : found) {
@@ -99,6 +111,13 @@ final class Shipper implements Closeable {
             if (isFirstStart) {
                 LOG.info("{} holds no state, so each log is sent from its start", options.state());
             }
+            for (LogFile file : found) {
+                if (!earlierLogs.contains(file.listed().log())
+                        && !checkpoint.progress().knowsFirstRecordOf(file)) {
+                    checkpoint.marksToAsk().addAll(SiteMarks.possibleFor(file, options.format()));
+                }
+            }
+            Set<Path> newLogs = NewLogs.among(logs, earlierLogs, checkpoint.progress());
             NewLogs.skipRotated(newLogs, found, checkpoint.progress(), unsent, options.format());
         }
         save(checkpoint);
@@ -109,13 +128,17 @@ final class Shipper implements Closeable {
         ProgressTable progress = checkpoint.progress();
         progress.advance(1);
         LogReader.Batch batch = reader.read();
+        boolean hasFoundFile = false;
         if (batch.isCaughtUp()) {
-            progress.reportVanished(once ? 1 : VANISHED_MILLIS);
+            for (FileProgress text : progress.vanished(once ? 1 : VANISHED_MILLIS)) {
+                hasFoundFile |= movedFiles.locate(text);
+            }
             progress.forgetUnseen();
         }
         if (batch.lines().length > 0) {
             formatCheck.check(batch.lines());
-            save(checkpoint.withNextBatch(Zstd.compress(options.format().toJsonLines(batch.lines()), ZSTD_LEVEL)));
+            byte[] body = Zstd.compress(options.format().toJsonLines(batch.lines()), ZSTD_LEVEL);
+            save(checkpoint.withNextBatch(body, marks.dueFor(unsent.takeTextsRead(), System.nanoTime())));
             deliver(true);
         } else if (checkpoint.hasBatch()) {
             save(checkpoint.withoutBatch()); // The site forgets a producer that is idle for a week.
@@ -124,7 +147,7 @@ final class Shipper implements Closeable {
             Thread.sleep(BATCH_MILLIS);
             progress.advance(BATCH_MILLIS);
         }
-        return once && batch.isCaughtUp() && batch.lines().length == 0;
+        return once && batch.isCaughtUp() && !hasFoundFile && batch.lines().length == 0;
     }
 
     /**
@@ -146,19 +169,35 @@ final class Shipper implements Closeable {
     }
 
     private Optional<Courier.OtherSite> send() throws IOException, InterruptedException {
-        try {
-            return courier.deliver(checkpoint);
-        } catch (Courier.SequenceConflict conflict) {
-            if (checkpoint.sequence() > 1) {
-                throw conflict;
+        Optional<Courier.OtherSite> other = marks.set(checkpoint);
+        return other.isPresent() ? other : courier.deliver(checkpoint);
+    }
+
+    /** Asks the site whether it has lines of the new logs already, as it has if a state was lost. */
+    private void checkNewLogs() throws IOException, InterruptedException {
+        List<Long> known = marks.known(checkpoint.marksToAsk());
+        for (LogFile file : known.isEmpty() ? List.<LogFile>of() : files.look()) {
+            if (!Collections.disjoint(known, SiteMarks.possibleFor(file, options.format())) && !decideToResend(file)) {
+                unsent.skip(file);
             }
-            ShipperCheckpoint.delete(options.state()); // Nothing was saved under it, and --from-end needs it empty.
-            throw new Failure(
-                    ("the site has lines of this log already, but %s does not say which. Check --state, or put the"
-                                    + " newest state back. If it is lost, start once with --from-end, which skips the lines that were not sent"
-                                    + " yet, or with --when-unsure=send, which sends the log again from its start")
-                            .formatted(options.state()));
         }
+        checkpoint.marksToAsk().clear();
+        save(checkpoint);
+    }
+
+    private boolean decideToResend(LogFile file) throws IOException {
+        if (options.whenUnsure() == WhenUnsure.REFUSE && isFirstStart) {
+            ShipperCheckpoint.delete(options.state()); // Nothing was saved under it, and --from-end needs it empty.
+        }
+        return options.whenUnsure()
+                .decide(
+                        ("the site has lines of this log already, from a file that begins like %s, but %s does not say"
+                                        + " which")
+                                .formatted(file.listed().path(), options.state()),
+                        "Check --state, or put the newest state back. If it is lost, start once with"
+                                + " --when-unsure=skip, which skips what such files hold now, or with"
+                                + " --when-unsure=send, which sends the log from its start. Use send too if another"
+                                + " machine's log merely begins with the same lines");
     }
 
     private boolean decideToMove(String otherSite) {

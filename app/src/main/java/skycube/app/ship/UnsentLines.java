@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import skycube.app.ship.FileMatcher.Choice;
 import skycube.app.ship.Match.Kind;
 
@@ -19,8 +21,8 @@ final class UnsentLines {
     /** A look in the midst of a rotation can miss a file, or find one twice, so a doubt counts only if it lasts. */
     private static final int LOOKS_IN_DOUBT = 5;
 
-    private static final String CHOICES = "Move the file away, or start once with --when-unsure=send, which sends all"
-            + " of it and may save lines twice, or with --when-unsure=skip, which sends only what is added to it later";
+    private static final String CHOICES = "Move the file away, or start once with --when-unsure=send, which sends what"
+            + " is in doubt and may save lines twice, or with --when-unsure=skip, which sends only what is added to it later";
 
     sealed interface Outcome {}
 
@@ -40,6 +42,10 @@ final class UnsentLines {
     private final WhenUnsure whenUnsure;
     private final Doubts doubts;
     private final FileMatcher matcher;
+    private final CopiedLines copiedLines;
+    /** The texts from which lines were read to be sent, since {@link #takeTextsRead} was last called. */
+    private final Set<FileProgress> textsRead = new LinkedHashSet<>();
+
     private final Map<LogFile, Integer> looksInDoubt = new HashMap<>();
 
     UnsentLines(ProgressTable table, LineFormat format, WhenUnsure whenUnsure) {
@@ -48,6 +54,13 @@ final class UnsentLines {
         this.whenUnsure = whenUnsure;
         this.doubts = new Doubts(table, format);
         this.matcher = new FileMatcher(table, format);
+        this.copiedLines = new CopiedLines(table, format);
+    }
+
+    List<FileProgress> takeTextsRead() {
+        List<FileProgress> texts = List.copyOf(textsRead);
+        textsRead.clear();
+        return texts;
     }
 
     /** Forgets the files that have been closed. */
@@ -112,6 +125,7 @@ final class UnsentLines {
         Optional<String> doubt = choice.isSettled() || choice.doubt().isPresent()
                 ? choice.doubt()
                 : doubts.about(file, match, lines.length > 0, all);
+        CopiedLines.Result copied = searchUnread(file, match, lines, bytes.length < room);
         if (!isUnchanged(file, match, lines)) {
             return Pause.LATER;
         }
@@ -121,8 +135,11 @@ final class UnsentLines {
         if (doubt.isPresent() && lines.length == 0 && !file.hasName()) {
             return new AtEnd(match.progress()); // It was deleted, as after compression, and has no further line.
         }
-        if (doubt.isPresent()) {
-            boolean isAnotherLog = choice.doubt().isEmpty() && doubts.beginsAlikeByChance(file, match, all);
+        long searchedUntil = copied.searchedUntil();
+        if (doubt.isPresent() || copied.source().isPresent()) {
+            boolean isAnotherLog = choice.doubt().isEmpty()
+                    && copied.source().isEmpty()
+                    && doubts.beginsAlikeByChance(file, match, all);
             if (!isAnotherLog && looksInDoubt.merge(file, 1, Integer::sum) < LOOKS_IN_DOUBT) {
                 file.content().close();
                 return Pause.IN_DOUBT;
@@ -131,12 +148,39 @@ final class UnsentLines {
                 return Pause.BATCH_FULL; // The lines that are not in doubt go first.
             }
             looksInDoubt.remove(file);
-            return startOver(isAnotherLog || whenUnsure.decide(doubt.get(), CHOICES), match, file, batch);
+            String why =
+                    doubt.orElseGet(() -> Doubts.holdsLinesOf(copied.source().orElseThrow(), file));
+            boolean sends = isAnotherLog || whenUnsure.decide(why, CHOICES);
+            searchedUntil = file.isCompressed() ? Long.MAX_VALUE : file.size();
+            if (doubt.isPresent() || !sends) {
+                return startOver(sends, searchedUntil, match, file, batch);
+            }
         }
         looksInDoubt.remove(file);
-        FileProgress progress = advance(match, file, lines);
-        batch.writeBytes(lines);
+        FileProgress progress = send(match, file, lines, searchedUntil, batch);
+        if (progress != match.progress() || match.kind() == Kind.COMPLETE) {
+            progress.readIn(file, bytes.length == room);
+        }
         return bytes.length == room ? Pause.BATCH_FULL : new AtEnd(progress);
+    }
+
+    /** Each part of a text is searched once, and all that the file holds is searched before any of it is sent. */
+    private CopiedLines.Result searchUnread(LogFile file, Match match, byte[] lines, boolean isAll) throws IOException {
+        long searched = match.kind() == Kind.COMPLETE ? match.progress().searchedUntil() : 0;
+        return lines.length == 0 || match.sameUntil() < searched
+                ? new CopiedLines.Result(Optional.empty(), searched)
+                : copiedLines.search(file, match, lines, isAll);
+    }
+
+    private FileProgress send(Match match, LogFile file, byte[] lines, long searchedUntil, ByteArrayOutputStream batch)
+            throws IOException {
+        FileProgress progress = advance(match, file, lines);
+        if (lines.length > 0) {
+            progress.searchedUpTo(searchedUntil);
+            textsRead.add(progress);
+            batch.writeBytes(lines);
+        }
+        return progress;
     }
 
     /** A file may be truncated and written anew between any two reads, and what they found then does not fit together. */
@@ -152,14 +196,13 @@ final class UnsentLines {
     }
 
     /** The file gets a progress of its own, which it keeps by its inode until its lines tell it from the other. */
-    private Outcome startOver(boolean sends, Match match, LogFile file, ByteArrayOutputStream batch)
+    private Outcome startOver(boolean sends, long searchedUntil, Match match, LogFile file, ByteArrayOutputStream batch)
             throws IOException {
         var unread = new Match(new FileProgress(match.progress().key(), List.of(), file.inode()), Kind.COMPLETE, 0);
         table.add(unread.progress());
         if (sends) {
             byte[] lines = wholeLines(file.content().read(0, BATCH_BYTES));
-            advance(unread, file, lines);
-            batch.writeBytes(lines);
+            send(unread, file, lines, searchedUntil, batch);
             return Pause.BATCH_FULL;
         }
         skipFrom(unread, file);
@@ -179,7 +222,7 @@ final class UnsentLines {
         long from = Math.max(progress.end(), file.size() - BATCH_BYTES);
         byte[] last = wholeLines(file.content().read(from, BATCH_BYTES));
         if (last.length > 0) {
-            progress.add(from, last, format::hasRecord);
+            progress.add(from, last, format);
         }
     }
 
@@ -195,16 +238,17 @@ final class UnsentLines {
         }
         if (lines.length > 0) {
             file.sync();
-            progress.add(match.sameUntil(), lines, format::hasRecord);
+            progress.add(match.sameUntil(), lines, format);
         }
         progress.heldBy(file);
+        progress.readIn(file, false);
         matcher.claim(progress, file);
         table.markSeen(progress);
         return progress;
     }
 
     /** A line that fills a whole batch is cut there, so that it cannot block the rest forever. */
-    private static byte[] wholeLines(byte[] bytes) {
+    static byte[] wholeLines(byte[] bytes) {
         int length = Lines.wholeLength(bytes);
         return length == 0 && bytes.length == BATCH_BYTES ? bytes : Arrays.copyOf(bytes, length);
     }

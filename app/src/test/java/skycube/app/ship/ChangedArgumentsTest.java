@@ -71,6 +71,20 @@ class ChangedArgumentsTest extends ShippingFixture {
     }
 
     @Test
+    void aSecondNameOfALogIsNotTakenForNewEvenIfEveryFileThatWasKnownIsGone() throws Exception {
+        write(log, 10);
+        ship();
+        Files.delete(log);
+        write(rotated(1), 10);
+        write(log, 10);
+
+        arguments = List.of(log.resolveSibling("../logs/access.log"), log);
+        ship();
+
+        assertEachSavedOnce();
+    }
+
+    @Test
     void aBatchThatOneSiteMayHaveIsNotSentToAnother() throws Exception {
         crashAfterTheSiteSaved();
         nodes = List.of(otherSite);

@@ -6,9 +6,12 @@ import com.github.luben.zstd.Zstd;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import skycube.site.SiteLog.Sender;
 
 /** Keeps the contract's rule of sequences, and can end the shipper just before or just after it saves a batch. */
 final class FakeSite implements Courier.Destination {
@@ -18,6 +21,7 @@ final class FakeSite implements Courier.Destination {
     BooleanSupplier crashes = () -> false;
 
     private final String name;
+    private final Set<String> marks = new HashSet<>();
     private final Map<String, ShipperCheckpoint> newestByProducer = new HashMap<>();
 
     FakeSite(String name) {
@@ -29,6 +33,13 @@ final class FakeSite implements Courier.Destination {
         maybeCrash();
         if (!batch.site().equals(name)) {
             return new Courier.Reply(421, "{\"site\": \"" + name + "\"}", 0);
+        }
+        if (batch.producer().startsWith(Sender.MARK_PREFIX)) {
+            if (batch.sequence() > 0) {
+                marks.add(batch.producer());
+            }
+            boolean isKnown = batch.sequence() == 0 && marks.contains(batch.producer());
+            return new Courier.Reply(isKnown ? 409 : 400, "{\"rejected_count\": 0}", 0);
         }
         ShipperCheckpoint newest = newestByProducer.get(batch.producer());
         if (newest == null || batch.sequence() > newest.sequence()) {

@@ -99,7 +99,8 @@ final class Replica {
             // A batch that is refused says nothing of how far its producer has got.
             if (outcome.filter(SiteLog.Receipt.class::isInstance).isPresent()
                     && command instanceof Command.Save save
-                    && save.submission().sender() instanceof SiteLog.Sender sender) {
+                    && save.submission().sender() instanceof SiteLog.Sender sender
+                    && !sender.isMark()) {
                 onNamedBatch.accept(sender.producer(), save.submission().batch());
             }
         }

@@ -8,6 +8,7 @@ import skycube.cube.Booked;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.site.SiteLog;
+import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
@@ -25,6 +26,7 @@ import skycube.wire.SettingHistory;
 public final class LogState {
     private final Archive archive;
     private final Producers producers = new Producers();
+    private final Marks marks = new Marks();
     private SiteLog.@Nullable Listener listener;
     private Catalog catalog = Catalog.EMPTY;
     private LogHistory history = LogHistory.EMPTY;
@@ -97,9 +99,17 @@ public final class LogState {
         producers.write(out);
         Catalog.write(catalog.entries(), out);
         history.write(out.varint(epochTerm));
+        marks.write(out);
     }
 
     public static LogState read(ByteReader in, Archive archive) {
+        LogState state = readWithoutMarks(in, archive);
+        state.marks.read(in);
+        return state;
+    }
+
+    /** Reads all that a checkpoint of version 4 holds. */
+    public static LogState readWithoutMarks(ByteReader in, Archive archive) {
         var state = new LogState(archive);
         state.position = in.varint();
         state.sealedBefore = in.varint();
@@ -140,6 +150,14 @@ public final class LogState {
         }
         Batch batch = submission.batch();
         if (batch.size() == 0) {
+            if (sender != null && sender.isMark()) {
+                // Sequence 0 asks for the mark, and any other sets it.
+                if (sender.sequence() > 0) {
+                    marks.set(sender.producer(), sealedBefore);
+                } else if (marks.contains(sender.producer())) {
+                    return new Conflict(1);
+                }
+            }
             // It only asked whether it was saved before. It takes no position, and its number stays free.
             return new Receipt(position, 0, 0, sealedBefore, submission.rejected(), submission.rejectedCount());
         }
@@ -184,6 +202,7 @@ public final class LogState {
         }
         sealedBefore = before;
         producers.forgetSilent(before);
+        marks.forgetOld(before);
         archive.seal(++position, before, archive.horizon().afterSeal(before, keepFrom, settings.retention()));
         if (listener != null) {
             listener.onSeal(position, before);

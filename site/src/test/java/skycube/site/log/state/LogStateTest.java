@@ -65,6 +65,27 @@ class LogStateTest {
     }
 
     @Test
+    void aMarkSurvivesACheckpointButNeitherNineDaysNorTooManyOthers() {
+        assertThat(mark("a", 0)).isInstanceOf(Receipt.class);
+        assertThat(mark("a", 0)).as("asking sets nothing").isInstanceOf(Receipt.class);
+        mark("a", 1);
+        var out = new ByteWriter();
+        state.write(out);
+        state = LogState.read(new ByteReader(out.toArray()), records);
+        assertThat(mark("a", 0)).isEqualTo(new Conflict(1));
+        assertThat(state.position()).isEqualTo(1);
+
+        for (int other = 0; other < Marks.MAX_MARKS; other++) {
+            mark("other" + other, 1);
+        }
+        assertThat(mark("a", 0)).isInstanceOf(Receipt.class);
+        assertThat(mark("other0", 0)).isInstanceOf(Conflict.class);
+
+        apply(new Command.Seal(START + Duration.ofDays(9).toMillis(), 0));
+        assertThat(mark("other0", 0)).isInstanceOf(Receipt.class);
+    }
+
+    @Test
     void aProducerIsRememberedForSevenDaysAndNotForEver() {
         save(new Sender("p", 5, 99), START);
         apply(new Command.Seal(START + Duration.ofDays(7).toMillis() + 5_000, 0));
@@ -121,6 +142,10 @@ class LogStateTest {
         assertThat(records.keptFrom()).isEqualTo(START + 5_000);
         assertThat(records.sealPosition(START + 5_000)).isEqualTo(2);
         assertThat(state.position()).isEqualTo(3);
+    }
+
+    private Outcome mark(String name, long sequence) {
+        return save(new Sender(Sender.MARK_PREFIX + name, sequence, 0));
     }
 
     private Outcome save(Sender sender, long... times) {
