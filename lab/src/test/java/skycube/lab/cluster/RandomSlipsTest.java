@@ -231,7 +231,7 @@ class RandomSlipsTest {
     }
 
     /** Both sites are in one region, so that a hub cannot tell them apart by that. */
-    private static Blueprint blueprint() {
+    static Blueprint blueprint() {
         Blueprint blueprint = Blueprint.local(0);
         SITES.forEach(site -> blueprint.addSite(new Place(site, "europe")));
         return blueprint;
@@ -242,7 +242,7 @@ class RandomSlipsTest {
     }
 
     /** Like {@code cp -r from/. to}. */
-    private static void copy(Path from, Path to) throws IOException {
+    static void copy(Path from, Path to) throws IOException {
         for (Path file : Folders.find(from, "")) {
             Path target = to.resolve(from.relativize(file));
             Files.createDirectories(target.getParent());

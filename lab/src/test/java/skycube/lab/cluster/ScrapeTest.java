@@ -2,6 +2,7 @@ package skycube.lab.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,6 +57,35 @@ class ScrapeTest {
             }
             assertThat(scrape(east, PATH + "&limit=1000"))
                     .contains("skycube_answer_rows_omitted{query=\"hits\"} 4000\n");
+        }
+    }
+
+    @Test
+    void aThirdLargeScrapeIsTurnedAwayWhileTwoAreUnread(@TempDir Path folder) throws Exception {
+        try (Cluster cluster = Cluster.start(Blueprint.local(1), folder);
+                Load _ = new Load(
+                                cluster.clients().ingestAt("s0"),
+                                List.<Load.Lines>of(this::lines),
+                                3_000,
+                                folder.resolve("receipts"))
+                        .start(Wait.next(1_000), Long.MAX_VALUE / 2)) {
+            Api east = cluster.clients().node("east");
+            // So many columns make a scrape longer than the sockets can buffer.
+            String sql = IntStream.range(0, 16)
+                    .mapToObj(column -> "count(*) + %d AS n%d".formatted(column, column))
+                    .collect(Collectors.joining(", ", "SELECT domain, ", " FROM requests GROUP BY domain"));
+            east.put("/v1/queries/hits", Map.of("sql", sql, "window", "24h", "since", System.currentTimeMillis()));
+            Wait.until(
+                    "all domains",
+                    Duration.ofMinutes(2),
+                    () -> scrape(east, PATH + "&limit=1").contains("skycube_answer_rows{query=\"hits\"} " + DOMAINS));
+
+            try (var _ = east.open(PATH);
+                    var _ = east.open(PATH)) {
+                assertThatIOException().isThrownBy(() -> scrape(east, PATH)).withMessageContaining("with 429");
+                assertThat(scrape(east, PATH + "&limit=1000")).contains("skycube_answer_rows_omitted");
+            }
+            assertThat(scrape(east, PATH)).contains("skycube_answer_rows_omitted");
         }
     }
 
