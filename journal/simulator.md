@@ -188,7 +188,7 @@ These were **not** found by those tests:
 - **A wrong certificate.** Without the check of a renewal, 3 seeds passed. A hub's log showed that it refused the reports anyway,
   because their region was not the named site's. With both sites in one region 2 seeds passed, also without the hub's check of the
   log's history, and we do not know why. The simulator now finds [what the hubs make of it](#three-more-slips).
-- A backup copied over a hub, by the whole cluster: 3 seeds passed without `WriteChain`'s checks. Only the store's test finds it.
+- A backup copied over a hub, by the whole cluster: 3 seeds passed without `WriteChain`'s checks. [A later test](#the-same-slips-on-real-nodes) finds it.
 - Letting records expire on one node's word: 10 seeds passed, since one fault at a time leaves a copy. `RollUpCopiesTest` has that case.
 - Keeping the [entries beyond a damaged checkpoint](log-identity.md#entries-beyond-the-checkpoint): 2 seeds passed. The case in
   `WrongFolderTest` loses 19 batches without the mend.
@@ -225,12 +225,29 @@ Of seeds 201 to 600, only 554 failed: a stream never showed the finals that a hu
 have begun when it is opened. That hub heard no site, so it went by its own clock, which was five minutes slow. Now the replay
 reaches up to the first time that a site vouches for. The build runs seeds 1 to 16, 39, 81 and 554.
 
-No seed finds these, so they rest on direct tests or on none:
+## The same slips on real nodes
 
-- A node's own refusal of a wrong certificate, since the simulator has no TLS. `NodeCredentialsTest` tests it.
-- Old hubs under a cluster with a *new id* or schema. The simulated sites keep both. A hub then refuses its folder by the label, which
-  is the check that `RandomSlipsTest` finds with a foreign folder.
-- That a real node exits over a renamed level. The seeded test asks `Fleet.conflictWith` itself, in the place of `CompiledCatalog`.
+The simulator has no TLS, no folders and one cluster id, so four mends were still found by no seed of a whole cluster.
+`RandomMaintenanceSlipsTest` draws those slips on eight real nodes under load, each with the fault that makes it harmful. It is a
+test of its own, so `RandomSlipsTest` draws what it did. We took each mend out of a copy of the classes.
+
+| defect | taken out | seeds that failed | symptom |
+| --- | --- | --- | --- |
+| a leader is given another site's certificate, and its link is reset | the node's check of the name | 1, of 1 | The hubs refuse the leader, and the site does not report for 60 s. |
+| a backup is copied over a hub while a site is cut off | `WriteChain`'s checks | 1, 2 and 3, of 3 | The hubs' finals differ. One counts 5,400, 5,700 or 6,060 records of 6,000. |
+| a level is renamed on a whole site, or everywhere | the node's exit | 1, of 1 | The site does not refuse the renamed level. |
+| a new cluster starts on the old folder of one hub or both | the cluster's id in the label | 1 and 2, of 2 | No window of the new cluster becomes final. |
+
+With all mends in place seeds 1 to 3 passed, in 146 to 159 s each beside nine other clusters. The build runs seed 1.
+
+The backup took three tries. At first a restart of the hub made the gap in its store, as in `RandomSlipsTest`, and 2 seeds of 2 passed
+without the mend. We believe that the restart hides the gap: a site then begins a new chain, and sends its open windows again.
+Now long paths fill the store's write buffer while the hub runs. That found it in 2 seeds of 3, and in all 3 once the first slip waited
+for audited windows to be under way.
+
+Each seed starts two new clusters, one with the old schema and one with another. The second alone did not show the label's
+absence, since a hub also refuses a schema that is not its fleet's. The renamed level is judged by the refusal, because records expire
+only at ten-minute marks. `RandomRetentionTest` shows the wrong answer that follows without it.
 
 ## Cost
 
