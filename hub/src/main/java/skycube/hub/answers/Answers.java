@@ -93,9 +93,9 @@ public final class Answers implements Links.Listener {
         topics.onFleet(next);
     }
 
-    /** Returns whether no window that ends after that time can become final any more, until the next call. */
-    public boolean holdFinalsAfter(long millis) {
-        return evaluator.holdFinalsAfter(millis);
+    /** No window that ends after that time becomes final until the next call. */
+    public void holdFinalsAfter(long millis) {
+        evaluator.holdFinalsAfter(millis);
     }
 
     public void disconnectFollowers() {

@@ -15,6 +15,7 @@ import skycube.cube.Schema;
 import skycube.hub.Answer;
 import skycube.hub.Answer.Coverage;
 import skycube.hub.Answer.Degradation;
+import skycube.hub.Store;
 import skycube.hub.asks.Focus;
 import skycube.hub.asks.Refinement;
 import skycube.hub.asks.Steering;
@@ -86,7 +87,8 @@ final class Evaluation {
         }
     }
 
-    record Conclusion(Shown shown, Result result, Focus focus) {}
+    /** @param encoded what to store if the answer is final; otherwise empty */
+    record Conclusion(Shown shown, Result result, Focus focus, List<Store.Change> encoded) {}
 
     private final Question question;
     private final Plan plan;
@@ -158,8 +160,8 @@ final class Evaluation {
         return pressed;
     }
 
-    /** Any thread may call it. A final answer is stored before it returns. */
-    Conclusion conclude(Finals finals) {
+    /** Any thread may call it. */
+    Conclusion conclude() {
         Result result = plan.evaluate(evidence.groups());
         boolean exact = result.exact();
         boolean isFinal = mayBeFinal
@@ -185,9 +187,7 @@ final class Evaluation {
                 result.unlisted(),
                 rolledUp.outputs(),
                 rollupRows);
-        if (isFinal) {
-            finals.put(plan, answer, roll.fleetVersion);
-        }
+
         Focus focus = isFinal ? Focus.NONE : Focus.of(plan, evidence.groups(), result, records);
         return new Conclusion(
                 new Shown(
@@ -196,7 +196,8 @@ final class Evaluation {
                         !plan.listsAll() && focus.candidates().length == 0 && hasExactRows(result),
                         roll.staleSince()),
                 result,
-                focus);
+                focus,
+                isFinal ? Finals.encode(plan, answer, roll.fleetVersion) : List.of());
     }
 
     /** By site. */

@@ -61,8 +61,6 @@ final class Evaluator {
     private Fleet fleet;
     /** Windows that end after this must stay open for now. */
     private long heldAfter = Long.MAX_VALUE;
-    /** The evaluations in the background that may store a final answer. */
-    private final List<Evaluation> finishing = new ArrayList<>();
 
     private int inBackground;
     private long beganAt = Now.LONG_AGO;
@@ -82,12 +80,10 @@ final class Evaluator {
         fleet = next;
     }
 
-    /** Returns whether no window that ends after that time can become final any more, until the next call. */
-    boolean holdFinalsAfter(long time) {
+    /** No window that ends after that time becomes final until the next call. */
+    void holdFinalsAfter(long time) {
         heldAfter = time;
         assembler.abandonAfter(time);
-        return finishing.stream()
-                .allMatch(evaluation -> evaluation.question().window().end() <= time);
     }
 
     /** Has the question evaluated again if it was only too early for its final answer. */
@@ -179,18 +175,16 @@ final class Evaluator {
 
     private void concludeLater(Evaluation evaluation) {
         inBackground++;
-        if (evaluation.mayBeFinal()) {
-            finishing.add(evaluation);
-        }
+
         crew.later(() -> conclude(evaluation), (one, _) -> {
             inBackground--;
-            finishing.remove(evaluation);
+
             concluded.add(one);
         });
     }
 
     private Concluded conclude(Evaluation evaluation) {
-        return new Concluded(evaluation, evaluation.conclude(finals));
+        return new Concluded(evaluation, evaluation.conclude());
     }
 
     private @Nullable Board boardOf(Question question) {
@@ -200,18 +194,26 @@ final class Evaluator {
 
     /** Acts on the results that the crew has handed back. */
     void act(Now now) {
-        if (concluded.stream().anyMatch(one -> one.conclusion.shown().answer().isFinal())) {
-            finals.sync();
-        }
         var open = new ArrayList<Concluded>();
+        var stored = new ArrayList<Question>();
         for (Concluded one : concluded) {
-            if (one.conclusion.shown().answer().isFinal()) {
-                finish(one.evaluation.question());
-            } else if (one.evaluation.question().isOpen()) {
+            Question question = one.evaluation.question();
+            if (!question.isOpen()) {
+                continue;
+            }
+            if (!one.conclusion.shown().answer().isFinal()) {
                 open.add(one);
+            } else if (mayStillBeFinal(one.evaluation)) {
+                finals.put(one.conclusion.encoded());
+                stored.add(question);
+            } else {
+                question.onEvaluationDiscarded();
             }
         }
-
+        if (!stored.isEmpty()) {
+            finals.sync();
+            stored.forEach(this::finish);
+        }
         concluded.clear();
         if (!open.isEmpty()) {
             List<Advice> advice = crew.map(open, one -> advise(one, now));
@@ -238,6 +240,13 @@ final class Evaluator {
                 || isDisputed(question)
                 || (roll.witnesses().isEmpty() && end > endedBy));
         return !question.isFinalDeferred() && !mayPeerHaveFinal(question);
+    }
+
+    /** The fleet may have changed, or been about to, while the evaluation ran in the background. */
+    private boolean mayStillBeFinal(Evaluation evaluation) {
+        return evaluation.roll().fleetVersion() == fleet.version()
+                && evaluation.question().window().end() <= heldAfter
+                && !isDisputed(evaluation.question());
     }
 
     private boolean mayPeerHaveFinal(Question question) {

@@ -90,12 +90,21 @@ final class Finals {
         store.write(List.of(new Store.Delete(new byte[] {TABLE})));
     }
 
-    void put(Plan plan, Answer answer, long fleetVersion) {
+    /** The parts of a whole answer, with the heading last. */
+    static List<Store.Change> encode(Plan plan, Answer answer, long fleetVersion) {
+        var parts = new ArrayList<Store.Change>();
         for (int first = 0; first < answer.rows().count(); first += ROWS_IN_PART) {
-            putPart(plan.fingerprint(), answer.window(), 1 + first / ROWS_IN_PART, partFrom(answer.rows(), first));
+            parts.add(new Store.Put(
+                    key(plan.fingerprint(), answer.window(), 1 + first / ROWS_IN_PART),
+                    partFrom(answer.rows(), first)));
         }
         byte[] heading = heading(answer.rows().count(), fleetVersion, answer.sites(), answer.writtenOff());
-        putPart(plan.fingerprint(), answer.window(), 0, heading);
+        parts.add(new Store.Put(key(plan.fingerprint(), answer.window(), 0), heading));
+        return parts;
+    }
+
+    void put(List<Store.Change> encoded) {
+        encoded.forEach(part -> store.write(List.of(part)));
     }
 
     /** Call it before an answer is shown. After a crash the fleet may change before the ledger has given it again. */

@@ -181,6 +181,11 @@ final class Question {
         evaluating = true;
     }
 
+    void onEvaluationDiscarded() {
+        evaluating = false;
+        stale = true;
+    }
+
     /** @param workMillis about how long it took */
     void onEvaluated(Shown result, Evaluation.Roll roll, Blur blur, boolean isBehindBacklog, long workMillis, Now now) {
         evaluating = false;

@@ -109,16 +109,15 @@ final class FleetAgreement {
         if (own != null || received != null) {
             dropOutdated(active.get().digest());
         }
-        if (holdFinals()) {
-            send(now);
-            answer(now);
-        }
+        holdFinals();
+        send(now);
+        answer(now);
     }
 
-    /** Returns whether no final that a proposal would change is still being made. */
-    private boolean holdFinals() {
+    /** Keeps open every window that a proposal would change. */
+    private void holdFinals() {
         links.setPostponedSites(own == null ? Set.of() : own.next().sitesPostponedFrom(active.get()));
-        return answers.holdFinalsAfter(Math.min(firstDifference(own), firstDifference(received)));
+        answers.holdFinalsAfter(Math.min(firstDifference(own), firstDifference(received)));
     }
 
     private long firstDifference(@Nullable Proposal proposal) {

@@ -186,8 +186,9 @@ final class AssemblerTest {
         consider("fra", "syd");
 
         assembler.abandonAfter(Long.MIN_VALUE);
-        Evaluation.gather(question, Schema.CDN, ledger.board(question.board()), roll("fra"), true)
-                .conclude(finals);
+        finals.put(Evaluation.gather(question, Schema.CDN, ledger.board(question.board()), roll("fra"), true)
+                .conclude()
+                .encoded());
         crew.finish();
 
         assertThat(finished).isEmpty();

@@ -1,0 +1,126 @@
+package skycube.hub.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Key;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.hub.MemoryStore;
+import skycube.hub.SteppedCrew;
+import skycube.hub.ledger.Ledger;
+import skycube.hub.links.Links;
+import skycube.sql.Plan;
+import skycube.wire.Chain;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.Frame;
+import skycube.wire.FrameCodec;
+import skycube.wire.Layout;
+import skycube.wire.Message.Progress;
+import skycube.wire.Report;
+
+/** A final answer that is still being worked out in the background while the hub's situation changes. */
+final class EvaluatorTest {
+    private static final Plan PLAN = Plan.compile(Schema.CDN, "SELECT domain, count(*) FROM requests GROUP BY domain");
+    private static final Layout LAYOUT =
+            new Layout(Schema.CDN, List.of("east"), List.of(new Layout.Site(new Place("fra", "europe"), "east")));
+    private static final Span WINDOW = new Span(0, 60_000);
+    private static final Now NOW = new Now(0, WINDOW.end());
+    /** Enough for the evaluation to go to the background. */
+    private static final int GROUPS = 200_000;
+
+    private final MemoryStore store = new MemoryStore();
+    private final SteppedCrew crew = new SteppedCrew();
+    private final Finals finals = new Finals(store);
+    private final Fleet fleet = Fleet.draft(LAYOUT, 1).founded(0);
+    private final Topic topic = new Topic(PLAN, fleet);
+    private final Question question = topic.questions().computeIfAbsent(WINDOW, window -> new Question(topic, window));
+    private final Evaluator evaluator;
+
+    EvaluatorTest() {
+        var ledger = new Ledger(store, crew.crew(), Integer.MAX_VALUE, NOW);
+        var parts = new Hub.Parts(
+                LAYOUT,
+                "east",
+                store,
+                hub -> {
+                    throw new AssertionError("there is no other hub to dial");
+                },
+                FrameCodec.STANDARD,
+                Runnable::run,
+                new SplittableRandom(1),
+                Long.MAX_VALUE,
+                Hub.Capacity.USUAL,
+                1);
+        var links = new Links(parts, ledger, crew.crew(), NOW);
+        links.onFleet(fleet, NOW);
+        ledger.commit(List.of(sealedWindow()), _ -> false);
+        evaluator = new Evaluator(fleet, ledger, links, crew.crew(), finals);
+        evaluator.evaluate(List.of(question), WINDOW.end(), NOW);
+    }
+
+    @Test
+    void itIsStoredIfNothingHasChanged() {
+        finishEvaluation();
+
+        assertThat(finals.get(PLAN, WINDOW).orElseThrow().rows().count()).isEqualTo(GROUPS);
+    }
+
+    @Test
+    void itIsDroppedIfTheHubHasDiscardedItsFinals() {
+        topic.questions().clear();
+        finals.deleteAll();
+        finishEvaluation();
+
+        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+    }
+
+    @Test
+    void itIsWorkedOutAgainIfTheFleetHasChanged() {
+        FleetSite writtenOff = fleet.site("fra").orElseThrow().with(new FleetSite.WriteOff(0, WINDOW.end()));
+        evaluator.onFleet(fleet.with(writtenOff).succeeding(fleet, fleet.version() + 1));
+        finishEvaluation();
+
+        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+        assertThat(question.isDue(NOW)).isTrue();
+    }
+
+    @Test
+    void itWaitsIfAChangeOfTheFleetHasBeenProposed() {
+        evaluator.holdFinalsAfter(WINDOW.start());
+        finishEvaluation();
+
+        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+        assertThat(question.isDue(NOW)).isTrue();
+    }
+
+    private void finishEvaluation() {
+        crew.finish();
+        evaluator.act(NOW);
+    }
+
+    private Ledger.Arrival sealedWindow() {
+        Partial totals = Partial.empty(topic.shape());
+        for (int group = 0; group < GROUPS; group++) {
+            totals.groups().merge(totals.groups().row(new Key().text("d" + group)), 0, 1);
+        }
+        var report = new Report(
+                topic.view(WINDOW),
+                topic.shape(),
+                1,
+                List.of(),
+                false,
+                List.of(new Report.Block(List.of(WINDOW), totals)),
+                List.of(new Report.Status(WINDOW, true, 1, 0, null, List.of())));
+        var progress = new Progress(1, true, WINDOW.end(), 0, 0, 0);
+        return new Ledger.Arrival("fra", new Chain(1, 0), 0, progress, Optional.empty(), 0, new Frame(List.of(report)));
+    }
+}
