@@ -46,14 +46,16 @@ its file when the first frames come, and would have refused them.
 ## What is left
 
 - A site node that has not heard of a change answers questions put to itself with the old region. It cannot know better.
-- A proposer that is cut off in doubt shows open answers under the old region, and starts them over later. We preferred that to
-  showing none for as long as the other hub is away.
+- A proposer in doubt names as missing the sites whose totals depend on the outcome (`RegionDoubt`), so they are not covered within
+  15 s there. At first it showed them under the old region and started over later, and the simulator's judge excused that. But such
+  an answer can be wrong, and its counts can fall. Two hubs cannot avoid both faults, and an answer that says what it lacks is the
+  lesser one. The judge now holds every answer to the newest version's regions, and excuses no regress for them.
 - An id does not cover the region with which a site was added later. If a hub is removed with the only copy of that addition,
   and the site is added again in another region, totals under both could meet. We found this by reasoning, and did not try it.
 
 ## How it was checked
 
-The eight tests of `RegionChangesTest` cover sliding windows, a site that is cut off, emptied hubs, a reversal, questions about the past and
+The first eight tests of `RegionChangesTest` cover sliding windows, a site that is cut off, emptied hubs, a reversal, questions about the past and
 outdated files. `RegionChangeTest` follows the runbook on real processes. `simulate --operators --seeds 20001..20200` checked
 319,976 answers, and found no violation. With one id for all periods, seven of the eight failed, and so did all 20 seeds
 that we ran.

@@ -19,6 +19,8 @@ final class FakeSite implements Courier.Destination {
 
     final List<String> saved = new ArrayList<>();
     BooleanSupplier crashes = () -> false;
+    /** Requests about marks have their own, so that they do not shift what a seed draws for batches and files. */
+    BooleanSupplier crashesAtMarks = () -> false;
 
     private final String name;
     private final Set<String> marks = new HashSet<>();
@@ -30,11 +32,14 @@ final class FakeSite implements Courier.Destination {
 
     @Override
     public Courier.Reply post(ShipperCheckpoint batch) {
-        maybeCrash();
+        boolean isMark = batch.producer().startsWith(Sender.MARK_PREFIX);
+        // A batch's mark that meets the wrong site is refused in place of the batch.
+        boolean standsForBatch = batch.sequence() > 0 && !batch.site().equals(name);
+        maybeCrash(isMark && !standsForBatch ? crashesAtMarks : crashes);
         if (!batch.site().equals(name)) {
             return new Courier.Reply(421, "{\"site\": \"" + name + "\"}", 0);
         }
-        if (batch.producer().startsWith(Sender.MARK_PREFIX)) {
+        if (isMark) {
             if (batch.sequence() > 0) {
                 marks.add(batch.producer());
             }
@@ -49,7 +54,7 @@ final class FakeSite implements Courier.Destination {
         } else if (batch.sequence() < newest.sequence() || !Arrays.equals(batch.body(), newest.body())) {
             return new Courier.Reply(409, "{}", 0);
         }
-        maybeCrash();
+        maybeCrash(crashes);
         return new Courier.Reply(200, "{\"rejected_count\": 0}", 0);
     }
 
@@ -58,7 +63,7 @@ final class FakeSite implements Courier.Destination {
         return saved.stream().filter(line -> line.contains("\"ts\"")).toList();
     }
 
-    private void maybeCrash() {
+    private static void maybeCrash(BooleanSupplier crashes) {
         if (crashes.getAsBoolean()) {
             throw new Crash();
         }

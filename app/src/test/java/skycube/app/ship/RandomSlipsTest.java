@@ -53,6 +53,7 @@ class RandomSlipsTest extends ShippingFixture {
         random = new SplittableRandom(seed);
         hasWholeSeconds = random.nextBoolean();
         site.crashes = () -> random.nextInt(6) == 0;
+        site.crashesAtMarks = site.crashes;
         append();
         shipThroughCrashes();
         for (int step = 0; step < 30; step++) {

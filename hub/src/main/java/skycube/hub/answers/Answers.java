@@ -98,6 +98,15 @@ public final class Answers implements Links.Listener {
         evaluator.holdFinalsAfter(millis);
     }
 
+    /** Sets the version of the fleet that this hub has proposed, for as long as it does not know the outcome. */
+    public void setProposed(Optional<Fleet> next) {
+        if (evaluator.setProposed(next)) {
+            topics.all().stream()
+                    .filter(topic -> topic.plan().usesRegion())
+                    .forEach(topic -> topic.questions().values().forEach(Question::touch));
+        }
+    }
+
     public void disconnectFollowers() {
         topics.queries().forEach(Query::disconnectFollowers);
     }

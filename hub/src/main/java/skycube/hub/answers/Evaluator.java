@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -62,6 +63,7 @@ final class Evaluator {
     /** Windows that end after this must stay open for now. */
     private long heldAfter = Long.MAX_VALUE;
 
+    private Optional<Fleet> proposed = Optional.empty();
     private int inBackground;
     private long beganAt = Now.LONG_AGO;
 
@@ -84,6 +86,13 @@ final class Evaluator {
     void holdFinalsAfter(long time) {
         heldAfter = time;
         assembler.abandonAfter(time);
+    }
+
+    /** Returns whether that is news. */
+    boolean setProposed(Optional<Fleet> next) {
+        boolean isNews = !next.equals(proposed);
+        proposed = next;
+        return isNews;
     }
 
     /** Has the question evaluated again if it was only too early for its final answer. */
@@ -270,8 +279,13 @@ final class Evaluator {
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new HashMap<>());
+        Set<String> inDoubt = proposed.map(next -> new RegionDoubt(fleet, next)
+                        .sitesIn(question.window(), question.topic().plan()))
+                .orElse(Set.of());
+        // They count as out of reach, so the answer names them as missing and does not wait for them.
+        inDoubt.stream().sorted().forEach(roll.unreachable()::add);
         for (FleetSite site : question.topic().sitesIn(question.window())) {
-            if (!site.existsIn(question.window())) {
+            if (!site.existsIn(question.window()) || inDoubt.contains(site.name())) {
                 continue;
             }
             if (site.isWrittenOffIn(question.window())) {

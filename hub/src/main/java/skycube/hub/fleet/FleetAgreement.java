@@ -117,6 +117,7 @@ final class FleetAgreement {
     /** Keeps open every window that a proposal would change. */
     private void holdFinals() {
         links.setPostponedSites(own == null ? Set.of() : own.next().sitesPostponedFrom(active.get()));
+        answers.setProposed(Optional.ofNullable(own).map(Proposal::next));
         answers.holdFinalsAfter(Math.min(firstDifference(own), firstDifference(received)));
     }
 

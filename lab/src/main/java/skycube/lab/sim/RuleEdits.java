@@ -15,7 +15,6 @@ final class RuleEdits {
     }
 
     void editRegionAt(SimulatedHub hub, Producer site) {
-        site.history().onMembershipChange();
         site.history().onOtherRules();
         tools.files.ask(
                 hub, file -> Topologies.withOtherRegion(file, site.history().name()), _ -> {});

@@ -51,8 +51,7 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
                 simulation.judge().onFinal(definition.id(), query.question(), revision, hub);
             }
             if (earlier != null) {
-                revision.requireNoRegressFrom(
-                        earlier, simulation.judge().withdrawnSites(query.question(), earlier, revision));
+                revision.requireNoRegressFrom(earlier, simulation.judge().withdrawnSites(earlier, revision));
             }
             simulation.onChecked(definition.name(), answer);
             return revision;

@@ -8,6 +8,7 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -196,6 +197,45 @@ class RegionChangesTest {
         assertThat(rowsOfFinal(EAST, "nowhere", from)).isEqualTo(rowsOfFinal(WEST, "nowhere", from));
         assertFinals("r0", from - 10_000, from);
         assertFinals("r1", from, from + 30_000);
+    }
+
+    @Test
+    void aHubThatDoesNotKnowTheOutcomeNamesTheSitesThatDependOnItAsMissing() {
+        put("by-region", "SELECT region, count(*) AS n FROM requests GROUP BY region", OptionalLong.empty());
+        var from = new AtomicLong();
+        hubs.world().network().addTap((_, _, message, _) -> {
+            if (Messages.decode(message) instanceof Message.Proposal proposal && from.get() == 0) {
+                from.set(proposal.next()
+                        .site("s1")
+                        .orElseThrow()
+                        .regionChanges()
+                        .getFirst()
+                        .from());
+                hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
+            }
+        });
+        restart(EAST, moved);
+        hubs.run(30);
+
+        assertThat(changes()).isEmpty();
+        assertThat(answer("by-region", from.get() - SLIDE_MILLIS).missing()).isEmpty();
+        assertThat(answer("count", from.get()).missing()).isEmpty();
+        assertThat(answer("by-region", from.get()).sites())
+                .map(Answer.Coverage::site)
+                .containsExactly("s0", "s2");
+        for (String query : List.of("by-region", "labelled", "in-r1")) {
+            assertThat(answer(query, from.get()).missing()).as(query).containsExactly("s1");
+        }
+
+        hubs.machine(WEST).start();
+        hubs.run(80);
+
+        assertThat(changes()).as("the proposal came too late").isEmpty();
+        assertFinals("r0", from.get() - 10_000, from.get() + 10_000);
+    }
+
+    private Answer answer(String query, long start) {
+        return ((Hub.Found) hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.answer(query, start, null, now))).answer();
     }
 
     /** Holds both hubs' finals against the count of a query that does not name the region. */

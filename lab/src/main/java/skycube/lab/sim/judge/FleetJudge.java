@@ -111,38 +111,23 @@ public final class FleetJudge {
         return Stream.concat(Stream.of(site.place()), later);
     }
 
-    /** A final answer must go by the newest version. Any other may go by one that a hub has had in the last 15 s. */
-    List<Regions> regionsAllowedIn(Answer answer, Question question) {
-        Stream<Fleet> older = answer.isFinal()
-                ? Stream.empty()
-                : versionsSince(world.timeline().now());
-        List<Regions> allowed = Stream.concat(newest().stream(), older)
-                .map(fleet -> Regions.of(fleet, answer.window(), question))
-                .distinct()
-                .toList();
-        return allowed.isEmpty() ? List.of(Regions.UNCHANGED) : allowed;
+    /** Every answer, final or not, must go by the regions of the newest version. */
+    Regions regionsIn(Span window, Question question) {
+        return newest().map(fleet -> Regions.of(fleet, window, question)).orElse(Regions.UNCHANGED);
     }
 
     /** The sites of the earlier answer whose records an operator's change has taken out of the later one. */
-    public Set<String> withdrawnSites(Question question, Revision earlier, Revision later) {
+    public Set<String> withdrawnSites(Revision earlier, Revision later) {
         List<Fleet> versions = versionsSince(earlier.readAt()).toList();
-        Span window = later.answer().window();
-        // A hub that learns of a new region only after the window has begun starts the window's answer over.
-        boolean startsOver = versions.stream()
-                        .map(fleet -> Regions.of(fleet, window, question))
-                        .distinct()
-                        .count()
-                > 1;
         return earlier.answer().sites().stream()
                 .map(Answer.Coverage::site)
-                .filter(site -> startsOver
-                        || isWithdrawn(
-                                site,
-                                versions.stream()
-                                        .flatMap(fleet -> fleet.site(site).stream())
-                                        .toList(),
-                                earlier,
-                                later))
+                .filter(site -> isWithdrawn(
+                        site,
+                        versions.stream()
+                                .flatMap(fleet -> fleet.site(site).stream())
+                                .toList(),
+                        earlier,
+                        later))
                 .collect(Collectors.toSet());
     }
 
@@ -185,11 +170,7 @@ public final class FleetJudge {
         Span window = revision.answer().window();
         NO_FINAL_IS_EARLY.require(
                 window.end() <= world.timeline().now(), "it ends at %s", Timeline.format(window.end()));
-        var shown = new Final(
-                question,
-                revision,
-                regionsAllowedIn(revision.answer(), question).getFirst(),
-                new HashMap<>());
+        var shown = new Final(question, revision, regionsIn(window, question), new HashMap<>());
         var key = new Key(query, window);
         Final first = finals.get(key);
         if (givenUp.contains(key + describe(shown))) {

@@ -52,7 +52,7 @@ public final class History {
         logs.add(present().restoredAs(copy));
     }
 
-    /** The site is being added, retired, written off or put in another region, so only the fleet says which answers must name it. */
+    /** The site is being added, retired or written off, so only the fleet says which answers must name it. */
     public void onMembershipChange() {
         mayBeLeftOut = true;
     }

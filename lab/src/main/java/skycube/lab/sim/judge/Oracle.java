@@ -49,19 +49,21 @@ public final class Oracle {
         var revision = new Revision(question, answer, now);
         revision.requireWellFormed();
         List<History> sites = sites();
-        sites.stream().filter(site -> !site.mayBeLeftOut()).forEach(site -> revision.requireNamed(site.name()));
+        Regions regions = judge.regionsIn(answer.window(), question);
+        sites.stream()
+                .filter(site ->
+                        !site.mayBeLeftOut() && question.where().covers().test(regions.place(site.place())))
+                .forEach(site -> revision.requireNamed(site.name()));
         var failures = new ArrayList<Violation>();
-        for (Regions regions : judge.regionsAllowedIn(answer, question)) {
-            for (List<Receipts> logs : combinations(sites)) {
-                try {
-                    checkAgainst(logs, regions, revision, mustBeOfUse);
-                } catch (Violation violation) {
-                    failures.add(violation);
-                    continue;
-                }
-                logs.forEach(log -> requireLossReported(answer, log));
-                return revision;
+        for (List<Receipts> logs : combinations(sites)) {
+            try {
+                checkAgainst(logs, regions, revision, mustBeOfUse);
+            } catch (Violation violation) {
+                failures.add(violation);
+                continue;
             }
+            logs.forEach(log -> requireLossReported(answer, log));
+            return revision;
         }
         throw failures.size() == 1 && sites.stream().noneMatch(History::hadOtherRules)
                 ? failures.getFirst()

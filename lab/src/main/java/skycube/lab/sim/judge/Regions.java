@@ -15,7 +15,7 @@ import skycube.wire.FleetSite;
 record Regions(Map<String, String> changed) {
     static final Regions UNCHANGED = new Regions(Map.of());
 
-    /** No change counts for a question that does not name the column, so its answers are excused nothing. */
+    /** No change counts for a question that does not name the column. */
     static Regions of(Fleet fleet, Span window, Question question) {
         var changed = new TreeMap<String, String>();
         for (FleetSite site : fleet.sites()) {
