@@ -26,8 +26,8 @@ import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import skycube.cube.CorruptException;
+import skycube.cube.HintFolder;
 import skycube.hub.Store;
-import skycube.site.log.raft.Hint;
 
 /**
  * A hub's store on RocksDB, in about 100 MB of memory. Damage shows as a {@link CorruptException}, and so does a gap,
@@ -61,7 +61,7 @@ final class RocksStore implements Store, AutoCloseable {
         var markers = new ArrayList<byte[]>();
         iterate(new byte[] {WriteChain.TABLE}, entry -> markers.add(entry.key()));
         this.chain = new WriteChain(markers);
-        hint = new StoreHint(Hint.defaultHome(), folder.data());
+        hint = new StoreHint(HintFolder.usual(), folder.data());
         isKnownCurrent = hint.recall().filter(chain::hasReached).isPresent();
         if (isKnownCurrent) {
             hint.begin();

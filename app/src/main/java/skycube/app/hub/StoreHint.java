@@ -16,7 +16,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Disk;
-import skycube.site.log.raft.Hint;
+import skycube.cube.HintFolder;
 
 /**
  * The {@link WriteChain}'s newest marker, kept in shared memory, where it outlives the process but not the machine. A store
@@ -47,7 +47,7 @@ final class StoreHint implements AutoCloseable {
 
     Optional<byte[]> recall() {
         try {
-            Hint.requireOwnHome(home);
+            HintFolder.requireOwn(home);
             return read(file).map(Content::marker);
         } catch (IOException _) {
             return Optional.empty();
@@ -60,7 +60,7 @@ final class StoreHint implements AutoCloseable {
             return;
         }
         try {
-            Hint.requireOwnHome(home);
+            HintFolder.requireOwn(home);
             for (Path other : Disk.list(Files.createDirectories(home.resolve("hubs")))) {
                 if (read(other)
                         .filter(hint -> Files.notExists(Path.of(hint.folder)))

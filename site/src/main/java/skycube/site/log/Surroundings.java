@@ -4,8 +4,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import skycube.cube.HintFolder;
 import skycube.cube.Now;
-import skycube.site.log.raft.Hint;
 
 /**
  * What the log takes from its machine, which a fault test replaces.
@@ -23,7 +23,7 @@ record Surroundings(
         return new Surroundings(
                 System::currentTimeMillis,
                 () -> folder.toFile().getUsableSpace() < reserve && Files.exists(folder),
-                Hint.defaultHome(),
+                HintFolder.usual(),
                 32 * MEGABYTE,
                 Math.min(64 * MEGABYTE, Runtime.getRuntime().maxMemory() / 32));
     }

@@ -6,11 +6,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +19,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Disk;
+import skycube.cube.HintFolder;
 
 /**
  * The highest {@link Mark} that a node has shown, kept where it outlives the process but not the machine: in shared
@@ -57,10 +55,6 @@ public final class Hint implements Closeable {
                 UUID.nameUUIDFromBytes(this.folder.toString().getBytes(UTF_8)).toString());
     }
 
-    public static Path defaultHome() {
-        return Path.of("/dev/shm", "skycube-" + System.getProperty("user.name"));
-    }
-
     /** What the last run on this folder had shown, if that is known. */
     Optional<Mark> recall() {
         return recallContent().map(Content::mark);
@@ -72,7 +66,7 @@ public final class Hint implements Closeable {
 
     private Optional<Content> recallContent() {
         try {
-            requireOwnHome(home);
+            HintFolder.requireOwn(home);
             long stamp = new ByteReader(Files.readAllBytes(stampFile())).fixed();
             return read(file).filter(content -> content.run() == stamp);
         } catch (IOException | CorruptException e) {
@@ -87,7 +81,7 @@ public final class Hint implements Closeable {
             Disk.replace(stampFile(), new ByteWriter().fixed(run).toArray());
             hasBegun = true;
             try {
-                requireOwnHome(home);
+                HintFolder.requireOwn(home);
                 sweep();
                 Files.deleteIfExists(file);
                 out = new RandomAccessFile(file.toFile(), "rw");
@@ -136,19 +130,6 @@ public final class Hint implements Closeable {
 
     private Path stampFile() {
         return folder.resolve("run");
-    }
-
-    /** Makes the folder for hints if need be. It throws if another user could have put hints there. */
-    public static void requireOwnHome(Path home) throws IOException {
-        try {
-            Files.createDirectory(
-                    home, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        } catch (FileAlreadyExistsException _) {
-            // The usual case; the owner is checked next.
-        }
-        if (!Files.getOwner(home, LinkOption.NOFOLLOW_LINKS).getName().equals(System.getProperty("user.name"))) {
-            throw new IOException(home + " belongs to another user");
-        }
     }
 
     /** Deletes the hints of data folders that are gone. */
