@@ -35,10 +35,8 @@ shipped again, and 13 were exact, some after refusals and `--when-unsure=send`. 
 kills, had 2 of 7,311 lines replaced by others. Two files can agree on every sampled line and differ between them, and a test
 of that case miscounted in the same way. So the first 8 KiB of a log that repeats its lines are now sampled whole, and all 14 logs were then exact.
 
-Most others were wrong exit codes, misleading messages and gaps in the documents. These are still open:
-
-- An emptied hub that reaches nobody serves after 8 s, and knows no queries until a link returns.
-- A hub that has just started names no site as missing for 15 s.
+Most others were wrong exit codes, misleading messages and gaps in the documents. The last of them were mended later:
+see [hub-membership.md](hub-membership.md), [data-loss.md](data-loss.md) and [node-faults.md](node-faults.md).
 
 The three checks hardly tried bounds, thin links or wrong clocks.
 
@@ -79,3 +77,14 @@ The full hub answered 503 with the reason, and served again within a second of h
 
 The run also found that an export from time 0 had become 410 on a site that was minutes old, which is mended. For 490f472 the
 records were therefore counted with a later `from`: each node had 1,176,600, all different.
+
+That script was not kept, so it was written again as `lab/drill moves`, which fills all three site disks in turn. On seven
+virtual machines of two cores, one commit after the other:
+
+| | 8bdda94 | 5254b35 |
+| --- | ---: | ---: |
+| records with a receipt | 905,400 | 907,200 |
+| lost, at each node | **28,600** | 0 |
+| saved twice | 0 | 0 |
+| punctual, but booked late | **260,000** | 0 |
+| wrong finals | **2** of 66 | 0 of 76 |
