@@ -5,6 +5,16 @@ import java.util.stream.Stream;
 
 /** The windows of one length that start at {@code first} and then every {@code slide}. */
 public record Series(long length, long slide, long first) {
+    /** The slide of a series that stands for one window. Its next window would start in 170 years. */
+    private static final long ONCE_MILLIS = Span.SLICE_MILLIS << 30;
+
+    /** A slide divides its window at most this many times. */
+    private static final int MAX_SLIDES = 60;
+
+    public static Series once(Span window) {
+        return new Series(window.length(), ONCE_MILLIS, window.start());
+    }
+
     public Span window(long start) {
         return new Span(start, start + length);
     }
@@ -28,6 +38,18 @@ public record Series(long length, long slide, long first) {
     public Stream<Span> begunBy(long millis) {
         return LongStream.iterate(first, start -> start <= millis, start -> start + slide)
                 .mapToObj(this::window);
+    }
+
+    /** Whether both have a window. The second and later windows of {@link #once} do not count. */
+    public boolean sharesWindowWith(Series other) {
+        if (other.slide > slide) {
+            return other.sharesWindowWith(this);
+        }
+        return length == other.length
+                && startingFrom(other.first)
+                        .begunBy(ONCE_MILLIS - 1)
+                        .limit(MAX_SLIDES)
+                        .anyMatch(other::has);
     }
 
     public Stream<Span> containing(long millis) {

@@ -265,7 +265,7 @@ public final class Hub implements Endpoint {
                 keeper.logWarnings(now);
             }
             crew.collect(now);
-            answers.poll(ClusterTime.of(links.lines(), now), now);
+            answers.poll(ClusterTime.of(links.activeLines(), now), now);
             links.reply(now);
         }
         links.poll(registry.catalog(), answers.neededFrom(), now);

@@ -31,8 +31,6 @@ import skycube.wire.Definition;
 final class Registrar {
     /** How long a second machine may take to confirm a change of the catalog. */
     private static final long CONFIRM_MILLIS = 8_000;
-    /** A look back has one window: its next would start in over a century. */
-    private static final long ONCE_MILLIS = Span.SLICE_MILLIS << 30;
     /** One whose hub died while it waited is cleared away by whichever hub sees it this much later. */
     private static final long LOOK_BACK_LIFE_MILLIS = 3_600_000;
 
@@ -159,7 +157,7 @@ final class Registrar {
                 parts.random().nextLong(),
                 Definition.LOOK_BACK,
                 sql,
-                new Series(span.length(), ONCE_MILLIS, span.start()),
+                Series.once(span),
                 Span.SLICE_MILLIS,
                 false,
                 "",
@@ -199,7 +197,7 @@ final class Registrar {
     }
 
     private long time() {
-        return ClusterTime.of(links.lines(), polledAt.get());
+        return ClusterTime.of(links.activeLines(), polledAt.get());
     }
 
     private static boolean isSame(Definition held, Definition wanted, boolean sinceCounts) {

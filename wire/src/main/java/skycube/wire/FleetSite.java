@@ -109,6 +109,16 @@ public record FleetSite(
         return writeOff.filter(off -> window.end() > off.from).isPresent();
     }
 
+    /** Whether the window's answer waits for this site's records. */
+    public boolean countsIn(Span window) {
+        return existsIn(window) && !isWrittenOffIn(window);
+    }
+
+    /** Whether the site is retired or written off for that window, and so for all later ones. */
+    public boolean hasLeftBy(Span window) {
+        return window.start() >= until || isWrittenOffIn(window);
+    }
+
     public boolean hasLossIn(Span window) {
         return losses.stream().anyMatch(loss -> window.end() > loss.from && window.start() < loss.to());
     }

@@ -116,6 +116,11 @@ public final class Answers implements Links.Listener {
         disconnectFollowers();
         topics.startOver();
         finals.deleteAll();
+        // The ledger does not remember which of their windows it has cleared, and the next fleet may count them again.
+        fleet.sites().stream()
+                .filter(site ->
+                        site.until() != Long.MAX_VALUE || site.writeOff().isPresent())
+                .forEach(site -> links.forgetReports(site.name()));
     }
 
     /** Whether the site has yet to begin, or is out of service and needed by no window that is not final. */
@@ -166,14 +171,24 @@ public final class Answers implements Links.Listener {
         if (now.since(tidiedAt) >= TIDY_MILLIS) {
             tidiedAt = now.elapsed();
             neededFrom = Math.floorDiv(Math.min(topics.saveProgress(), time), NEEDED_STEP_MILLIS) * NEEDED_STEP_MILLIS;
-            ledger.tidy(
-                    board -> board.window().end() > time - Ledger.LINGER_MILLIS || topics.needs(board),
-                    topics::neededFrom,
-                    parts.memoryBytes(),
-                    now);
-            if (isTimeVouchedFor(now)) {
-                finals.expire(time - fleet.finalsMillis());
-            }
+            tidy(now);
+        }
+    }
+
+    private void tidy(Now now) {
+        ledger.tidy(
+                board -> board.window().end() > time - Ledger.LINGER_MILLIS || topics.needs(board),
+                topics::unfinished,
+                links::hasLeftBy,
+                parts.memoryBytes(),
+                now);
+        for (SiteLine line : links.activeLines()) {
+            line.retainViews(view -> !topics.ofView(view).isEmpty());
+            line.orders().retain(topics::uses);
+        }
+        if (isTimeVouchedFor(now)) {
+            links.deactivateSilent(site -> time >= site.since() && isRetired(site), now);
+            finals.expire(time, fleet.finalsMillis());
         }
     }
 
@@ -263,9 +278,10 @@ public final class Answers implements Links.Listener {
 
     /** For a window that is no question: empty if it should be one. */
     private Optional<Hub.Lookup> lookUp(Query query, Span window, @Nullable Revision after, long wall) {
-        if (window.end() <= time - fleet.finalsMillis()) {
+        if (query.expiresAt(window) <= time) {
             return Optional.of(new Hub.Expired("final answers are kept for " + fleet.finalsMillis() + " ms"));
         }
+        query.holdFinal(window);
         return query.topic()
                 .finalAnswer(window, finals)
                 .<Hub.Lookup>map(Hub.Found::new)
@@ -284,11 +300,11 @@ public final class Answers implements Links.Listener {
 
     /** Nothing is given up for its age on the word of this machine's clock alone. */
     private boolean isTimeVouchedFor(Now now) {
-        return links.lines().stream().anyMatch(line -> line.isSpeaking(now));
+        return links.activeLines().stream().anyMatch(line -> line.isSpeaking(now));
     }
 
     private void sweep(Now now) {
-        for (SiteLine line : links.lines()) {
+        for (SiteLine line : links.activeLines()) {
             List<Object> state = List.of(line.chain(), line.isReachable(now), line.leads());
             if (!state.equals(siteStates.put(line.site().name(), state))) {
                 topics.all().forEach(topic -> topic.onChangeOf(line.site().name()));
@@ -317,7 +333,8 @@ public final class Answers implements Links.Listener {
                 }
             }
         }
-        if (now.since(chasedAt) >= (long) topics.all().size() * links.lines().size() / CHASES_PER_MILLISECOND) {
+        if (now.since(chasedAt)
+                >= (long) topics.all().size() * links.activeLines().size() / CHASES_PER_MILLISECOND) {
             chasedAt = now.elapsed();
             topics.all().forEach(topic -> chaser.chase(topic, time, now));
         }

@@ -213,7 +213,7 @@ final class Evaluator {
             if (!one.conclusion.shown().answer().isFinal()) {
                 open.add(one);
             } else if (mayStillBeFinal(one.evaluation)) {
-                finals.put(one.conclusion.encoded());
+                finals.put(question.window(), one.conclusion.encoded());
                 stored.add(question);
             } else {
                 question.onEvaluationDiscarded();
@@ -226,7 +226,8 @@ final class Evaluator {
         concluded.clear();
         if (!open.isEmpty()) {
             List<Advice> advice = crew.map(open, one -> advise(one, now));
-            crew.forEach(links.lines().stream().filter(SiteLine::leads).toList(), line -> steer(line, advice, now));
+            crew.forEach(
+                    links.activeLines().stream().filter(SiteLine::leads).toList(), line -> steer(line, advice, now));
             advice.forEach(one -> show(one, now));
         }
     }
@@ -397,6 +398,7 @@ final class Evaluator {
 
     private boolean hasBacklog(Question question) {
         return question.topic().sitesIn(question.window()).stream()
+                .filter(site -> site.countsIn(question.window()))
                 .anyMatch(site -> links.line(site.name()).progress().backlogKilobytes() > 0);
     }
 }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -38,14 +37,15 @@ final class Finals {
     static final int ROWS_IN_PART = 2_048;
 
     private static final char TABLE = 'f';
-    private static final byte[] EXPIRED_UP_TO = {'e'};
     private static final int NOTE = -1;
     private static final long HOUR_MILLIS = 3_600_000;
 
     private final Store store;
+    private final FinalsExpiry expiry;
 
     Finals(Store store) {
         this.store = store;
+        expiry = new FinalsExpiry(store);
     }
 
     boolean has(long plan, Span window) {
@@ -57,7 +57,7 @@ final class Finals {
     }
 
     void putPart(long plan, Span window, int part, byte[] bytes) {
-        store.write(List.of(new Store.Put(key(plan, window, part), bytes)));
+        expiry.write(hourOf(window), new Store.Put(key(plan, window, part), bytes));
     }
 
     byte @Nullable [] note(long plan, Span window) {
@@ -103,8 +103,8 @@ final class Finals {
         return parts;
     }
 
-    void put(List<Store.Change> encoded) {
-        encoded.forEach(part -> store.write(List.of(part)));
+    void put(Span window, List<Store.Change> encoded) {
+        encoded.forEach(part -> expiry.write(hourOf(window), part));
     }
 
     /** Call it before an answer is shown. After a crash the fleet may change before the ledger has given it again. */
@@ -152,20 +152,23 @@ final class Finals {
                 });
     }
 
-    /** Deletes, by the hour and a day's worth at a time, the answers of windows that ended before then. */
-    void expire(long millis) {
-        long hour = Math.floorDiv(millis, HOUR_MILLIS);
-        byte[] saved = store.get(EXPIRED_UP_TO);
-        long from = saved == null ? hour - 1 : new ByteReader(saved).signed();
-        long to = Math.min(hour, from + 24);
-        var changes = new ArrayList<Store.Change>();
-        LongStream.range(from, to)
-                .forEach(old -> changes.add(new Store.Delete(
-                        new ByteWriter().oneByte(TABLE).fixed(old).toArray())));
-        if (!changes.isEmpty()) {
-            changes.add(new Store.Put(EXPIRED_UP_TO, new ByteWriter().signed(to).toArray()));
-            store.write(changes);
-        }
+    /** Keeps that answer, or the one that will be made, until that time even if its window has expired. */
+    void hold(long plan, Span window, long until) {
+        expiry.hold(hourOf(window), plan, until);
+    }
+
+    /** Deletes some of the answers whose windows ended more than that long before that time. */
+    void expire(long time, long retentionMillis) {
+        expiry.expire(Math.floorDiv(time - retentionMillis, HOUR_MILLIS), time);
+    }
+
+    /** The keys of all answers whose windows end in that hour begin with this. */
+    static ByteWriter prefixOf(long hour) {
+        return new ByteWriter().oneByte(TABLE).fixed(hour);
+    }
+
+    private static long hourOf(Span window) {
+        return Math.floorDiv(window.end(), HOUR_MILLIS);
     }
 
     private final class StoredRows implements Rows {
@@ -214,9 +217,7 @@ final class Finals {
     }
 
     private static byte[] key(long plan, Span window, int part) {
-        return new ByteWriter()
-                .oneByte(TABLE)
-                .fixed(Math.floorDiv(window.end(), HOUR_MILLIS))
+        return prefixOf(hourOf(window))
                 .fixed(plan)
                 .fixed(window.start())
                 .fixed(window.end())

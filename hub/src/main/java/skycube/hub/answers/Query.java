@@ -24,6 +24,9 @@ final class Query {
     private static final int REPLAYED_AT_ONCE = 16;
     private static final int LOOK_BACK_WINDOWS = 1_000;
 
+    /** A look back lives an hour at most, and its reader may then still page through the answer. */
+    private static final long LOOK_BACK_KEPT_MILLIS = 7_200_000;
+
     private static final class Subscription {
         final Hub.Follower follower;
         /** The windows that it has yet to be shown the present answer of, up to those that had begun when it came. */
@@ -109,7 +112,20 @@ final class Query {
         return (old.has(window) && window.start() < recentFrom) || (coming != null && coming.has(window));
     }
 
-    /** @param keptFrom windows that ended by then have expired */
+    /** An answer is kept from its window's end on, or from when it was asked for if that is later. */
+    long expiresAt(Span window) {
+        long afterAsking = definition.isLookBack() ? LOOK_BACK_KEPT_MILLIS : topic.finalsMillis();
+        return Math.max(window.end() + topic.finalsMillis(), definition.createdAt() + afterAsking);
+    }
+
+    /** Keeps the window's final answer from being deleted before {@link #expiresAt}. */
+    void holdFinal(Span window) {
+        if (expiresAt(window) > window.end() + topic.finalsMillis()) {
+            finals.hold(topic.plan().fingerprint(), window, expiresAt(window));
+        }
+    }
+
+    /** @param keptFrom a standing query's windows that ended by then are opened only if somebody reads them */
     void openWindows(long time, long keptFrom) {
         if (coming == null) {
             coming = old.endingAfter(time - RECENT_MILLIS);
@@ -119,7 +135,7 @@ final class Query {
         for (; coming.first() <= time; coming = next(coming)) {
             open(coming.window(coming.first()));
         }
-        old = old.endingAfter(keptFrom);
+        old = definition.isLookBack() ? old : old.endingAfter(keptFrom);
         for (int tried = 0; old.first() < recentFrom && tried < OLD_AT_ONCE && oldQuestions() < OLD_AT_ONCE; tried++) {
             recentFrom -= old.slide();
             open(old.window(recentFrom));
@@ -138,6 +154,7 @@ final class Query {
     /** Null if the window is final. */
     @Nullable
     Question open(Span window) {
+        holdFinal(window);
         return topic.questions()
                 .computeIfAbsent(
                         window,

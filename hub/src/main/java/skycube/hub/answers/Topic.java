@@ -39,6 +39,8 @@ final class Topic {
 
     private SortedMap<String, FleetSite> sites = new TreeMap<>();
 
+    private long finalsMillis;
+
     Topic(Plan plan, Fleet fleet) {
         this.plan = plan;
         rolledUp = plan.rolledUp(fleet.schema(), ROLLUP_ROWS);
@@ -48,6 +50,7 @@ final class Topic {
     }
 
     void onFleet(Fleet fleet) {
+        finalsMillis = fleet.finalsMillis();
         var covered = new TreeMap<String, FleetSite>();
         fleet.sites().stream()
                 .filter(site -> plan.covers(site.firstPlace())
@@ -66,6 +69,11 @@ final class Topic {
 
     Plan plan() {
         return plan;
+    }
+
+    /** How long the fleet keeps final answers. */
+    long finalsMillis() {
+        return finalsMillis;
     }
 
     Plan rolledUp() {
@@ -138,7 +146,7 @@ final class Topic {
 
     /** Whether that window, or a later one, has the site in it. */
     boolean counts(FleetSite site, Span window) {
-        return sites.containsKey(site.name()) && window.start() < site.until() && !site.isWrittenOffIn(window);
+        return sites.containsKey(site.name()) && !site.hasLeftBy(window);
     }
 
     List<Query> queries() {

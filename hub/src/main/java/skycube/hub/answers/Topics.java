@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Series;
 import skycube.hub.Hub;
 import skycube.hub.Store;
 import skycube.hub.ledger.BoardId;
@@ -94,6 +94,7 @@ final class Topics {
         List.copyOf(queries.values()).stream()
                 .filter(query -> !ids.contains(query.definition().id()))
                 .forEach(this::remove);
+        unfit.retainAll(ids);
         live.stream()
                 .filter(definition -> !queries.containsKey(definition.id()) && !unfit.contains(definition.id()))
                 .forEach(this::add);
@@ -106,11 +107,19 @@ final class Topics {
                         || topic.queries().stream().anyMatch(query -> query.hasUnopened(board.window())));
     }
 
-    OptionalLong neededFrom(long view) {
+    /** For each query with that view, its windows from the oldest that is not final on. */
+    List<Series> unfinished(long view) {
         return ofView(view).stream()
                 .flatMap(topic -> topic.queries().stream())
-                .mapToLong(Query::neededFrom)
-                .min();
+                .map(query -> query.windows().startingFrom(query.neededFrom()))
+                .toList();
+    }
+
+    /** Whether some query has windows of that view and length. */
+    boolean uses(long view, long length) {
+        return ofView(view).stream()
+                .flatMap(topic -> topic.queries().stream())
+                .anyMatch(query -> query.windows().length() == length);
     }
 
     /** Returns the start of the oldest window that is not final. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import skycube.cube.Now;
 import skycube.hub.ledger.BoardId;
 import skycube.wire.Chain;
@@ -58,6 +59,11 @@ public final class OrderBook {
                 || !news.ranges().isEmpty()) {
             asks.add(news);
         }
+    }
+
+    /** Forgets the standing orders of every view and window length that the test does not accept. */
+    public void retain(BiPredicate<Long, Long> isInUse) {
+        standing.keySet().removeIf(rhythm -> !isInUse.test(rhythm.view, rhythm.length));
     }
 
     public boolean hasNews() {

@@ -234,7 +234,7 @@ public final class FleetKeeper {
 
     /** An operator who accepted a loss at the site need not accept it again here. */
     private void acceptDeclaredLosses(Now now) {
-        for (SiteLine line : links.lines()) {
+        for (SiteLine line : links.activeLines()) {
             String site = line.site().name();
             if (line.fork().filter(KnownLog.Fork::isDeclared).isPresent() && acceptingLoss.add(site)) {
                 var _ = acceptLoss(site, now).thenRun(() -> acceptingLoss.remove(site));

@@ -95,19 +95,33 @@ final class Bookmarks {
         return grownFrom;
     }
 
-    /** Drops the marks that say nothing, of windows from that start on, that a later mark does not outdo. */
-    boolean prune(long neededFrom) {
-        if (marks.size() < 2) {
-            return false;
+    /**
+     * Drops the marks that the site no longer reports, unless they still say something of a needed window. Returns whether
+     * there were any.
+     *
+     * @param needed each query's windows from the oldest that is not final on; not empty
+     */
+    boolean prune(List<Series> needed) {
+        long neededFrom = needed.stream().mapToLong(Series::first).min().orElseThrow();
+        var kept = new ArrayList<Mark>();
+        for (Mark mark : marks.reversed()) {
+            if (isReported(mark)
+                    || (needed.stream().anyMatch(mark.open::sharesWindowWith)
+                            && kept.stream().noneMatch(later -> outdoes(later, mark, neededFrom)))) {
+                kept.add(mark);
+            }
         }
-        List<Mark> all = List.copyOf(marks);
-        return marks.removeIf(mark -> !isReported(mark)
-                && all.subList(all.indexOf(mark) + 1, all.size()).stream().anyMatch(later -> {
-                    Series needed = mark.open.endingAfter(neededFrom + mark.open.length() - 1);
-                    return later.position >= mark.position
-                            && later.series.slide() == needed.slide()
-                            && later.series.has(needed.window(needed.first()));
-                }));
+        boolean hasDropped = kept.size() < marks.size();
+        marks.clear();
+        marks.addAll(kept.reversed());
+        return hasDropped;
+    }
+
+    private static boolean outdoes(Mark later, Mark mark, long neededFrom) {
+        Series needed = mark.open.startingFrom(neededFrom);
+        return later.position >= mark.position
+                && later.series.slide() == needed.slide()
+                && later.series.has(needed.window(needed.first()));
     }
 
     /** Whether the site has gone on for a long while, by its own seals, without reporting this view. */

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -23,6 +24,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.cube.Partial;
 import skycube.cube.Place;
+import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.Crew;
 import skycube.hub.Store;
@@ -102,15 +104,20 @@ public final class Ledger {
             return false;
         }
         // The bookmarks go first: with a bookmark, a window without a sheet would count as empty after a crash.
-        bookmarks.forEach((view, bySite) -> {
-            if (bySite.remove(name) != null) {
-                store.write(List.of(new Store.Delete(keyOf(view, name))));
-            }
-        });
+        dropBookmarks(name);
         shelf.forEach(board -> store.write(board.remove(name)));
         store.write(List.of(know(name, KnownLog.after(site.losses().getLast()))));
         store.sync();
         return true;
+    }
+
+    /** The site's present chain must be dropped too, since its next report would claim every window of its series. */
+    public void dropBookmarks(String site) {
+        bookmarks.forEach((view, bySite) -> {
+            if (bySite.remove(site) != null) {
+                store.write(List.of(new Store.Delete(keyOf(view, site))));
+            }
+        });
     }
 
     public @Nullable Board board(BoardId id) {
@@ -210,22 +217,35 @@ public final class Ledger {
     /**
      * Throws away what no answer needs any more, and keeps memory within bounds.
      *
-     * @param neededFrom by view, the earliest start of a window that is not final; empty if no query has that view
+     * @param unfinished by view, each query's windows from the oldest that is not final on
+     * @param hasLeftBy whether a site is retired or written off for a window, so that its bookmark does not count there
      */
-    public void tidy(Predicate<BoardId> isNeeded, LongFunction<OptionalLong> neededFrom, long memoryBytes, Now now) {
+    public void tidy(
+            Predicate<BoardId> isNeeded,
+            LongFunction<List<Series>> unfinished,
+            BiPredicate<String, Span> hasLeftBy,
+            long memoryBytes,
+            Now now) {
         shelf.trim(memoryBytes, now);
         var changes = new ArrayList<Store.Change>();
-        bookmarks.forEach((view, bySite) -> neededFrom
-                .apply(view)
-                .ifPresentOrElse(start -> prune(view, start, changes), () -> dropAbandoned(view, changes)));
+        for (long view : bookmarks.keySet()) {
+            List<Series> needed = unfinished.apply(view);
+            if (needed.isEmpty()) {
+                dropAbandoned(view, changes);
+            } else {
+                prune(view, needed, changes);
+            }
+        }
         bookmarks.values().removeIf(Map::isEmpty);
         for (BoardId id : shelf.unusedFor(LINGER_MILLIS)) {
             if (!isNeeded.test(id)) {
                 full.remove(id);
                 shelf.discard(
                         id,
-                        marksOf(id.view()).values().stream()
-                                .anyMatch(marks -> marks.through(id.window()).isPresent()),
+                        marksOf(id.view()).entrySet().stream()
+                                .anyMatch(marks ->
+                                        marks.getValue().through(id.window()).isPresent()
+                                                && !hasLeftBy.test(marks.getKey(), id.window())),
                         changes);
             }
         }
@@ -263,9 +283,9 @@ public final class Ledger {
         return new News(news.site(), news.view(), news.named(), unfinished, news.grownFrom());
     }
 
-    private void prune(long view, long neededFrom, List<Store.Change> changes) {
+    private void prune(long view, List<Series> needed, List<Store.Change> changes) {
         marksOf(view).forEach((site, marks) -> {
-            if (marks.prune(neededFrom)) {
+            if (marks.prune(needed)) {
                 changes.add(save(view, site, marks));
             }
         });

@@ -3,6 +3,7 @@ package skycube.hub.links;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import skycube.cube.Now;
 import skycube.hub.ledger.BoardId;
 import skycube.wire.Message;
@@ -61,6 +62,10 @@ public final class Backlog {
         if (report.statuses().stream().anyMatch(status -> status.window().end() <= past.newestEnd)) {
             past.bytes += bytes;
         }
+    }
+
+    void retainViews(Predicate<Long> isInUse) {
+        pasts.keySet().removeIf(isInUse.negate());
     }
 
     void onFrame(Message.Progress progress, long bytes, Now now) {

@@ -61,6 +61,9 @@ public final class Links {
     /** A site pulses more often. One that is silent for longer will not confirm anything soon. */
     private static final long REACH_MILLIS = 7_000;
 
+    /** A chain does not outlast this much silence. */
+    private static final long STOPPED_MILLIS = 60_000;
+
     /** So that a burst of frames does not keep the hub from its readers. */
     private static final int BYTES_AT_ONCE = 800_000;
 
@@ -98,6 +101,8 @@ public final class Links {
     private final LastHeard lastHeard;
     private final LogExchange logs;
     private final SortedMap<String, SiteLine> lines = new TreeMap<>();
+    /** The same, less the retired sites whose nodes have stopped. */
+    private final SortedMap<String, SiteLine> active = new TreeMap<>();
     /** Lines of sites that only a draft had. An evaluation that is under way may still name them. */
     private final Map<String, SiteLine> droppedLines = new TreeMap<>();
 
@@ -142,6 +147,8 @@ public final class Links {
             line.update(site);
             lines.put(site.name(), line);
         }
+        active.clear();
+        active.putAll(lines);
         logs.onFleet(lines.keySet());
     }
 
@@ -154,7 +161,7 @@ public final class Links {
 
     /** A time that has surely come, since a site has sealed it. It rests on no single clock. */
     public long sealedTime(Now now) {
-        return lines.values().stream()
+        return active.values().stream()
                 .filter(line -> line.progress().sealedBefore() != Long.MIN_VALUE)
                 .mapToLong(line -> line.progress().sealedBefore() + line.progressAge(now))
                 .max()
@@ -163,7 +170,7 @@ public final class Links {
 
     /** The furthest that any site has said that it has sealed. */
     public long newestSeal() {
-        return lines.values().stream()
+        return active.values().stream()
                 .mapToLong(line -> line.progress().sealedBefore())
                 .max()
                 .orElse(Long.MIN_VALUE);
@@ -171,12 +178,12 @@ public final class Links {
 
     /** This hub has made no window final that ends after this time. */
     public long latestTime(Now now) {
-        return Math.max(ClusterTime.of(lines(), now), sealedTime(now));
+        return Math.max(ClusterTime.of(activeLines(), now), sealedTime(now));
     }
 
     public List<SiteLine> linesInService(Now now) {
         long time = latestTime(now);
-        return lines.values().stream()
+        return active.values().stream()
                 .filter(line -> line.site().isInServiceAt(time))
                 .toList();
     }
@@ -198,8 +205,34 @@ public final class Links {
         return peer;
     }
 
+    /** The lines of all sites that the fleet has ever had. Work that is done in every turn uses {@link #activeLines}. */
     public Collection<SiteLine> lines() {
         return lines.values();
+    }
+
+    public Collection<SiteLine> activeLines() {
+        return active.values();
+    }
+
+    /** Leaves the retired sites whose nodes have stopped out of all further turns, until they send a frame again. */
+    public void deactivateSilent(Predicate<FleetSite> isRetired, Now now) {
+        for (SiteLine line : List.copyOf(active.values())) {
+            String site = line.site().name();
+            if (line.silentMillis(now) > STOPPED_MILLIS && sessionOf(site).isEmpty() && isRetired.test(line.site())) {
+                forgetReports(site);
+                active.remove(site);
+            }
+        }
+    }
+
+    /** Forgets how far the site has reported, and makes it begin a new chain if it reports again. */
+    public void forgetReports(String site) {
+        line(site).dropChain();
+        ledger.dropBookmarks(site);
+    }
+
+    public boolean hasLeftBy(String site, Span window) {
+        return lines.get(site) instanceof SiteLine line && line.site().hasLeftBy(window);
     }
 
     public SiteLine line(String site) {
@@ -356,7 +389,7 @@ public final class Links {
 
     /** The hub has not run since then, which says nothing of the sites. */
     public void onResumed(long pausedAt, Now now) {
-        lines.values().forEach(line -> line.excuse(now.since(pausedAt), now));
+        active.values().forEach(line -> line.excuse(now.since(pausedAt), now));
     }
 
     public boolean owesAcknowledgements() {
@@ -369,7 +402,7 @@ public final class Links {
             return false;
         }
         owesAcknowledgements = false;
-        lines.values().forEach(line -> line.acknowledge(now));
+        active.values().forEach(line -> line.acknowledge(now));
         peer.confirm(now);
         reply(now);
         return true;
@@ -387,7 +420,7 @@ public final class Links {
 
     public void reply(Now now) {
         List<SiteLine> due =
-                lines.values().stream().filter(SiteLine::hasReplies).toList();
+                active.values().stream().filter(SiteLine::hasReplies).toList();
         Iterator<List<Message.ToSite>> replies =
                 crew.map(due, line -> line.takeReplies(now)).iterator();
         for (SiteLine line : due) {
@@ -405,9 +438,9 @@ public final class Links {
     public void poll(Catalog catalog, long neededFrom, Now now) {
         peer.poll(catalog, now);
         membership.poll(peer, now);
-        lastHeard.save(lines(), now);
+        lastHeard.save(activeLines(), now);
         if (peer.session() instanceof Session session) {
-            logs.tell(session, lines.values(), now);
+            logs.tell(session, lines(), activeLines(), now);
         }
         long behind = sitesBehind(now);
         for (Caller caller : List.copyOf(callers.values())) {
@@ -440,12 +473,13 @@ public final class Links {
      * sites falling behind at once.
      */
     private long paceOf(SiteLine line, long behind, Now now) {
+        int sites = Math.max(1, active.size());
         return parts.capacity().backlogBytesPerSecond()
-                / (line.isBehind(now) ? Math.min(lines.size(), Long.highestOneBit(2 * behind - 1)) : lines.size());
+                / (line.isBehind(now) ? Math.min(sites, Long.highestOneBit(2 * behind - 1)) : sites);
     }
 
     private long sitesBehind(Now now) {
-        return lines.values().stream().filter(line -> line.isBehind(now)).count();
+        return active.values().stream().filter(line -> line.isBehind(now)).count();
     }
 
     private List<Message.Full> fullAt(SiteLine line) {
@@ -463,6 +497,7 @@ public final class Links {
                     "the cluster has no such site. Add it to a hub's topology with a `since` in the future, and"
                             + " restart that hub while the other runs");
         }
+        active.put(site, line);
         if (postponedSites.contains(site)) {
             return Optional.of("the hubs have yet to agree on a later `since` for it. Its records are kept meanwhile");
         }

@@ -55,7 +55,7 @@ final class LogExchange {
     }
 
     /** Sends every log when a session begins, and afterwards only what has changed. */
-    void tell(Session session, Collection<SiteLine> lines, Now now) {
+    void tell(Session session, Collection<SiteLine> all, Collection<SiteLine> active, Now now) {
         boolean isNewSession = session != toldOn;
         if (isNewSession) {
             toldOn = session;
@@ -63,7 +63,7 @@ final class LogExchange {
         }
         var logs = new ArrayList<LogHeard>();
         var positions = new ArrayList<PositionHeard>();
-        for (SiteLine line : lines) {
+        for (SiteLine line : isNewSession ? all : active) {
             String site = line.site().name();
             KnownLog known = ledger.knownLog(site);
             KnownLog last = told.put(site, known);

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -249,6 +250,12 @@ public final class SiteLine {
     public long bytesPerMinute(long view, Now now) {
         Meter viewMeter = viewMeters.get(view);
         return viewMeter == null ? 0 : viewMeter.perMinute(now);
+    }
+
+    /** Forgets what it has measured of all other views. */
+    public void retainViews(Predicate<Long> isInUse) {
+        viewMeters.keySet().removeIf(isInUse.negate());
+        backlog.retainViews(isInUse);
     }
 
     /** Returns why the frame's chain must not be followed, if its facts cannot be merged with those of the ledger. */

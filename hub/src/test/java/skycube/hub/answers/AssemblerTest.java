@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -186,9 +185,11 @@ final class AssemblerTest {
         consider("fra", "syd");
 
         assembler.abandonAfter(Long.MIN_VALUE);
-        finals.put(Evaluation.gather(question, Schema.CDN, ledger.board(question.board()), roll("fra"), true)
-                .conclude()
-                .encoded());
+        finals.put(
+                WINDOW,
+                Evaluation.gather(question, Schema.CDN, ledger.board(question.board()), roll("fra"), true)
+                        .conclude()
+                        .encoded());
         crew.finish();
 
         assertThat(finished).isEmpty();
@@ -201,7 +202,7 @@ final class AssemblerTest {
         consider("fra");
 
         topic.questions().clear();
-        ledger.tidy(_ -> false, _ -> OptionalLong.empty(), 0, new Now(Ledger.LINGER_MILLIS, 0));
+        ledger.tidy(_ -> false, _ -> List.of(), (_, _) -> false, 0, new Now(Ledger.LINGER_MILLIS, 0));
         crew.finish();
 
         assertThat(finished).isEmpty();

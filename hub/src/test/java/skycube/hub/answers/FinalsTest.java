@@ -8,6 +8,7 @@ import skycube.hub.MemoryStore;
 
 final class FinalsTest {
     private static final long PLAN = 7;
+    private static final long DAY = 86_400_000;
     private static final Span WINDOW = new Span(0, 60_000);
 
     @Test
@@ -21,5 +22,50 @@ final class FinalsTest {
 
         assertThat(finals.has(PLAN, WINDOW)).isTrue();
         assertThat(finals.part(PLAN, WINDOW, 1)).containsExactly(42);
+    }
+
+    @Test
+    void answersExpireThatWereOldAtTheFirstRunOrWereWrittenAfterTheirHourHadExpired() {
+        var store = new MemoryStore();
+        var finals = new Finals(store);
+        finals.putLastingHeading(PLAN, WINDOW, new byte[] {1});
+
+        new Finals(store).expire(100 * DAY, 30 * DAY);
+        assertThat(store.size()).isZero();
+
+        finals = new Finals(store);
+        finals.putLastingHeading(PLAN, WINDOW, new byte[] {1});
+        finals.expire(100 * DAY, 30 * DAY);
+        assertThat(store.size()).isZero();
+    }
+
+    @Test
+    void aHoldKeepsOnePlansAnswersUntilItEndsAlsoAcrossARestart() {
+        var store = new MemoryStore();
+        var before = new Finals(store);
+        for (long plan = 1; plan <= 2; plan++) {
+            before.hold(plan, WINDOW, (100 + plan) * DAY);
+            before.putLastingHeading(plan, WINDOW, new byte[] {1});
+        }
+        var finals = new Finals(store);
+
+        finals.expire(100 * DAY, 30 * DAY);
+        assertThat(finals.has(1, WINDOW)).isTrue();
+        finals.expire(101 * DAY, 30 * DAY);
+        assertThat(finals.has(1, WINDOW)).isFalse();
+        assertThat(finals.has(2, WINDOW)).isTrue();
+        finals.expire(102 * DAY, 30 * DAY);
+        assertThat(store.size()).isZero();
+    }
+
+    @Test
+    void theEndOfAHoldDeletesNothingThatHasNotExpired() {
+        var finals = new Finals(new MemoryStore());
+        finals.hold(PLAN, WINDOW, DAY);
+        finals.putLastingHeading(PLAN, WINDOW, new byte[] {1});
+
+        finals.expire(30 * DAY, 30 * DAY);
+
+        assertThat(finals.has(PLAN, WINDOW)).isTrue();
     }
 }

@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -95,6 +96,11 @@ final class Windows {
                 .filter(demand -> demand.windows().length() == length)
                 .toList()));
         dropUndemanded();
+        wishes.keySet()
+                .retainAll(Stream.concat(
+                                demands.stream().map(demand -> demand.windows().length()),
+                                outboxes.keySet().stream().map(Span::length))
+                        .collect(Collectors.toSet()));
     }
 
     /** A series is followed until the last window that is demanded of it has been sealed and reported. */

@@ -1,0 +1,84 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.Timeline;
+import skycube.sql.Row;
+
+/** The hubs keep finals for five minutes here, and the sites keep their records for longer. */
+@Execution(CONCURRENT)
+class OldQuestionsTest implements Seams {
+    private static final String COUNT = "SELECT count(*) AS n FROM requests";
+    private static final Span OLD = new Span(Timeline.EPOCH + 60_000, Timeline.EPOCH + 120_000);
+
+    private final TwoHubs hubs = new TwoHubs(this);
+    private List<Row> expected;
+
+    @BeforeEach
+    void letTheWindowExpire() {
+        register("early", COUNT + " WHERE bytes >= 0");
+        hubs.run(150);
+        expected = rowsOfFinal(read("early"));
+        hubs.run(300);
+        assertThat(read("early")).isInstanceOf(Hub.Expired.class);
+    }
+
+    @Test
+    void aOneShotQuestionReachesAsFarBackAsTheSites() {
+        assertThat(rowsOfFinal(hubs.call(EAST, (hub, now) -> hub.lookBack(COUNT, OLD, 20_000, now))))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void aWindowFromBeforeItsQueryIsKeptFromWhenTheQueryWasAdded() {
+        register("late", COUNT);
+        read("late");
+        hubs.run(30);
+        assertThat(rowsOfFinal(read("late"))).isEqualTo(expected);
+
+        hubs.run(300);
+        assertThat(read("late")).isInstanceOf(Hub.Expired.class);
+    }
+
+    private void register(String name, String sql) {
+        var request = new Hub.Request(name, sql, 60_000, 60_000, 5_000, false, OptionalLong.of(OLD.start()), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+    }
+
+    private Hub.Lookup read(String name) {
+        return hubs.call(EAST, (hub, now) -> hub.answer(name, OLD.start(), null, now));
+    }
+
+    private static List<Row> rowsOfFinal(Hub.Lookup lookup) {
+        assertThat(lookup)
+                .isInstanceOfSatisfying(
+                        Hub.Found.class,
+                        found -> assertThat(found.answer().isFinal()).isTrue());
+        return ((Hub.Found) lookup).answer().rows().page(0, 10);
+    }
+
+    @Override
+    public Hub.Parts hub(Hub.Parts parts) {
+        return new Hub.Parts(
+                parts.layout(),
+                parts.name(),
+                parts.store(),
+                parts.dialer(),
+                parts.codec(),
+                parts.workers(),
+                parts.random(),
+                parts.memoryBytes(),
+                parts.capacity(),
+                300_000);
+    }
+}
