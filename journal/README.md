@@ -14,6 +14,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [site-log](site-log.md): the pace and size of Raft entries, writes to disk, seals and checkpoints.
 - [bad-disks](bad-disks.md): why no disk is trusted after a restart, and how a node earns back its vote.
 - [log-identity](log-identity.md): telling an outdated hint, a second process, a fork and another site's log.
+- [witness](witness.md): why no hub can prove two rebooted disks current, so that a site waits for its third node.
 - [operator-slips](operator-slips.md): forks that are kept, outdated files, and a restore that one hub missed.
 - [full-disks](full-disks.md): why one full node steps aside, and why a site that refuses records seals nothing.
 - [node-faults](node-faults.md): reads after a lost leader, a backup over a running node, a slow start, and a wrong first schema.

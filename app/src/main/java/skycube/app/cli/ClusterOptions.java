@@ -6,7 +6,10 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -62,6 +65,22 @@ final class ClusterOptions {
 
     Client site(String name) {
         return client(topology -> topology.site(name).nodes().stream().map(Topology.SiteNode::http));
+    }
+
+    /** A client for each node of each site, by their names. It is empty unless the command goes by a topology. */
+    Map<String, SortedMap<String, Client>> siteNodes() {
+        if (file == null || urls != null) {
+            return Map.of();
+        }
+        Topology topology = Topology.load(file);
+        Client hubs = hubs();
+        var sites = new TreeMap<String, SortedMap<String, Client>>();
+        for (Topology.Site site : topology.sites()) {
+            var nodes = new TreeMap<String, Client>();
+            site.nodes().forEach(node -> nodes.put(node.name(), hubs.only(topology.url(node.http()))));
+            sites.put(site.name(), nodes);
+        }
+        return sites;
     }
 
     private Client client(Function<Topology, Stream<Address>> nodes) {

@@ -15,7 +15,8 @@ import skycube.app.Subcommand;
 
 @Command(
         name = "status",
-        description = "Show each site as a hub sees it. Exits with 3 if a site or a hub is out of reach.")
+        description =
+                "Show each site as a hub sees it, and what the nodes of a missing site wait for. Exits with 3 if a site or a hub is out of reach.")
 public final class StatusCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
@@ -26,7 +27,7 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() {
         JsonNode status = cluster.hubs().get("/v1/status");
-        terminal.print(status, StatusCommand::text);
+        terminal.print(status, _ -> text(status) + MissingSites.describe(status, cluster.siteNodes()));
         boolean whole = !status.hasNonNull("waiting_for")
                 && (!status.hasNonNull("peer") || status.get("peer_reachable").asBoolean())
                 && status.get("sites")

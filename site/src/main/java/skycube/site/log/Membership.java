@@ -137,7 +137,8 @@ final class Membership {
     private String waitForPeers(String conjunction) {
         List<PeerNode> silent =
                 peers.stream().filter(peer -> peer.lastStatus().isEmpty()).toList();
-        return "waiting to hear from %s, because this node's disk may be older than what it once confirmed"
+        return ("waiting to hear from %s, because this node's disk may be older than what it once confirmed: after a"
+                        + " restart, a disk that was rolled back looks like a current one, and only the other nodes can tell")
                 .formatted(silent.stream().map(PeerNode::describeTrouble).collect(Collectors.joining(conjunction)));
     }
 

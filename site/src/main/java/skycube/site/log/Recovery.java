@@ -38,6 +38,9 @@ final class Recovery {
     /** A node in a fork fetches a peer's checkpoint this often, to see whether the loss has been accepted. */
     private static final long COMPARE_MILLIS = 2_000;
 
+    /** A node that does not serve repeats why this often, so that the reason is near the end of its log. */
+    private static final long REMIND_MILLIS = 30_000;
+
     private final LogConfig config;
     private final Engine engine;
     private final Replica replica;
@@ -50,6 +53,7 @@ final class Recovery {
     private @Nullable EntryId target;
     private @Nullable Raft lastRun;
     private long comparedAt = Now.LONG_AGO;
+    private long remindedAt = Now.LONG_AGO;
     private volatile @Nullable Raft caughtUpRun;
     private volatile String wait = "starting";
 
@@ -98,6 +102,7 @@ final class Recovery {
     }
 
     void poll(FullDisks disks, Now now) throws IOException {
+        remindWhileWaiting(now);
         gate.setAside(disks.mustStepAside());
         if (membership.resignIfReplaced() || gate.isAside()) {
             caughtUpRun = null;
@@ -149,9 +154,7 @@ final class Recovery {
         }
         Optional<String> notJoined = membership.hasJoined() ? Optional.empty() : membership.tryToJoin(raft.mark());
         if (notJoined.isPresent()) {
-            boolean lacksPeer =
-                    peers.stream().anyMatch(peer -> peer.lastStatus().isEmpty());
-            return lacksPeer ? Optional.of(notJoined.get() + howToOverride()) : notJoined;
+            return Optional.of(notJoined.get() + adviceOnUnheardPeers());
         }
         Replica.Summary summary = replica.summary();
         if (target == null) {
@@ -299,6 +302,26 @@ final class Recovery {
                 + " segments of records, and copying them from the other nodes if need be";
     }
 
+    /** Gives the safe remedy first. Why nothing can spare the operator this choice is in {@code journal/witness.md}. */
+    private String adviceOnUnheardPeers() {
+        List<String> unheard = peers.stream()
+                .filter(peer -> peer.lastStatus().isEmpty())
+                .map(PeerNode::name)
+                .toList();
+        if (unheard.isEmpty() || peers.stream().anyMatch(PeerNode::isMismatched)) {
+            return "";
+        }
+        String safe = ". To lose nothing, bring back %s, on any machine but with the same data"
+                .formatted(String.join(" and ", unheard));
+        if (unheard.size() > 1) {
+            return safe + howToOverride();
+        }
+        return ("%1$s. If that disk is gone for good, start %2$s on an empty folder or, failing that, create %3$s. Either"
+                        + " loses the saved records that only %2$s still had, and there can be some only if a second disk"
+                        + " of this site was lost, damaged or rolled back")
+                .formatted(safe, unheard.getFirst(), overrideFile());
+    }
+
     /** A peer that answers is not lost, and what it holds may be all that is missing. */
     private String howToOverride() {
         return peers.stream().anyMatch(PeerNode::isMismatched)
@@ -313,6 +336,16 @@ final class Recovery {
 
     private Path overrideFile() {
         return config.folder().resolve(OVERRIDE);
+    }
+
+    private void remindWhileWaiting(Now now) {
+        Health health = health();
+        if (health.role() != Role.NOT_SERVING || remindedAt == Now.LONG_AGO) {
+            remindedAt = now.elapsed();
+        } else if (now.since(remindedAt) >= REMIND_MILLIS) {
+            remindedAt = now.elapsed();
+            LOG.warn("{} still does not serve: {}", config.node(), health.detail());
+        }
     }
 
     private void say(String news) {

@@ -139,6 +139,14 @@ final class NodeProcess {
         copy(backup(), folder);
     }
 
+    /** Puts the backup back as a snapshot of the file system would, so that nothing shows the folder to be a copy. */
+    void restoreSnapshot() throws IOException {
+        restoreBackup();
+        Files.writeString(
+                folder.resolve("original.ctime"),
+                Files.getAttribute(folder.resolve("original"), "unix:ctime").toString());
+    }
+
     /** Puts the backup back without emptying the folder first. */
     void copyBackupOver() throws IOException {
         try (Stream<Path> all = Files.walk(backup())) {
