@@ -117,6 +117,7 @@ paths:
     put:
       tags: [hub]
       summary: Add a standing query
+      description: It is 422 if the catalog would have more than 20,000 queries or 8 MiB.
       requestBody: {$ref: "#/components/requestBodies/Definition"}
       responses:
         "200": {$ref: "#/components/responses/Query"}

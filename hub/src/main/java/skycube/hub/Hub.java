@@ -99,6 +99,9 @@ public final class Hub implements Endpoint {
 
     public record NameTaken(Standing holder) implements Registration {}
 
+    /** The catalog has no room for it. Nothing was changed. */
+    public record CatalogFull(String detail) implements Registration {}
+
     /** No second machine confirmed it in time. It may still take effect, and putting it again is safe. */
     public record Unconfirmed() implements Registration {}
 

@@ -1,5 +1,6 @@
 package skycube.hub;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +57,36 @@ final class NameIndex {
         return claims.getOrDefault(name, List.of()).stream()
                 .filter(Definition::deleted)
                 .toList();
+    }
+
+    /** How many queries have been deleted under that name. The oldest tombstone knows of those that no longer have one. */
+    long deletionsOf(String name) {
+        List<Definition> tombstones = deletedAs(name);
+        return tombstones.size()
+                + tombstones.stream()
+                        .mapToLong(Definition::priorDeletions)
+                        .min()
+                        .orElse(0);
+    }
+
+    /** The tombstones on which no live query's name depends, the most recently deleted first. */
+    List<Definition> dispensableTombstones() {
+        var dispensable = new ArrayList<Definition>();
+        for (List<Definition> oldestFirst : claims.values()) {
+            // A claim matters if it is live, or if it still stood when a later one that matters was made.
+            long mattersFrom = Long.MAX_VALUE;
+            for (Definition claim : oldestFirst.reversed()) {
+                if (claim.deleted() && claim.deletedAt() <= mattersFrom) {
+                    dispensable.add(claim);
+                } else {
+                    mattersFrom = claim.createdAt();
+                }
+            }
+        }
+        dispensable.sort(Comparator.comparingLong(Definition::deletedAt)
+                .thenComparingLong(Definition::id)
+                .reversed());
+        return dispensable;
     }
 
     /** A time, that one if it will do, after every known creation and deletion under the name. Clocks can be wrong. */

@@ -26,6 +26,7 @@ import skycube.hub.links.Links;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
+import skycube.wire.DeletedIds;
 
 /** Makes every change to the catalog, and waits until a second machine has it. {@link Hub} documents the calls. */
 final class Registrar {
@@ -36,6 +37,9 @@ final class Registrar {
 
     private static final long CLEAR_MILLIS = 60_000;
 
+    /** The newest deletions keep their tombstones, by which a repeated DELETE is told from a new one. */
+    private static final int TOMBSTONES_KEPT = 1_000;
+
     private final Parts parts;
     private final Registry registry;
     private final Links links;
@@ -45,6 +49,8 @@ final class Registrar {
     private final UnconfirmedDeletions unconfirmedDeletions = new UnconfirmedDeletions();
 
     private long clearedAt;
+    /** Each id that is taken must enter the catalog, or it leaves a gap between two {@link DeletedIds} for good. */
+    private long nextId;
 
     /** @param polledAt the time of the hub's latest turn */
     Registrar(Parts parts, Registry registry, Links links, Answers answers, Supplier<Now> polledAt) {
@@ -53,6 +59,8 @@ final class Registrar {
         this.links = links;
         this.answers = answers;
         this.polledAt = polledAt;
+        // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
+        nextId = parts.random().nextLong();
     }
 
     void learn(List<? extends Catalog.Entry> entries) {
@@ -65,7 +73,12 @@ final class Registrar {
         if (now.since(clearedAt) >= CLEAR_MILLIS) {
             clearedAt = now.elapsed();
             learn(registry.lookBacksBefore(time() - LOOK_BACK_LIFE_MILLIS)
-                    .map(Definition::tombstone)
+                    .map(DeletedIds::of)
+                    .toList());
+            learn(registry.names().dispensableTombstones().stream()
+                    .skip(TOMBSTONES_KEPT)
+                    .filter(links::isStoredElsewhere)
+                    .map(DeletedIds::of)
                     .toList());
         }
         waits.poll(now);
@@ -77,7 +90,7 @@ final class Registrar {
         long next = Math.ceilDiv(time(), slide) * slide;
         long from = Math.min(next, Math.floorDiv(request.since().orElse(next), slide) * slide);
         var wanted = new Definition(
-                parts.random().nextLong(),
+                nextId,
                 request.name(),
                 request.sql(),
                 new Series(request.windowMillis(), slide, from),
@@ -85,15 +98,18 @@ final class Registrar {
                 request.bounded(),
                 request.owner(),
                 registry.names().timeOfNextChange(request.name(), time()),
-                registry.names().deletedAs(request.name()).size(),
+                registry.names().deletionsOf(request.name()),
                 Definition.NEVER);
         Definition holder = registry.byName().getOrDefault(request.name(), wanted);
         if (!isSame(holder, wanted, request.since().isPresent())) {
             return CompletableFuture.completedFuture(new NameTaken(standing(request.name(), holder)));
         }
+        if (holder == wanted && tryAdd(wanted).orElse(null) instanceof String refusal) {
+            return CompletableFuture.completedFuture(new Hub.CatalogFull(refusal));
+        }
         // The second machine may know more than this hub did: that the holder is deleted, or that an older one has the
         // name.
-        return publish(holder, now)
+        return waits.await(() -> links.isStoredElsewhere(holder), CONFIRM_MILLIS, now)
                 .thenApply(stored -> registry.names()
                         .nameOf(holder)
                         .filter(_ -> stored)
@@ -135,7 +151,7 @@ final class Registrar {
     /** Whether a query was deleted under that name without the holder's hub knowing, or without a client being told. */
     private boolean mayRepeatAnotherDeletion(String name, Definition holder) {
         List<Definition> deleted = registry.names().deletedAs(name);
-        return deleted.size() > holder.priorDeletions()
+        return registry.names().deletionsOf(name) > holder.priorDeletions()
                 || deleted.stream().map(Definition::id).anyMatch(unconfirmedDeletions::mayContain);
     }
 
@@ -154,20 +170,14 @@ final class Registrar {
     CompletableFuture<Lookup> lookBack(String sql, Span span, long timeoutMillis, Now now) {
         Plan.compile(parts.layout().schema(), sql);
         var once = new Definition(
-                parts.random().nextLong(),
-                Definition.LOOK_BACK,
-                sql,
-                Series.once(span),
-                Span.SLICE_MILLIS,
-                false,
-                "",
-                time(),
-                false);
-        learn(List.of(once));
+                nextId, Definition.LOOK_BACK, sql, Series.once(span), Span.SLICE_MILLIS, false, "", time(), false);
+        if (tryAdd(once).orElse(null) instanceof String refusal) {
+            return CompletableFuture.completedFuture(new Hub.NotYet(refusal));
+        }
         return waits.await(() -> answers.isOver(once), timeoutMillis, now)
                 .thenCompose(_ -> answers.read(once, span.start(), null, polledAt.get()))
                 .whenComplete((_, _) ->
-                        waits.await(() -> true, 0, polledAt.get()).thenRun(() -> learn(List.of(once.tombstone()))));
+                        waits.await(() -> true, 0, polledAt.get()).thenRun(() -> learn(List.of(DeletedIds.of(once)))));
     }
 
     Standing standing(String name, Definition definition) {
@@ -191,9 +201,14 @@ final class Registrar {
                 bytes);
     }
 
-    private CompletableFuture<Boolean> publish(Definition definition, Now now) {
-        learn(List.of(definition));
-        return waits.await(() -> links.isStoredElsewhere(definition), CONFIRM_MILLIS, now);
+    /** Adds a definition that has the next id, or says why there is no room for it. */
+    private Optional<String> tryAdd(Definition definition) {
+        Optional<String> refusal = registry.quota().refusal(definition);
+        if (refusal.isEmpty()) {
+            nextId++;
+            learn(List.of(definition));
+        }
+        return refusal;
     }
 
     private long time() {

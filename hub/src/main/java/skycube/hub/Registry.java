@@ -2,14 +2,13 @@ package skycube.hub;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
+import skycube.wire.DeletedIds;
 
 /**
  * The hub's copy of the catalog. Besides standing queries it holds each look back while it lasts, under a name that no
@@ -17,19 +16,27 @@ import skycube.wire.Definition;
  */
 final class Registry {
 
-    private static final char TABLE = 'q';
+    private static final char DEFINITIONS = 'q';
+    private static final char DELETED_IDS = 'Q';
 
     private final Store store;
+    private final CatalogQuota quota = new CatalogQuota();
     private Catalog catalog;
     /** Replaced whole, so that any thread may read it. */
     private volatile NameIndex names;
 
     Registry(Store store) {
         this.store = store;
-        var stored = new ArrayList<Definition>();
-        store.scan(new byte[] {TABLE}, (_, value) -> stored.add(Definition.read(new ByteReader(value))));
+        var stored = new ArrayList<Catalog.Entry>();
+        store.scan(new byte[] {DEFINITIONS}, (_, value) -> stored.add(Definition.read(new ByteReader(value))));
+        store.scan(new byte[] {DELETED_IDS}, (_, value) -> stored.add(DeletedIds.read(new ByteReader(value))));
         catalog = Catalog.EMPTY.with(stored);
+        stored.forEach(quota::add);
         names = new NameIndex(catalog);
+    }
+
+    CatalogQuota quota() {
+        return quota;
     }
 
     /** All of it is on disk. */
@@ -56,27 +63,33 @@ final class Registry {
         if (catalog == before) {
             return false;
         }
-        store.write(catalog.all().stream()
-                .filter(definition -> !before.has(definition))
-                .<Store.Change>map(Registry::save)
-                .toList());
-        Set<Long> kept = catalog.all().stream().map(Definition::id).collect(Collectors.toSet());
-        store.write(before.all().stream()
-                .filter(old -> !kept.contains(old.id()))
-                .<Store.Change>map(old -> new Store.Delete(key(old)))
-                .toList());
+        var changes = new ArrayList<Store.Change>();
+        before.withoutFleet().filter(old -> !catalog.lists(old)).forEach(old -> {
+            changes.add(new Store.Delete(key(old)));
+            quota.remove(old);
+        });
+        catalog.withoutFleet().filter(entry -> !before.lists(entry)).forEach(entry -> {
+            changes.add(save(entry));
+            quota.add(entry);
+        });
+        store.write(changes);
         store.sync();
         names = new NameIndex(catalog);
         return true;
     }
 
-    private static Store.Put save(Definition definition) {
+    private static Store.Put save(Catalog.Entry entry) {
         var out = new ByteWriter();
-        definition.write(out);
-        return new Store.Put(key(definition), out.toArray());
+        entry.write(out);
+        return new Store.Put(key(entry), out.toArray());
     }
 
-    private static byte[] key(Definition definition) {
-        return new ByteWriter().oneByte(TABLE).fixed(definition.id()).toArray();
+    private static byte[] key(Catalog.Entry entry) {
+        return entry instanceof DeletedIds ids
+                ? new ByteWriter().oneByte(DELETED_IDS).fixed(ids.first()).toArray()
+                : new ByteWriter()
+                        .oneByte(DEFINITIONS)
+                        .fixed(((Definition) entry).id())
+                        .toArray();
     }
 }

@@ -10,7 +10,7 @@ import skycube.cube.Series;
  * A standing query as an operator gave it. It never changes, except that it can be deleted once, so copies of the
  * catalog merge without a vote.
  *
- * @param id random, chosen by the hub that took it
+ * @param id from the hub that took it, which counts up from a random number each time that it starts
  * @param windows they start at its {@code from}
  * @param bounded whether small groups may wait for the window's end
  * @param name in a tombstone, the name under which it was deleted, which may be {@code NAME~ID}
@@ -60,11 +60,6 @@ public record Definition(
 
     public boolean isLookBack() {
         return name.equals(LOOK_BACK);
-    }
-
-    /** For a definition that competes for no name, so that the time of its deletion does not matter. */
-    public Definition tombstone() {
-        return tombstone(name, createdAt);
     }
 
     public Definition tombstone(String deletedAs, long time) {

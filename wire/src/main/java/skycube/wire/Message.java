@@ -15,7 +15,8 @@ public sealed interface Message {
      * @param term a site leader's term; 0 from a hub
      * @param reachesOtherHub whether a site is connected to the cluster's other hub, which shows that hub to be alive
      */
-    record Hello(String sender, long term, long catalogDigest, boolean reachesOtherHub) implements Message {}
+    record Hello(String sender, long term, long catalogDigest, long fleetDigest, boolean reachesOtherHub)
+            implements Message {}
 
     /**
      * From a site node on an empty folder, in place of a {@link Hello}. The hub replies with {@link Definitions} that hold
@@ -26,8 +27,22 @@ public sealed interface Message {
     /** Keeps a session alive, when there is nothing else to say. */
     record Pulse() implements Message {}
 
-    /** Entries of the catalog that the receiver may lack. */
-    record Definitions(List<Catalog.Entry> entries) implements Message {}
+    /**
+     * Follows the {@link Hello} if the two catalogs differ. See {@link CatalogDiff}.
+     *
+     * @param sums of the digests of the sender's entries, by bucket; never empty
+     */
+    record CatalogSummary(List<Long> sums) implements Message {}
+
+    /** The reply to a {@link CatalogSummary}: the buckets that differ, and the digests of the sender's entries in them. */
+    record CatalogListing(List<Integer> buckets, List<Long> digests) implements Message {}
+
+    /**
+     * One piece of what the receiver may lack of the catalog.
+     *
+     * @param isLast whether the sender has no more to send for now
+     */
+    record Definitions(List<Catalog.Entry> entries, boolean isLast) implements Message {}
 
     /** How many {@link Definitions} messages of this session are wholly on the sender's disk. */
     record Stored(long messages) implements Message {}

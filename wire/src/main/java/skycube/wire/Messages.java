@@ -40,7 +40,7 @@ import skycube.wire.Message.Taken;
  * {@link Hello} carries the protocol's version. Lists of definitions and orders are compressed.
  */
 public final class Messages {
-    private static final int VERSION = 11;
+    private static final int VERSION = 12;
 
     private Messages() {}
 
@@ -57,15 +57,20 @@ public final class Messages {
 
     private static ByteWriter write(Message message, ByteWriter out) {
         return switch (message) {
-            case Hello(String sender, long term, long digest, boolean reachesOtherHub) ->
+            case Hello(String sender, long term, long digest, long fleetDigest, boolean reachesOtherHub) ->
                 out.oneByte(0)
                         .varint(VERSION)
                         .text(sender)
                         .varint(term)
                         .fixed(digest)
+                        .fixed(fleetDigest)
                         .flag(reachesOtherHub);
             case Pulse() -> out.oneByte(1);
-            case Definitions(var all) -> pack(out.oneByte(2), body -> Catalog.write(all, body));
+            case Definitions(var all, boolean isLast) ->
+                pack(out.oneByte(2), body -> Catalog.write(all, body)).flag(isLast);
+            case Message.CatalogSummary(var sums) -> out.oneByte(40).list(sums, out::fixed);
+            case Message.CatalogListing(var buckets, var digests) ->
+                out.oneByte(41).list(buckets, bucket -> out.varint(bucket)).list(digests, out::fixed);
             case Stored(long messages) -> out.oneByte(3).varint(messages);
             case Facts facts -> write(facts, begin(4, facts.chain(), out));
             case Gone(long view, Span window) -> write(view, window, out.oneByte(5));
@@ -115,7 +120,7 @@ public final class Messages {
         return switch (tag) {
             case 0 -> readHello(in);
             case 1 -> new Pulse();
-            case 2 -> new Definitions(Catalog.read(unpack(in)));
+            case 2 -> new Definitions(Catalog.read(unpack(in)), in.flag());
             case 3 -> new Stored(in.varint());
             case 4 -> readFacts(in);
             case 5 -> new Gone(in.fixed(), Plain.readSpan(in));
@@ -139,8 +144,18 @@ public final class Messages {
             case 25 -> new Message.MembershipWanted();
             case 26 -> new Message.Removed(Fleet.read(unpack(in)));
             case 27 -> new PositionsHeard(in.list(() -> new PositionHeard(in.text(), in.varint())));
+            case 40 -> readSummary(in);
+            case 41 -> new Message.CatalogListing(in.list(() -> in.below(Integer.MAX_VALUE)), in.list(in::fixed));
             default -> throw new CorruptException("no message has the tag " + tag + " here");
         };
+    }
+
+    private static Message.CatalogSummary readSummary(ByteReader in) {
+        var summary = new Message.CatalogSummary(in.list(in::fixed));
+        if (summary.sums().isEmpty()) {
+            throw new CorruptException("a catalog's summary has no buckets");
+        }
+        return summary;
     }
 
     private static LogHeard readLogHeard(ByteReader in) {
@@ -155,7 +170,7 @@ public final class Messages {
         if (version != VERSION) {
             throw new CorruptException("expected version " + VERSION + " of the link protocol, found " + version);
         }
-        return new Hello(in.text(), in.varint(), in.fixed(), in.flag());
+        return new Hello(in.text(), in.varint(), in.fixed(), in.fixed(), in.flag());
     }
 
     private static ByteWriter write(Facts facts, ByteWriter out) {

@@ -4,7 +4,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.CorruptException;
 import skycube.cube.Now;
+import skycube.wire.Message.CatalogListing;
+import skycube.wire.Message.CatalogSummary;
 import skycube.wire.Message.Definitions;
 import skycube.wire.Message.Hello;
 import skycube.wire.Message.Pulse;
@@ -12,7 +15,8 @@ import skycube.wire.Message.Stored;
 
 /**
  * What every connection does, between a site and a hub or between two hubs: it greets, shows that it is alive, and
- * keeps the two ends' catalogs alike. Catalogs that agree at the start cost eight bytes; after that only news crosses.
+ * keeps the two ends' catalogs alike. Catalogs that agree at the start cost 16 bytes. Otherwise {@link CatalogDiff} finds what
+ * each end lacks, and {@link CatalogSender} sends that and all later changes.
  */
 public final class Session {
     private final Connection connection;
@@ -20,18 +24,13 @@ public final class Session {
     private final Catalog greetedWith;
     /** For each {@link Definitions} received and not yet confirmed, what it held. */
     private final Deque<List<Catalog.Entry>> unstored = new ArrayDeque<>();
-    /** For each one sent and not yet confirmed, the catalog that it completed. */
-    private final Deque<Catalog> unconfirmed = new ArrayDeque<>();
+
+    private final CatalogSender sender;
 
     private @Nullable Hello greeting;
-    /** The peer has on disk what it sent, and what it has confirmed. What was offered may be on its way. */
-    private Catalog heard = Catalog.EMPTY;
-
-    private Catalog confirmed = Catalog.EMPTY;
-    private @Nullable Catalog offered;
+    private @Nullable CatalogSummary unanswered;
     private boolean hasTheirCatalog;
     private long storedMessages;
-    private long confirmedMessages;
     private long sentAt;
 
     /** The arguments after the first are those of the {@link Hello}. */
@@ -39,7 +38,8 @@ public final class Session {
         this.connection = connection;
         this.openedAt = now.elapsed();
         this.greetedWith = catalog;
-        send(new Hello(self, term, catalog.digest(), reachesOtherHub), now);
+        this.sender = new CatalogSender(catalog);
+        send(new Hello(self, term, catalog.digest(), catalog.fleetDigest(), reachesOtherHub), now);
     }
 
     public Connection connection() {
@@ -63,12 +63,9 @@ public final class Session {
         return hasTheirCatalog;
     }
 
-    public boolean hasOffered() {
-        return offered != null;
-    }
-
+    /** It says no until the peer's catalog has arrived, which may show that the entry was deleted or has a rival. */
     public boolean peerHasStored(Catalog.Entry entry) {
-        return confirmed.has(entry) || heard.has(entry);
+        return (hasTheirCatalog || entry instanceof Fleet) && sender.peerHasStored(entry);
     }
 
     /** What has arrived and is not yet known to be on this end's disk. */
@@ -81,9 +78,7 @@ public final class Session {
     }
 
     public void send(Message message, Now now) {
-        byte[] bytes = Messages.encode(message);
-        connection.send(bytes);
-        sentAt = now.elapsed();
+        transmit(message, now);
     }
 
     /** Returns whether the message was the session's own business. */
@@ -91,16 +86,10 @@ public final class Session {
         switch (message) {
             case Hello hello -> onHello(hello);
             case Pulse() -> {}
-            case Definitions(var entries) -> {
-                heard = heard.with(entries);
-                unstored.add(entries);
-                hasTheirCatalog = true;
-            }
-            case Stored(long messages) -> {
-                for (; confirmedMessages < messages && !unconfirmed.isEmpty(); confirmedMessages++) {
-                    confirmed = unconfirmed.remove();
-                }
-            }
+            case CatalogSummary summary -> unanswered = summary;
+            case CatalogListing listing -> sender.onListing(listing);
+            case Definitions piece -> onPiece(piece);
+            case Stored(long messages) -> sender.onStored(messages);
             default -> {
                 return false;
             }
@@ -119,20 +108,18 @@ public final class Session {
         }
     }
 
-    /** Sends what the peer lacks of this catalog, which must be on disk. */
-    public void offer(Catalog durable, Now now) {
-        if (greeting == null || durable == offered) {
-            return;
+    /**
+     * Sends the next pieces of what the peer lacks of this catalog, which must be on disk.
+     *
+     * @param addsNews false to hold back the catalog's latest changes, which the peer may be about to send itself
+     */
+    public void offer(Catalog durable, boolean addsNews, Now now) {
+        // While the peer's catalog is arriving, most changes are entries that the peer has too.
+        sender.poll(durable, addsNews && hasTheirCatalog, message -> transmit(message, now));
+        if (unanswered != null) {
+            send(CatalogDiff.list(greetedWith, unanswered), now);
+            unanswered = null;
         }
-        List<Catalog.Entry> news = durable.beyond(offered == null ? Catalog.EMPTY : offered).stream()
-                .filter(one -> !heard.has(one))
-                .toList();
-        // A peer whose catalog differed waits for one message, even an empty one, to know that it has ours.
-        if (!news.isEmpty() || offered == null) {
-            send(new Definitions(news), now);
-            unconfirmed.add(durable);
-        }
-        offered = durable;
     }
 
     public void keepAlive(long everyMillis, Now now) {
@@ -141,13 +128,28 @@ public final class Session {
         }
     }
 
-    private void onHello(Hello hello) {
-        greeting = hello;
-        if (hello.catalogDigest() == greetedWith.digest()) {
+    private int transmit(Message message, Now now) {
+        byte[] bytes = Messages.encode(message);
+        connection.send(bytes);
+        sentAt = now.elapsed();
+        return bytes.length;
+    }
 
-            confirmed = greetedWith;
-            offered = greetedWith;
-            hasTheirCatalog = true;
+    private void onHello(Hello hello) {
+        if (greeting != null) {
+            throw new CorruptException("it has greeted twice");
         }
+        greeting = hello;
+        hasTheirCatalog = hello.catalogDigest() == greetedWith.digest();
+        sender.onHello(hello);
+    }
+
+    private void onPiece(Definitions piece) {
+        if (unstored.size() >= CatalogSender.WINDOW_PIECES) {
+            throw new CorruptException("it has sent over " + unstored.size() + " unconfirmed pieces of its catalog");
+        }
+        sender.onPeerHas(piece.entries());
+        unstored.add(piece.entries());
+        hasTheirCatalog |= piece.isLast();
     }
 }

@@ -7,24 +7,24 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Series;
 
 final class CatalogTest {
-    @Test
-    void copiesAgreeWhateverTheOrderAndLookBacksDoNotPileUp() {
-        var news = new ArrayList<Definition>();
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MIN_VALUE, -1_500, Long.MAX_VALUE - 2_999})
+    void copiesAgreeWhateverTheOrderAndDeletionsDoNotPileUp(long firstId) {
+        var news = new ArrayList<Catalog.Entry>();
         for (int i = 0; i < 3_000; i++) {
-            var definition = new Definition(
-                    i * 7_919L,
-                    i % 100 == 0 ? "query" + i : Definition.LOOK_BACK,
-                    "sql",
-                    new Series(5_000, 5_000, 0),
-                    5_000,
-                    false,
-                    "",
-                    i,
-                    false);
-            news.addAll(i % 200 == 0 ? List.of(definition) : List.of(definition, definition.tombstone()));
+            Definition definition = definition(firstId + i, "sql");
+            news.add(definition);
+            if (i % 200 != 0) {
+                news.add(definition.tombstone(definition.name(), i));
+            }
+            if (i % 100 != 0) {
+                news.add(DeletedIds.of(definition));
+            }
         }
         Catalog atOnce = Catalog.EMPTY.with(news);
         Collections.shuffle(news, new SplittableRandom(1));
@@ -33,9 +33,21 @@ final class CatalogTest {
             piecemeal = piecemeal.with(news.subList(from, Math.min(news.size(), from + 50)));
         }
 
-        assertThat(piecemeal.all()).isEqualTo(atOnce.all()).hasSize(1_030);
+        assertThat(piecemeal.entries()).isEqualTo(atOnce.entries()).hasSize(15 + 15 + 30);
         assertThat(piecemeal.digest()).isEqualTo(atOnce.digest());
         assertThat(atOnce.live()).hasSize(15);
         assertThat(atOnce.with(news)).isSameAs(atOnce);
+    }
+
+    @Test
+    void setsOfConsecutiveIdsWithEqualSumsHaveDifferentDigests() {
+        Catalog outer = Catalog.EMPTY.with(List.of(definition(1, "sql"), definition(4, "sql")));
+        Catalog inner = Catalog.EMPTY.with(List.of(definition(2, "sql"), definition(3, "sql")));
+
+        assertThat(outer.digest()).isNotEqualTo(inner.digest());
+    }
+
+    static Definition definition(long id, String sql) {
+        return new Definition(id, "q" + id, sql, new Series(5_000, 5_000, 0), 5_000, false, "", 0, false);
     }
 }

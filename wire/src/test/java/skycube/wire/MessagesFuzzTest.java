@@ -33,7 +33,9 @@ final class MessagesFuzzTest {
     private static final Span WINDOW = new Span(1_799_000_040_000L, 1_799_000_100_000L);
     private static final Name GROUP = new Name(new Key().text("img.example.com").toArray());
     private static final List<Message> MESSAGES = List.of(
-            new Message.Hello("fra", 3, -7, true),
+            new Message.Hello("fra", 3, -7, 8, true),
+            new Message.CatalogSummary(List.of(-1L, 0L)),
+            new Message.CatalogListing(List.of(0, 3), List.of(-9L)),
             new Message.FleetWanted(),
             new Message.Refused("no such site"),
             new Message.Proposal(5, FLEET),
@@ -42,7 +44,7 @@ final class MessagesFuzzTest {
             new Message.MembershipWanted(),
             new Message.LogsHeard(List.of(new Message.LogHeard("fra", LOG, 7, 0))),
             new Message.PositionsHeard(List.of(new Message.PositionHeard("fra", 8))),
-            new Message.Definitions(List.of(FLEET)),
+            new Message.Definitions(List.of(FLEET, new DeletedIds(-3, 70)), false),
             new Message.Facts(
                     new Chain(1, 0),
                     0,
@@ -51,16 +53,18 @@ final class MessagesFuzzTest {
                     Optional.of(new Message.Origin(7, LOG)),
                     new byte[] {1}),
             new Message.Pulse(),
-            new Message.Definitions(List.of(new Definition(
-                    -1,
-                    "errors",
-                    "SELECT count(*) FROM requests",
-                    new Series(60_000, 5_000, WINDOW.start()),
-                    5_000,
-                    true,
-                    "ada",
-                    9,
-                    false))),
+            new Message.Definitions(
+                    List.of(new Definition(
+                            -1,
+                            "errors",
+                            "SELECT count(*) FROM requests",
+                            new Series(60_000, 5_000, WINDOW.start()),
+                            5_000,
+                            true,
+                            "ada",
+                            9,
+                            false)),
+                    true),
             new Message.Stored(2),
             new Message.Facts(
                     CHAIN,

@@ -37,6 +37,8 @@ record QueryHandlers(Desk desk, Schema schema) {
             case Hub.NameTaken(Hub.Standing holder) ->
                 throw new Problem(409, "another definition has that name; delete it first, or choose another name")
                         .with("existing", json(holder));
+            case Hub.CatalogFull(String detail) ->
+                throw new Problem(422, "the catalog is full: " + detail + ". Delete queries that are no longer needed");
             case Hub.Unconfirmed() -> throw new Problem(503, UNCONFIRMED);
         }
     }

@@ -73,7 +73,7 @@ final class SchemaCheck implements Endpoint {
     @Override
     public void onMessage(Connection from, byte[] message, Now now) {
         try {
-            if (Messages.decode(message) instanceof Message.Definitions(var entries)) {
+            if (Messages.decode(message) instanceof Message.Definitions(var entries, var _)) {
                 if (!entries.isEmpty() && entries.getFirst() instanceof Fleet fleet) {
                     clustersSchema.complete(Optional.of(fleet.schema()));
                 }

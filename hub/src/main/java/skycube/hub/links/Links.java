@@ -328,7 +328,7 @@ public final class Links {
             } else if (message instanceof Message.FleetWanted) {
                 session.send(
                         new Message.Definitions(
-                                List.copyOf(catalog.fleet().stream().toList())),
+                                List.copyOf(catalog.fleet().stream().toList()), true),
                         now);
             } else if (message instanceof Facts facts) {
                 requireNonNull(callers.get(from)).sentFactsAt = now.elapsed();
@@ -458,7 +458,7 @@ public final class Links {
         }
         sessions().forEach(session -> {
             session.confirm(catalog, now);
-            session.offer(catalog, now);
+            session.offer(catalog, true, now);
             session.keepAlive(Dialing.HUB_PULSE_MILLIS, now);
         });
     }

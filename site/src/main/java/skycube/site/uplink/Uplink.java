@@ -113,7 +113,7 @@ public final class Uplink implements Endpoint {
             Session session = line.dialing().sessionOn(from);
             try {
                 Message message = session == null ? null : Messages.decode(bytes);
-                if (message instanceof Message.Definitions(var entries)) {
+                if (message instanceof Message.Definitions(var entries, var _)) {
                     entries.forEach(this::noteSchema);
                 }
                 if (session != null && message != null && !session.handle(message)) {
@@ -255,9 +255,7 @@ public final class Uplink implements Endpoint {
             if (session != null) {
                 session.confirm(catalog, now);
                 unstored.addAll(session.unstored());
-                if (now.since(catalogChangedAt) >= ECHO_MILLIS || !session.hasOffered()) {
-                    session.offer(catalog, now);
-                }
+                session.offer(catalog, now.since(catalogChangedAt) >= ECHO_MILLIS, now);
             }
         }
         List<Catalog.Entry> news = unstored.stream()

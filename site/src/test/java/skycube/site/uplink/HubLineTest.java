@@ -28,7 +28,7 @@ final class HubLineTest implements Connection {
     @BeforeEach
     void greet() {
         turn(0);
-        requireNonNull(line.dialing().sessionOn(this)).handle(new Message.Hello("east", 0, 0, false));
+        requireNonNull(line.dialing().sessionOn(this)).handle(new Message.Hello("east", 0, 0, 0, false));
         turn(0);
     }
 
@@ -139,7 +139,7 @@ final class HubLineTest implements Connection {
         turn(millis);
         var other = new HubLine("fra", "west", _ -> this, budget);
         other.poll(1, Catalog.EMPTY, false, now());
-        requireNonNull(other.dialing().sessionOn(this)).handle(new Message.Hello("west", 0, 0, false));
+        requireNonNull(other.dialing().sessionOn(this)).handle(new Message.Hello("west", 0, 0, 0, false));
         other.poll(1, Catalog.EMPTY, false, now());
         return other;
     }

@@ -1,0 +1,64 @@
+package skycube.hub;
+
+import java.util.Optional;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
+
+/**
+ * Counts what the catalog holds, and says whether this hub may add a definition. It never refuses what another node sends,
+ * so two hubs that each filled the catalog while apart can merge, to twice these bounds. Look backs have a quota of their
+ * own, so that a full catalog does not stop one-time questions.
+ */
+final class CatalogQuota {
+    static final int MAX_QUERIES = 20_000;
+    /** Of standing queries, tombstones and ranges of deleted ids. It takes a link of 2 Mbit/s 34 s. */
+    static final int MAX_QUERY_BYTES = 8 << 20;
+
+    static final int MAX_LOOK_BACKS = 1_000;
+    static final int MAX_LOOK_BACK_BYTES = 2 << 20;
+
+    private final Usage standing = new Usage("standing queries", MAX_QUERIES, MAX_QUERY_BYTES);
+    private final Usage lookBacks = new Usage("one-time questions under way", MAX_LOOK_BACKS, MAX_LOOK_BACK_BYTES);
+
+    private static final class Usage {
+        final String what;
+        final int maxCount;
+        final long maxBytes;
+        int count;
+        long bytes;
+
+        Usage(String what, int maxCount, long maxBytes) {
+            this.what = what;
+            this.maxCount = maxCount;
+            this.maxBytes = maxBytes;
+        }
+    }
+
+    void add(Catalog.Entry entry) {
+        count(entry, 1);
+    }
+
+    void remove(Catalog.Entry entry) {
+        count(entry, -1);
+    }
+
+    /** Says why there is no room for the definition, if there is none. */
+    Optional<String> refusal(Definition wanted) {
+        Usage usage = usageOf(wanted);
+        if (usage.count < usage.maxCount && usage.bytes + wanted.bytes() <= usage.maxBytes) {
+            return Optional.empty();
+        }
+        return Optional.of("there are %d %s, in %d bytes, and this one takes %d more. The limits are %d and %d bytes"
+                .formatted(usage.count, usage.what, usage.bytes, wanted.bytes(), usage.maxCount, usage.maxBytes));
+    }
+
+    private void count(Catalog.Entry entry, int sign) {
+        Usage usage = usageOf(entry);
+        usage.count += entry instanceof Definition definition && !definition.deleted() ? sign : 0;
+        usage.bytes += (long) sign * entry.bytes();
+    }
+
+    private Usage usageOf(Catalog.Entry entry) {
+        return entry instanceof Definition definition && definition.isLookBack() ? lookBacks : standing;
+    }
+}

@@ -1,0 +1,140 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.SimulatedSite;
+
+@Execution(CONCURRENT)
+class CatalogBoundsTest {
+    private static final String COUNT = "SELECT count(*) AS n FROM requests";
+    private static final String LONG = COUNT + " WHERE path = '" + "x".repeat(60_000) + "'";
+
+    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+
+    @Test
+    void hubsThatEachFilledTheCatalogWhileApartMergeAndHaveRoomAgainAfterDeletions() {
+        hubs.cutOff(WEST);
+        int taken = fill(EAST, "e") + fill(WEST, "w");
+        hubs.reconnect(WEST);
+
+        assertThat(taken).isEqualTo(2 * 139);
+        assertThat(names(EAST)).isEqualTo(names(WEST)).hasSize(taken);
+        assertThat(site(0).catalog().live()).hasSize(taken);
+        assertThat(hubs.put(WEST, "one-more", COUNT)).isInstanceOf(Hub.CatalogFull.class);
+        assertThat(hubs.put(WEST, "e0", LONG)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.<Hub.Lookup>call(WEST, (hub, now) -> hub.lookBack(COUNT, pastSpan(), 10_000, now)))
+                .isInstanceOf(Hub.Found.class);
+
+        names(WEST).stream().limit(140).forEach(name -> delete(WEST, name));
+        assertThat(hubs.put(WEST, "one-more", LONG)).isInstanceOf(Hub.Registered.class);
+    }
+
+    @Test
+    void aQueryWhoseTombstoneIsGoneComesBackNeitherFromAnOldDiskNorFromASiteThatWasAway() {
+        hubs.put(EAST, "old", COUNT);
+        hubs.run(5);
+        Disk withOld = hubs.machine(WEST).copyOfDisk();
+        site(1).nodes().forEach(SimulatedNode::kill);
+        delete(EAST, "old");
+        churn("q", 1_500);
+        assertThat(site(0).catalog().all())
+                .hasSize(1_000)
+                .noneMatch(one -> one.name().equals("old"));
+        assertThat(site(0).catalog().entries()).hasSize(1_000 + 2);
+
+        hubs.machine(EAST).kill();
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).replaceDisk(withOld);
+        hubs.machine(WEST).start();
+        site(1).nodes().forEach(SimulatedNode::start);
+        hubs.run(30);
+
+        assertThat(names(WEST)).isEmpty();
+        assertThat(site(1).catalog().entries()).isEqualTo(site(0).catalog().entries());
+    }
+
+    @Test
+    void aDisplacedQueryKeepsItsNameHoweverManyAreDeletedLater() {
+        hubs.cutOff(WEST);
+        hubs.put(EAST, "q", COUNT);
+        hubs.put(WEST, "q", COUNT + " WHERE status = 500");
+        hubs.reconnect(WEST);
+        delete(EAST, "q");
+        List<String> displaced = names(EAST);
+
+        churn("q", 1_200);
+
+        assertThat(names(WEST)).isEqualTo(displaced).singleElement().asString().startsWith("q~");
+        assertThat(site(0).catalog().all()).hasSize(1_000 + 2);
+    }
+
+    @Test
+    void oneTimeQuestionsAreBoundedWhileTheyLastAndLeaveOneEntry() {
+        for (int i = 0; i < 1_000; i++) {
+            var _ = hubs.hub(EAST).lookBack(COUNT, pastSpan(), 5_000, now(EAST));
+        }
+        assertThat(hubs.hub(EAST).lookBack(COUNT, pastSpan(), 5_000, now(EAST)).getNow(null))
+                .isInstanceOf(Hub.NotYet.class);
+        hubs.run(15);
+
+        assertThat(site(0).catalog().withoutFleet()).hasSize(1);
+    }
+
+    private int fill(int hub, String prefix) {
+        int taken = 0;
+        while (taken < 1_000 && !(register(hub, prefix + taken, LONG).getNow(null) instanceof Hub.CatalogFull)) {
+            taken++;
+        }
+        return taken;
+    }
+
+    /** Adds and deletes a query of that name so many times, and waits until old tombstones are cleared away. */
+    private void churn(String name, int times) {
+        for (int i = 0; i < times; i++) {
+            var _ = register(EAST, name, COUNT);
+            var _ = hubs.hub(EAST).delete(name, OptionalLong.empty(), now(EAST));
+        }
+        hubs.run(70);
+    }
+
+    private CompletableFuture<Hub.Registration> register(int hub, String name, String sql) {
+        var request = new Hub.Request(name, sql, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
+        return hubs.hub(hub).register(request, now(hub));
+    }
+
+    private void delete(int at, String name) {
+        assertThat(hubs.<Hub.Deletion>call(at, (hub, now) -> hub.delete(name, OptionalLong.empty(), now)))
+                .isEqualTo(Hub.Deletion.DELETED);
+    }
+
+    private List<String> names(int hub) {
+        return hubs.hub(hub).queries().stream().map(Hub.Standing::name).toList();
+    }
+
+    private Span pastSpan() {
+        long end = now(EAST).wall() / 5_000 * 5_000 - 5_000;
+        return new Span(end - 5_000, end);
+    }
+
+    private Now now(int hub) {
+        return hubs.machine(hub).machine().now();
+    }
+
+    private SimulatedSite site(int index) {
+        return hubs.world().sites().get(index);
+    }
+}

@@ -1,0 +1,176 @@
+package skycube.wire;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.wire.Message.CatalogListing;
+import skycube.wire.Message.Definitions;
+import skycube.wire.Message.Hello;
+
+/**
+ * Sends the peer of one {@link Session} what it lacks of the catalog, and knows what it has stored. The entries go in
+ * pieces, of which only a few may be unconfirmed, so frames and pulses never wait long behind them.
+ */
+final class CatalogSender {
+    /** Before compression. A larger entry goes alone. */
+    static final int PIECE_BYTES = 32 << 10;
+
+    /** No piece is begun while this much is unconfirmed. It takes a link of 2 Mbit/s a quarter of a second. */
+    static final int WINDOW_BYTES = 64 << 10;
+
+    static final int WINDOW_PIECES = 32;
+
+    interface Link {
+        /** Returns the message's length. */
+        int send(Message message);
+    }
+
+    /** @param completes the catalog that the peer has in full once it has stored this piece */
+    private record Piece(
+            List<Catalog.Entry> entries,
+            int bytes,
+            @Nullable Catalog completes) {}
+
+    private final Catalog greetedWith;
+    private final Deque<Piece> unconfirmed = new ArrayDeque<>();
+    private Deque<Catalog.Entry> unsent = new ArrayDeque<>();
+
+    /** All of it is at the peer, on its way or in {@link #unsent}. It is null until the difference is known. */
+    private @Nullable Catalog offered;
+
+    /** The peer has these two on disk. The first is shared with other sessions, and the second holds only the rest. */
+    private Catalog storedInFull = Catalog.EMPTY;
+
+    private Catalog storedBesides = Catalog.EMPTY;
+    private @Nullable CatalogListing listing;
+    private boolean owesSummary;
+    private boolean owesFleet;
+    private boolean owesLastPiece;
+    private long confirmedPieces;
+
+    CatalogSender(Catalog greetedWith) {
+        this.greetedWith = greetedWith;
+    }
+
+    void onHello(Hello hello) {
+        if (hello.catalogDigest() == greetedWith.digest()) {
+            storedInFull = greetedWith;
+            offered = greetedWith;
+            return;
+        }
+        owesSummary = true;
+        owesFleet = hello.fleetDigest() != greetedWith.fleetDigest();
+        if (!owesFleet) {
+            onPeerHas(greetedWith.fleet().stream().toList());
+        }
+    }
+
+    void onListing(CatalogListing reply) {
+        listing = reply;
+    }
+
+    void onPeerHas(List<? extends Catalog.Entry> entries) {
+        storedBesides = storedBesides.with(entries);
+    }
+
+    void onStored(long pieces) {
+        for (; confirmedPieces < pieces && !unconfirmed.isEmpty(); confirmedPieces++) {
+            Piece piece = unconfirmed.remove();
+            if (piece.completes() instanceof Catalog whole) {
+                onPeerHasAll(whole);
+            } else {
+                onPeerHas(piece.entries());
+            }
+        }
+    }
+
+    boolean peerHasStored(Catalog.Entry entry) {
+        return storedInFull.has(entry) || storedBesides.has(entry);
+    }
+
+    /**
+     * Sends what the window has room for.
+     *
+     * @param addsNews whether to take up changes that the catalog has had since the difference was found
+     */
+    void poll(Catalog durable, boolean addsNews, Link link) {
+        if (offered == null) {
+            findDifference(durable, link);
+        } else if (addsNews && durable != offered) {
+            enqueue(durable.beyond(offered), durable);
+        }
+        if (offered instanceof Catalog whole) {
+            while ((owesLastPiece || !unsent.isEmpty()) && hasRoom()) {
+                sendPiece(whole, link);
+            }
+            if (unsent.isEmpty() && unconfirmed.isEmpty() && storedInFull != whole) {
+                onPeerHasAll(whole);
+            }
+        }
+    }
+
+    private void findDifference(Catalog durable, Link link) {
+        if (owesSummary) {
+            owesSummary = false;
+            // The fleet does not wait for the round trip, because it decides what the peer does with all other
+            // messages.
+            if (durable.fleet().orElse(null) instanceof Fleet fleet && (owesFleet || !greetedWith.has(fleet))) {
+                send(List.of(fleet), null, link);
+            }
+            link.send(CatalogDiff.summarize(greetedWith));
+        } else if (listing != null) {
+            unsent.addAll(CatalogDiff.missing(greetedWith, listing));
+            enqueue(durable.beyond(greetedWith), durable);
+            listing = null;
+            owesLastPiece = true;
+        }
+    }
+
+    /** The fleet and deletions go first. New definitions go before older ones, since a client may be waiting. */
+    private void enqueue(List<Catalog.Entry> news, Catalog durable) {
+        unsent = new ArrayDeque<>(Stream.concat(news.stream(), unsent.stream().filter(durable::lists))
+                .sorted(Comparator.comparing(entry -> entry instanceof Definition one && !one.deleted()))
+                .toList());
+        offered = durable;
+    }
+
+    private boolean hasRoom() {
+        return unconfirmed.size() < WINDOW_PIECES
+                && unconfirmed.stream().mapToLong(Piece::bytes).sum() < WINDOW_BYTES;
+    }
+
+    private void sendPiece(Catalog whole, Link link) {
+        var entries = new ArrayList<Catalog.Entry>();
+        int bytes = 0;
+        while (!unsent.isEmpty()) {
+            Catalog.Entry next = unsent.element();
+            if (!storedBesides.has(next)) {
+                bytes += next.bytes();
+                if (bytes > PIECE_BYTES && !entries.isEmpty()) {
+                    send(entries, null, link);
+                    return;
+                }
+                entries.add(next);
+            }
+            unsent.remove();
+        }
+        // A peer whose catalog differed waits for a last piece, even an empty one, to know that it has all of ours.
+        if (owesLastPiece || !entries.isEmpty()) {
+            send(entries, whole, link);
+        }
+        owesLastPiece = false;
+    }
+
+    private void send(List<Catalog.Entry> entries, @Nullable Catalog completes, Link link) {
+        unconfirmed.add(new Piece(entries, link.send(new Definitions(entries, completes != null)), completes));
+    }
+
+    private void onPeerHasAll(Catalog whole) {
+        storedInFull = whole;
+        storedBesides = Catalog.EMPTY.with(storedBesides.beyond(whole));
+    }
+}

@@ -1,0 +1,187 @@
+package skycube.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skycube.wire.CatalogTest.definition;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.CorruptException;
+import skycube.cube.Now;
+
+/** Two sessions on a link of 2 Mbit/s with a round trip of 200 ms. */
+final class SessionTest {
+    private static final long BYTES_PER_MILLI = 250;
+    private static final long DELAY_MILLIS = 100;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long time;
+
+    @Test
+    void aLargeCatalogCrossesWithoutHoldingUpOtherMessages() {
+        var hub = new End(queries(0, 250, 48_000));
+        var site = new End(Catalog.EMPTY);
+
+        run(hub, site, 120_000);
+
+        assertThat(site.catalog.digest()).isEqualTo(hub.catalog.digest());
+        assertThat(site.session.hasTheirCatalog()).isTrue();
+        assertThat(hub.longestWaitMillis).isLessThan(500);
+        assertThat(site.bytesSent).isLessThan(2_000);
+    }
+
+    @Test
+    void aPartOfTheCatalogDoesNotPassForAllOfIt() {
+        var hub = new End(queries(0, 250, 48_000));
+        var site = new End(Catalog.EMPTY);
+
+        run(hub, site, 5_000);
+
+        assertThat(site.catalog.live()).isNotEmpty();
+        assertThat(site.session.hasTheirCatalog()).isFalse();
+        assertThat(hub.catalog.live()).allMatch(one -> !hub.session.peerHasStored(one) || site.catalog.has(one));
+    }
+
+    @Test
+    void aNewQueryOvertakesTheRestOfALargeCatalog() {
+        var hub = new End(queries(0, 250, 48_000));
+        var site = new End(Catalog.EMPTY);
+        run(hub, site, 5_000);
+        Definition added = definition(1_000, "sql");
+        hub.catalog = hub.catalog.with(List.of(added));
+
+        run(hub, site, 1_500);
+
+        assertThat(hub.session.peerHasStored(added)).isTrue();
+    }
+
+    @Test
+    void aReconnectionAfterOneChangeCostsLittle() {
+        Catalog before = queries(0, 4_000, 100);
+        var hub = new End(before.with(List.of(definition(5_000, "sql"))));
+        var site = new End(before);
+
+        run(hub, site, 2_000);
+
+        assertThat(site.catalog.digest()).isEqualTo(hub.catalog.digest());
+        assertThat(hub.bytesSent + site.bytesSent).isLessThan(2_500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 10, 300, 12_000})
+    void endsThatEachHaveChangesOfTheirOwnMerge(int size) {
+        Catalog common = queries(0, size, 10);
+        var east = new End(changed(common, 100_000));
+        var west = new End(changed(common, 200_000));
+        Catalog merged = east.catalog.with(west.catalog.entries());
+
+        run(east, west, 20_000);
+
+        assertThat(east.catalog.entries()).isEqualTo(merged.entries());
+        assertThat(west.catalog.entries()).isEqualTo(merged.entries());
+        assertThat(merged.entries()).allMatch(east.session::peerHasStored).allMatch(west.session::peerHasStored);
+    }
+
+    @Test
+    void aPeerThatStoresNothingIsSentNoMoreThanOneWindow() {
+        var hub = new End(Catalog.EMPTY);
+        var site = new End(Catalog.EMPTY);
+        site.stores = false;
+        for (int id = 0; id < 100; id++) {
+            hub.catalog = hub.catalog.with(List.of(definition(id, "sql")));
+            run(hub, site, 300);
+        }
+        assertThat(site.session.unstored()).hasSize(CatalogSender.WINDOW_PIECES);
+        assertThatThrownBy(() -> site.session.handle(new Message.Definitions(List.of(), true)))
+                .isInstanceOf(CorruptException.class);
+
+        site.stores = true;
+        run(hub, site, 1_000);
+        assertThat(site.catalog.live()).hasSize(100);
+    }
+
+    private Catalog changed(Catalog common, long firstId) {
+        var changes = new ArrayList<Catalog.Entry>(
+                queries(firstId, 1 + common.live().size() / 10, 10).entries());
+        for (Definition one : common.live()) {
+            switch (random.nextInt(10)) {
+                case 0 -> changes.add(one.tombstone(one.name(), firstId));
+                case 1 -> changes.add(DeletedIds.of(one));
+                default -> {}
+            }
+        }
+        return common.with(changes);
+    }
+
+    private Catalog queries(long firstId, int count, int randomBytes) {
+        return Catalog.EMPTY.with(LongStream.range(firstId, firstId + count)
+                .mapToObj(id -> {
+                    var bytes = new byte[randomBytes];
+                    random.nextBytes(bytes);
+                    return definition(id, Base64.getEncoder().encodeToString(bytes));
+                })
+                .toList());
+    }
+
+    private void run(End one, End other, long millis) {
+        for (long until = time + millis; time < until; time += 20) {
+            one.turn(other);
+            other.turn(one);
+        }
+    }
+
+    private record Travelling(long arrivesAt, byte[] message) {}
+
+    private final class End implements Connection {
+        final Deque<Travelling> sent = new ArrayDeque<>();
+        final Session session;
+        Catalog catalog;
+        boolean stores = true;
+        long bytesSent;
+        long linkFreeAt;
+        long longestWaitMillis;
+
+        End(Catalog catalog) {
+            this.catalog = catalog;
+            session = new Session(this, "end", 0, catalog, false, new Now(time, time));
+        }
+
+        void turn(End other) {
+            while (!other.sent.isEmpty() && other.sent.element().arrivesAt() <= time) {
+                session.handle(Messages.decode(other.sent.remove().message()));
+            }
+            catalog = stores ? catalog.with(session.unstored()) : catalog;
+            session.confirm(catalog, new Now(time, time));
+            session.offer(catalog, true, new Now(time, time));
+        }
+
+        @Override
+        public void send(byte[] message) {
+            bytesSent += message.length;
+            linkFreeAt = Math.max(linkFreeAt, time) + message.length / BYTES_PER_MILLI;
+            longestWaitMillis = Math.max(longestWaitMillis, linkFreeAt - time);
+            sent.add(new Travelling(linkFreeAt + DELAY_MILLIS, message));
+        }
+
+        @Override
+        public String peer() {
+            return "end";
+        }
+
+        @Override
+        public void close() {}
+
+        @Override
+        public long heardAt() {
+            return time;
+        }
+    }
+}
