@@ -58,12 +58,16 @@ final class Panes {
 
     private final AtomicLong nextSerial = new AtomicLong();
     private final LongAdder lost = new LongAdder();
+    private final LongAdder fullDeletions = new LongAdder();
+    private final Pattern fileName;
+    private long totalBytes;
 
     Panes(SiteCube.Parts parts, String family, boolean isDurable) {
         this.store = parts.panes();
         this.records = parts.records();
         this.family = family;
         this.isDurable = isDurable;
+        this.fileName = Pattern.compile(family + "-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.pane");
         this.directories = new DirectoryCache(parts.settings().directoryBytes());
         try {
             store.list().forEach(this::adopt);
@@ -73,11 +77,16 @@ final class Panes {
     }
 
     synchronized long bytes() {
-        return all().stream().mapToLong(Pane::bytes).sum();
+        return totalBytes;
     }
 
     long lost() {
         return lost.sum();
+    }
+
+    /** This grows after a pane of any age may have gone: by its loss, or by {@link #deleteIf(Predicate)}. */
+    long removals() {
+        return lost.sum() + fullDeletions.sum();
     }
 
     /** Where the pane that ends last ends. */
@@ -206,7 +215,13 @@ final class Panes {
     }
 
     void deleteIf(Predicate<Pane> isExpired) {
-        all().stream().filter(isExpired).filter(this::forget).forEach(this::delete);
+        deleteIf(Long.MIN_VALUE, Long.MAX_VALUE, isExpired);
+        fullDeletions.increment();
+    }
+
+    /** Looks only at the panes that end after the one time and by the other, and at those that were set aside. */
+    void deleteIf(long after, long through, Predicate<Pane> isExpired) {
+        endingIn(after, through).stream().filter(isExpired).filter(this::forget).forEach(this::delete);
         deleteSetAside(isExpired);
     }
 
@@ -234,8 +249,7 @@ final class Panes {
     }
 
     private void adopt(String name, long bytes) {
-        var parts = Pattern.compile(family + "-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})\\.pane")
-                .matcher(name);
+        var parts = fileName.matcher(name);
         if (parts.matches()) {
             long start = Long.parseLong(parts.group(1));
             add(new Pane(name, new Span(start, start + Long.parseLong(parts.group(2))), bytes, 0));
@@ -325,18 +339,30 @@ final class Panes {
         return bySpan.values().stream().flatMap(List::stream).toList();
     }
 
+    /** The panes that end after the one time and by the other, by their end. */
+    synchronized List<Pane> endingIn(long after, long through) {
+        return bySpan
+                .subMap(new Span(Long.MAX_VALUE, after), new Span(Long.MAX_VALUE, Math.max(after, through)))
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
     private synchronized List<Pane> filesOf(Span span) {
         return List.copyOf(bySpan.getOrDefault(span, List.of()));
     }
 
     private synchronized void add(Pane pane) {
         bySpan.computeIfAbsent(pane.span, _ -> new ArrayList<>(1)).add(pane);
+        totalBytes += pane.bytes;
     }
 
     private synchronized boolean forget(Pane pane) {
         List<Pane> files = bySpan.get(pane.span);
         boolean wasKnown = files != null && files.remove(pane);
         bySpan.remove(pane.span, List.<Pane>of());
+        totalBytes -= wasKnown ? pane.bytes : 0;
         return wasKnown;
     }
 }

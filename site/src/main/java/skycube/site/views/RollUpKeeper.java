@@ -4,7 +4,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -37,6 +36,7 @@ final class RollUpKeeper {
 
     private final RollUpFiles files;
     private final RollUpScrubber scrubber;
+    private final RollUpInventory inventory;
     private final Supplier<Records> records;
     private final BooleanSupplier isFollower;
     private volatile Holdings holdings = new Holdings(0, 0);
@@ -49,6 +49,7 @@ final class RollUpKeeper {
     RollUpKeeper(RollUpFiles files, Supplier<Records> records, BooleanSupplier isFollower) {
         this.files = files;
         this.scrubber = new RollUpScrubber(files);
+        this.inventory = new RollUpInventory(files.panes(), files.givenUp());
         this.records = records;
         this.isFollower = isFollower;
     }
@@ -84,8 +85,7 @@ final class RollUpKeeper {
     void tend(Snapshot snapshot) {
         Horizon horizon = records.get().horizon();
         tended = horizon;
-        files.panes().deleteIf(pane -> hasExpired(pane.span(), horizon));
-        files.givenUp().removeIf(span -> hasExpired(span, horizon));
+        inventory.advanceTo(horizon);
         try {
             scrubber.step(snapshot.sealedBefore());
             getLacking(horizon, snapshot);
@@ -100,12 +100,12 @@ final class RollUpKeeper {
     }
 
     private void getLacking(Horizon horizon, Snapshot snapshot) {
-        List<Span> lacking = RollUpFiles.expected(horizon, new Span(0, snapshot.sealedBefore())).stream()
-                .filter(span -> !files.panes().hasFile(span))
-                .toList();
-        files.givenUp().retainAll(Set.copyOf(lacking));
         boolean asksAgain = snapshot.sealedBefore() - askedAgainAt >= ASK_AGAIN_MILLIS;
         askedAgainAt = asksAgain ? snapshot.sealedBefore() : askedAgainAt;
+        if (asksAgain && !files.givenUp().isEmpty()) {
+            inventory.startOver();
+        }
+        List<Span> lacking = inventory.lacking(snapshot.sealedBefore());
         var lost = new ArrayList<Span>();
         int missing = 0;
         try {
@@ -133,6 +133,9 @@ final class RollUpKeeper {
                 Grain.MINUTE.around(snapshot.sealedBefore()).start());
         holdings = new Holdings(Math.max(due, horizon.rollUpFrom()), missing);
         isBehind = missing > 0;
+        if (!isBehind) {
+            inventory.markComplete(snapshot.sealedBefore());
+        }
         waitingSince = NOT_WAITING;
     }
 
@@ -165,7 +168,7 @@ final class RollUpKeeper {
     }
 
     private void giveUp(List<Span> lost) {
-        lost.removeIf(span -> hasExpired(span, records.get().horizon()));
+        lost.removeIf(span -> RollUpInventory.hasExpired(span, records.get().horizon()));
         if (!lost.isEmpty()) {
             files.givenUp().addAll(lost);
             LOG.error(
@@ -176,9 +179,5 @@ final class RollUpKeeper {
                     lost.getFirst().start(),
                     lost.getLast().end());
         }
-    }
-
-    private static boolean hasExpired(Span span, Horizon horizon) {
-        return span.start() < (Grain.of(span) == Grain.HOUR ? horizon.hoursFrom() : horizon.minutesFrom());
     }
 }

@@ -2,7 +2,6 @@ package skycube.site.views;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 
 /**
  * Finds the roll-up files that have vanished or are damaged, and drops them, so that {@link RollUpKeeper} gets them
@@ -28,15 +27,13 @@ final class RollUpScrubber {
         if (sealedBefore == steppedAt) {
             return;
         }
-        sealedPanes(sealedBefore).stream()
-                .filter(pane -> pane.span().end() > steppedAt)
-                .forEach(files::checkDirectory);
+        files.panes().endingIn(steppedAt, sealedBefore).forEach(files::checkDirectory);
         if (!Grain.MINUTE.around(steppedAt).contains(sealedBefore)) {
             files.panes().dropVanished();
         }
         steppedAt = sealedBefore;
         if (toRead.isEmpty() && sealedBefore >= nextRoundAt) {
-            toRead.addAll(sealedPanes(sealedBefore));
+            toRead.addAll(files.panes().endingIn(Long.MIN_VALUE, sealedBefore));
             nextRoundAt = sealedBefore + INTERVAL_MILLIS;
         }
         for (long bytes = 0; bytes < BYTES_PER_SEAL && !toRead.isEmpty(); ) {
@@ -44,11 +41,5 @@ final class RollUpScrubber {
             files.checkWhole(pane);
             bytes += pane.bytes();
         }
-    }
-
-    private List<Panes.Pane> sealedPanes(long sealedBefore) {
-        return files.panes().all().stream()
-                .filter(pane -> pane.span().end() <= sealedBefore)
-                .toList();
     }
 }

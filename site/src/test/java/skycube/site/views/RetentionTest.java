@@ -19,6 +19,7 @@ import skycube.cube.View;
 import skycube.cube.View.Measure;
 import skycube.cube.aggregate.Binding;
 import skycube.cube.aggregate.Derivation;
+import skycube.site.Allocations;
 import skycube.site.Retention;
 
 /** Days pass on the log's clock, and the log expires records as the real one does. */
@@ -121,6 +122,29 @@ class RetentionTest {
         assertThat(rig.cube.stats().memoryBytes()).isEqualTo(before.memoryBytes());
         var lastDay = new Span(rig.sealedBefore - DAY, rig.sealedBefore);
         rig.assertLoads(Draws.speedBy(Filter.ALL, "path"), lastDay);
+    }
+
+    @Test
+    void aSealCostsTheSameHoweverManyFilesTheRollUpHas() {
+        rig.retention = new Retention(RECORDS_KEPT, 7 * DAY, 400 * DAY);
+        live(4 * HOUR);
+        long young = bytesForSeals();
+        live(3 * DAY);
+
+        assertThat(bytesForSeals()).isLessThan(2 * young);
+    }
+
+    /** They all fall in one minute, so none lists the folder. */
+    private long bytesForSeals() {
+        rig.seal(Grain.MINUTE.around(rig.sealedBefore).end(), rig.cube.rolledUpBefore());
+        rig.runTasks();
+        return Allocations.bytesOf(() -> {
+            for (int seal = 0; seal < 10; seal++) {
+                rig.seal(rig.sealedBefore + Span.SLICE_MILLIS, rig.cube.rolledUpBefore());
+                rig.runTasks();
+                assertThat(rig.cube.stats().paneBytes()).isPositive();
+            }
+        });
     }
 
     /** A batch over the same four slices of every ten minutes, which leaves most minutes empty. */

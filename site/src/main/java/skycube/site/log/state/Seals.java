@@ -36,8 +36,12 @@ public final class Seals {
             positions.add(position);
             lateBefore.add(late);
         }
+        Horizon old = horizon;
         horizon = newHorizon;
-        dropExpired();
+        // Only the seals that one of the horizon's limits has just passed can have expired.
+        dropExpired(old.recordsFrom(), horizon.recordsFrom());
+        dropExpired(old.minutesFrom(), horizon.minutesFrom());
+        dropExpired(old.hoursFrom(), horizon.hoursFrom());
     }
 
     /** See {@link Records#sealPosition}. */
@@ -54,6 +58,10 @@ public final class Seals {
     /** The part of the span whose records have not expired, which may be empty. */
     public Span keptPartOf(Span span) {
         return new Span(Math.max(span.start(), Math.min(horizon.recordsFrom(), span.end())), span.end());
+    }
+
+    int size() {
+        return times.size();
     }
 
     public Horizon horizon() {
@@ -83,11 +91,14 @@ public final class Seals {
         return seals;
     }
 
-    /** A seal stands for the times after the seal before it, up to its own. */
-    private void dropExpired() {
-        int unexpired = firstAtOrBeyond(horizon.recordsFrom());
-        int kept = 0;
-        for (int seal = 0; seal < unexpired; seal++) {
+    /** Looks at the seals of those times. A seal stands for the times after the seal before it, up to its own. */
+    private void dropExpired(long from, long to) {
+        if (from >= to) {
+            return;
+        }
+        int end = Math.min(times.size(), firstAtOrBeyond(to) + 1);
+        int kept = firstAtOrBeyond(from);
+        for (int seal = kept; seal < end; seal++) {
             if (horizon.knowsAnyTime(before(kept, times), times.getLong(seal))) {
                 times.set(kept, times.getLong(seal));
                 positions.set(kept, positions.getLong(seal));
@@ -95,7 +106,7 @@ public final class Seals {
             }
         }
         for (LongArrayList column : columns()) {
-            column.removeElements(kept, unexpired);
+            column.removeElements(kept, end);
         }
     }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,16 +17,23 @@ import skycube.site.log.state.LogState;
 public final class CheckpointFile {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointFile.class);
 
+    /** Listing the folder costs as much as there are segments, so stray files are looked for only this seldom. */
+    private static final int CHECKPOINTS_PER_SWEEP = 64;
+
     private final Path file;
     private final SegmentStore store;
     private final SegmentFolder folder;
+    private int savedSinceLoad;
 
     /** A checkpoint that is on the heap only. */
     public static final class Draft {
         private final byte[] bytes;
         private final SegmentStore.Chores chores;
+        /** The names of all its segments, if the folder is to be swept of others. */
+        private final Optional<Set<Long>> kept;
 
-        private Draft(byte[] bytes, SegmentStore.Chores chores) {
+        private Draft(byte[] bytes, SegmentStore.Chores chores, Optional<Set<Long>> kept) {
+            this.kept = kept;
             this.bytes = bytes;
             this.chores = chores;
         }
@@ -46,6 +54,7 @@ public final class CheckpointFile {
             LOG.warn("{} is damaged, so the state will come from the peers: {}", file, e.getMessage());
         }
         store.reset(checkpoint.records());
+        savedSinceLoad = 0;
         return checkpoint;
     }
 
@@ -54,15 +63,20 @@ public final class CheckpointFile {
         ByteWriter out = Checkpoint.begin(term, index);
         SegmentStore.Chores chores = store.writeIndex(out);
         state.write(out);
-        return new Draft(Checkpoint.finish(out), chores);
+        boolean sweeps = savedSinceLoad % CHECKPOINTS_PER_SWEEP == 0;
+        return new Draft(Checkpoint.finish(out), chores, sweeps ? Optional.of(store.names()) : Optional.empty());
     }
 
     /** Slow. The log may be applied meanwhile. */
     public void save(Draft draft) throws IOException {
         folder.sync(draft.chores.unsynced());
         Disk.replace(file, draft.bytes);
-        store.markSynced(draft.chores.position());
-        folder.sweep(draft.chores.position(), draft.chores.kept());
+        folder.delete(draft.chores.expired());
+        store.markDone(draft.chores);
+        if (draft.kept.isPresent()) {
+            folder.sweep(draft.chores.position(), draft.kept.get());
+        }
+        savedSinceLoad++;
     }
 
     /**

@@ -1,7 +1,10 @@
 package skycube.site.log.store;
 
+import java.util.Collections;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Span;
@@ -29,6 +32,8 @@ final class Segment {
     private final TreeMap<Long, Stretch> bySlice = new TreeMap<>();
     private final long begunAt;
     private Content content;
+    /** What {@link #write} last wrote, until the segment changes. Every checkpoint writes every segment. */
+    private byte @Nullable [] encoded;
 
     /** @param begunAt the sealed time of its first batch */
     Segment(long name, long begunAt) {
@@ -37,6 +42,7 @@ final class Segment {
     }
 
     void add(BatchFrame frame, Footprint footprint) {
+        encoded = null;
         long from = content.length();
         content = new Content(content.name(), from + frame.bytes(), frame.extend(content.digest()));
         for (long slice : footprint.slices()) {
@@ -58,11 +64,23 @@ final class Segment {
         return bySlice.subMap(span.start(), Math.max(span.start(), span.end()));
     }
 
+    Set<Long> slices() {
+        return Collections.unmodifiableSet(bySlice.keySet());
+    }
+
     boolean endsBefore(long millis) {
         return bySlice.ceilingKey(millis) == null;
     }
 
     void write(ByteWriter out) {
+        if (encoded == null) {
+            encoded = encode();
+        }
+        out.raw(encoded, 0, encoded.length);
+    }
+
+    private byte[] encode() {
+        var out = new ByteWriter();
         out.varint(content.name()).varint(begunAt).varint(content.length()).fixed(content.digest());
         out.varint(bySlice.size());
         bySlice.forEach((slice, stretch) -> out.varint(slice)
@@ -70,6 +88,7 @@ final class Segment {
                 .varint(stretch.to())
                 .varint(stretch.late())
                 .varint(stretch.lastLatePosition()));
+        return out.toArray();
     }
 
     static Segment read(ByteReader in) {

@@ -111,6 +111,13 @@ public final class SegmentFolder {
         Disk.sync(folder);
     }
 
+    void delete(List<Long> names) throws IOException {
+        for (long name : names) {
+            Files.deleteIfExists(file(name));
+            Files.deleteIfExists(marker(name));
+        }
+    }
+
     /** Deletes the segments up to that position that are not among those kept. */
     void sweep(long position, Set<Long> kept) throws IOException {
         for (Path file : Disk.list(folder)) {

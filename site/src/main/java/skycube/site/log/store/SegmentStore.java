@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,7 +34,7 @@ public final class SegmentStore implements Archive {
     static final long SEGMENT_MILLIS = 600_000;
 
     /** What a checkpoint must sync before it is written, and may delete after. */
-    record Chores(List<Long> unsynced, long position, Set<Long> kept) {}
+    record Chores(List<Long> unsynced, long position, List<Long> expired) {}
 
     private record Part(long name, Stretch stretch) {}
 
@@ -41,6 +42,8 @@ public final class SegmentStore implements Archive {
     private final Schema schema;
     private Index index = new Index();
     private long syncedPosition;
+    /** The segments that the index has dropped, and that the last checkpoint may still name. */
+    private final NavigableSet<Long> expired = new TreeSet<>();
 
     public SegmentStore(SegmentFolder folder, Schema schema) {
         this.folder = folder;
@@ -50,6 +53,7 @@ public final class SegmentStore implements Archive {
     /** Goes on from a checkpoint's index. */
     public synchronized void reset(Index newIndex) throws IOException {
         index = newIndex;
+        expired.clear();
         syncedPosition = index.position;
         folder.inspect(index.contents());
     }
@@ -71,9 +75,8 @@ public final class SegmentStore implements Archive {
             throw new UncheckedIOException(e);
         }
         synchronized (this) {
-            segment.add(frame, footprint);
+            index.add(segment, frame, footprint);
             index.seals.countLate(frame.late());
-            index.segments.put(before.name(), segment);
             index.position = booked.position();
         }
     }
@@ -82,10 +85,7 @@ public final class SegmentStore implements Archive {
     public synchronized void seal(long position, long sealedBefore, Horizon horizon) {
         index.seals.add(position, sealedBefore, horizon);
         index.position = position;
-        while (!index.segments.isEmpty()
-                && index.segments.firstEntry().getValue().endsBefore(horizon.recordsFrom())) {
-            index.segments.pollFirstEntry();
-        }
+        expired.addAll(index.dropExpired(horizon.recordsFrom()));
     }
 
     @Override
@@ -138,11 +138,7 @@ public final class SegmentStore implements Archive {
 
     @Override
     public synchronized long[] slices(Span span) {
-        var slices = new TreeSet<Long>();
-        index.segments
-                .values()
-                .forEach(segment -> slices.addAll(segment.within(span).keySet()));
-        return slices.stream().mapToLong(Long::longValue).toArray();
+        return index.slices(span);
     }
 
     @Override
@@ -151,7 +147,7 @@ public final class SegmentStore implements Archive {
     }
 
     public synchronized long bytes() {
-        return index.contents().stream().mapToLong(Segment.Content::length).sum();
+        return index.bytes();
     }
 
     /**
@@ -165,8 +161,8 @@ public final class SegmentStore implements Archive {
     }
 
     private synchronized List<Long> expired(long keptFrom) {
-        return index.segments.values().stream()
-                .limit(Math.max(0, index.segments.size() - 1))
+        return index.segments().values().stream()
+                .limit(Math.max(0, index.segments().size() - 1))
                 .takeWhile(segment -> segment.endsBefore(keptFrom))
                 .map(segment -> segment.content().name())
                 .toList();
@@ -177,25 +173,30 @@ public final class SegmentStore implements Archive {
     }
 
     synchronized Optional<Segment.Content> content(long name) {
-        return Optional.ofNullable(index.segments.get(name)).map(Segment::content);
+        return Optional.ofNullable(index.segments().get(name)).map(Segment::content);
     }
 
     synchronized Chores writeIndex(ByteWriter out) {
         index.write(out);
-        Long firstUnsynced = index.segments.floorKey(syncedPosition);
-        var unsynced = index.segments
+        Long firstUnsynced = index.segments().floorKey(syncedPosition);
+        var unsynced = index.segments()
                 .tailMap(firstUnsynced == null ? 0 : firstUnsynced)
                 .keySet();
-        return new Chores(List.copyOf(unsynced), index.position, Set.copyOf(index.segments.keySet()));
+        return new Chores(List.copyOf(unsynced), index.position, List.copyOf(expired));
     }
 
-    synchronized void markSynced(long position) {
-        syncedPosition = position;
+    synchronized void markDone(Chores chores) {
+        syncedPosition = chores.position;
+        chores.expired.forEach(expired::remove);
+    }
+
+    synchronized Set<Long> names() {
+        return Set.copyOf(index.segments().keySet());
     }
 
     private synchronized Segment segmentFor(Booked booked) {
         Segment last =
-                index.segments.isEmpty() ? null : index.segments.lastEntry().getValue();
+                index.segments().isEmpty() ? null : index.segments().lastEntry().getValue();
         return last != null
                         && last.content().length() < SEGMENT_BYTES
                         && booked.sealedBefore() - last.begunAt() < SEGMENT_MILLIS
@@ -208,11 +209,14 @@ public final class SegmentStore implements Archive {
             throw new IllegalStateException("position " + throughPosition + " is beyond this node's " + index.position);
         }
         var parts = new ArrayList<Part>();
-        index.segments
-                .headMap(throughPosition, true)
-                .forEach((name, segment) -> segment.within(span).values().stream()
+        for (Segment segment : index.segmentsIn(span)) {
+            if (segment.content().name() <= throughPosition) {
+                Stretch stretch = segment.within(span).values().stream()
                         .reduce(Stretch::and)
-                        .ifPresent(stretch -> parts.add(new Part(name, stretch))));
+                        .orElseThrow();
+                parts.add(new Part(segment.content().name(), stretch));
+            }
+        }
         return parts;
     }
 }

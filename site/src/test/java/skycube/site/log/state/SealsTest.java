@@ -55,6 +55,19 @@ class SealsTest {
         assertThat(bytes().length).isLessThan(size * 105 / 100).isLessThan(8 * (120 + 180 + 10));
     }
 
+    @Test
+    void exactlyTheSealsRemainThatStandForAKnownTime() {
+        live(14 * HOUR_MILLIS, 30);
+
+        long before = 0;
+        int expected = 0;
+        for (long sealed : positions.keySet()) {
+            expected += seals.horizon().knowsAnyTime(before, sealed) ? 1 : 0;
+            before = sealed;
+        }
+        assertThat(seals.size()).isEqualTo(expected);
+    }
+
     private void live(long millis, int maxSlicesPerSeal) {
         for (long end = time + millis; time < end; time += Span.SLICE_MILLIS * (1 + random.nextInt(maxSlicesPerSeal))) {
             positions.put(time, positions.size() * 3L + 1);

@@ -27,6 +27,7 @@ import skycube.cube.CorruptException;
 import skycube.cube.Disk;
 import skycube.cube.Schema;
 import skycube.cube.Span;
+import skycube.site.Allocations;
 import skycube.site.Records;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
@@ -181,6 +182,66 @@ class SegmentStoreTest {
         assertThat(oldest).doesNotExist();
         long lastPosition = history.size() - 1; // Settings take no position.
         assertAnswers(new Node("a").store, new Span(keepFrom, Long.MAX_VALUE), lastPosition);
+    }
+
+    @Test
+    void aRefreshAndAStatusCostTheSameHoweverManySegmentsThereAre() throws IOException {
+        var node = new Node("a");
+        addSegments(20);
+        long young = bytesToRefresh(node.catchUp());
+        addSegments(2_000);
+
+        assertThat(bytesToRefresh(node.catchUp())).isLessThan(2 * young);
+    }
+
+    @Test
+    void theSizeIsThatOfTheFilesThroughExpiryAndARestart() throws IOException {
+        extendHistory(new SplittableRandom(8), 800);
+        history.add(new Command.Configure(new SiteSettings(Map.of(SiteSettings.Key.RECORDS, 5_000L))));
+        history.add(new Command.Seal(sealed += 5_000, Span.sliceOf((START + sealed) / 2)));
+        var node = new Node("a").catchUp().checkpoint();
+
+        long onDisk = Disk.list(node.file(0).getParent()).stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+        assertThat(node.store.bytes()).isEqualTo(onDisk);
+        assertThat(new Node("a").store.bytes()).isEqualTo(onDisk);
+    }
+
+    @Test
+    void aStrayFileGoesAtTheFirstCheckpointAfterAStartOrWithinSixtyFour() throws IOException {
+        addSegments(3);
+        var node = new Node("a").catchUp();
+        Path stray = Files.createFile(node.segments.file(1));
+        node.checkpoint();
+        assertThat(stray).doesNotExist();
+
+        Files.createFile(stray);
+        for (int checkpoints = 0; checkpoints < 64; checkpoints++) {
+            node.checkpoint();
+        }
+        assertThat(stray).doesNotExist();
+    }
+
+    private long bytesToRefresh(Node node) {
+        var window = new Span(sealed, sealed + 60_000);
+        Allocations.Work refresh = () -> {
+            assertThat(node.store.late(window, history.size())).isZero();
+            assertThat(node.store.slices(window)).containsExactly(sealed);
+            assertThat(node.store.bytes()).isPositive();
+        };
+        Allocations.bytesOf(refresh); // The first run loads classes.
+        return Allocations.bytesOf(refresh);
+    }
+
+    private void addSegments(int count) {
+        for (int i = 0; i < count; i++) {
+            history.add(new Command.Seal(sealed += SegmentStore.SEGMENT_MILLIS, 0));
+            var builder = new BatchBuilder(Schema.CDN);
+            builder.add(sealed, "d", "/", 200, 1, 1);
+            Batch batch = builder.build();
+            history.add(new Command.Save(new SiteLog.Submission(null, batch, List.of(), 0), BatchCodec.encode(batch)));
+        }
     }
 
     private void extendHistory(SplittableRandom random, int count) {
