@@ -45,14 +45,55 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
     /** A line that was not saved, numbered from 1. */
     record Rejection(int line, String error) {}
 
-    /** @param rejected the first hundred, which are kept so that a retry gets the very same receipt */
-    record Submission(@Nullable Sender sender, Batch batch, List<Rejection> rejected, int rejectedCount) {}
+    /**
+     * All that decides a body's rejected lines, apart from the body itself and the schema.
+     *
+     * @param clockMillis the site's time, by which a line was too old or too far ahead
+     * @param format the ordinal of the body's {@code Format}
+     */
+    record ParseContext(long clockMillis, int format) {
+        public static final ParseContext UNKNOWN = new ParseContext(0, 0);
+    }
+
+    /** @param rejected the first hundred */
+    record Submission(
+            @Nullable Sender sender, Batch batch, List<Rejection> rejected, int rejectedCount, ParseContext context) {
+        /** For a batch that was not parsed from a body. */
+        public Submission(@Nullable Sender sender, Batch batch, List<Rejection> rejected, int rejectedCount) {
+            this(sender, batch, rejected, rejectedCount, ParseContext.UNKNOWN);
+        }
+    }
 
     sealed interface Outcome {}
 
-    /** The batch is fsynced on two nodes. */
-    record Receipt(long position, int saved, int late, long sealedBefore, List<Rejection> rejected, int rejectedCount)
-            implements Outcome {}
+    /**
+     * The batch is fsynced on two nodes.
+     *
+     * @param parseAgainIn null unless the batch was saved before and the log has dropped its {@code rejected}. Parsing
+     *     the body in this context gives that list again.
+     */
+    record Receipt(
+            long position,
+            int saved,
+            int late,
+            long sealedBefore,
+            List<Rejection> rejected,
+            int rejectedCount,
+            @Nullable ParseContext parseAgainIn)
+            implements Outcome {
+        public Receipt(
+                long position, int saved, int late, long sealedBefore, List<Rejection> rejected, int rejectedCount) {
+            this(position, saved, late, sealedBefore, rejected, rejectedCount, null);
+        }
+
+        public Receipt withRejected(List<Rejection> lines) {
+            return new Receipt(position, saved, late, sealedBefore, lines, rejectedCount);
+        }
+
+        public Receipt withoutRejected(ParseContext context) {
+            return new Receipt(position, saved, late, sealedBefore, List.of(), rejectedCount, context);
+        }
+    }
 
     record Conflict(long newestSequence) implements Outcome {}
 

@@ -15,9 +15,9 @@ final class Allowance {
     private final long limitBytes;
     private final AtomicLong heldBytes = new AtomicLong();
 
-    /** The limit is raised, if need be, until the largest request fits when it is alone. */
+    /** The limit is raised, if need be, until the largest request and its {@link BodyCopy} fit when they are alone. */
     Allowance(long limitBytes) {
-        this.limitBytes = Math.max(limitBytes, BYTES_PER_REQUEST + (long) BYTES_PER_BODY_BYTE * DecodedBody.MAX_BYTES);
+        this.limitBytes = Math.max(limitBytes, BYTES_PER_REQUEST + (BYTES_PER_BODY_BYTE + 1L) * DecodedBody.MAX_BYTES);
     }
 
     long heldBytes() {
@@ -29,7 +29,10 @@ final class Allowance {
         private long bytes;
 
         void growFor(int bodyBytes) throws BodyException {
-            long more = (bytes == 0 ? BYTES_PER_REQUEST : 0) + (long) BYTES_PER_BODY_BYTE * bodyBytes;
+            growBy((bytes == 0 ? BYTES_PER_REQUEST : 0) + (long) BYTES_PER_BODY_BYTE * bodyBytes);
+        }
+
+        void growBy(long more) throws BodyException {
             bytes += more;
             if (heldBytes.addAndGet(more) > limitBytes) {
                 close();

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import skycube.cube.Schema;
 
-/** What a decoded body may hold. */
+/** What a decoded body may hold. The log stores the ordinals, so add new formats at the end. */
 public enum Format {
     NDJSON,
     JSON_ARRAY,

@@ -2,6 +2,8 @@ package skycube.site.ingest;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -12,7 +14,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Schema;
 import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.ParseContext;
 import skycube.site.SiteLog.Receipt;
+import skycube.site.SiteLog.Rejection;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 
@@ -35,6 +39,9 @@ public final class Intake {
 
     /** Since the node started. A batch that is sent again counts again. */
     public record Stats(long decodedBytes, long savedRecords, long lateRecords, long heldBytes) {}
+
+    /** @param copy empty unless the producer has a name */
+    private record ReadBody(Submission submission, BodyCopy copy) {}
 
     private final Schema schema;
     private final LongSupplier clockMillis;
@@ -66,7 +73,8 @@ public final class Intake {
     public Outcome take(Request request) throws BodyException {
         try (var share = allowance.new Share()) {
             share.growFor(0);
-            Submission submission = read(request, share);
+            ReadBody body = read(request, share);
+            Submission submission = body.submission();
             // A named producer may be repeating a batch whose times have since grown too old. Only the log can tell.
             if (submission.batch().size() == 0 && submission.sender() == null) {
                 return new Receipt(0, 0, 0, 0, submission.rejected(), submission.rejectedCount());
@@ -75,6 +83,9 @@ public final class Intake {
             if (outcome instanceof Receipt receipt) {
                 savedRecords.add(receipt.saved());
                 lateRecords.add(receipt.late());
+                if (receipt.parseAgainIn() instanceof ParseContext first) {
+                    return receipt.withRejected(rejectionsOf(body.copy(), first));
+                }
             }
             return outcome;
         }
@@ -88,19 +99,30 @@ public final class Intake {
         return new Stats(decodedBytes.sum(), savedRecords.sum(), lateRecords.sum(), allowance.heldBytes());
     }
 
-    private Submission read(Request request, Allowance.Share share) throws BodyException {
+    private ReadBody read(Request request, Allowance.Share share) throws BodyException {
         try (var body = new DecodedBody(request.body(), request.encoding(), share)) {
             long nowMillis = clockMillis.getAsLong();
-            Parsed parsed = parse(request.format().toLines(body, schema), nowMillis);
             Sequence sequence = request.sequence();
+ var copy = new BodyCopy(body, share);
+ Parsed parsed = parse(request.format().toLines(sequence == null ? body : copy, schema), nowMillis);
             decodedBytes.add(body.length());
             rejectedLines.add(parsed, sequence == null ? request.peer() : sequence.producer(), nowMillis);
             Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), body.hash());
-            return new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount());
+            var context = new ParseContext(nowMillis, request.format().ordinal());
+return new ReadBody(new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context), copy);
         } catch (BodyException e) {
             throw e;
         } catch (IOException e) {
             throw new BodyException(BodyException.Reason.MALFORMED, "the body cannot be read: " + e.getMessage());
+        }
+    }
+
+    /** The log has recognised the body by its hash, so this gives the bad lines that the first receipt listed. */
+    private List<Rejection> rejectionsOf(BodyCopy body, ParseContext first) {
+        try {
+            return parse(Format.values()[first.format()].toLines(body.replay(), schema), first.clockMillis()).rejections();
+        } catch (IOException e) {
+            throw new UncheckedIOException("a body that was saved cannot be parsed again", e);
         }
     }
 

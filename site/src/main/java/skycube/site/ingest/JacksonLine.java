@@ -24,7 +24,10 @@ import skycube.cube.Column;
 import skycube.cube.Column.Field;
 import skycube.cube.Schema;
 
-/** What a good line is, said plainly, and for any other line what is wrong with it. */
+/**
+ * What a good line is, said plainly, and for any other line what is wrong with it. A retry's receipt may be worked out
+ * again from its body, so a text must follow from the line, the schema and the given time alone, in every release.
+ */
 final class JacksonLine {
     private static final int MAX_QUOTED_CHARACTERS = 60;
     private static final int MAX_SYNTAX_CHARACTERS = 150;

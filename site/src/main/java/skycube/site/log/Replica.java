@@ -56,6 +56,8 @@ final class Replica {
     private volatile Summary summary = new Summary(
             EntryId.NONE, 0, 0, Catalog.EMPTY, LogHistory.EMPTY, 0, SiteSettings.INITIAL, SettingHistory.EMPTY, 0);
 
+    private volatile int producerCount;
+
     /** @param onEpoch is told the sealed time at which each epoch begins */
     Replica(Schema schema, BiConsumer<String, Batch> onNamedBatch, LongConsumer onEpoch) {
         this.onEpoch = onEpoch;
@@ -66,6 +68,10 @@ final class Replica {
     Summary summary() {
         return summary;
     }
+
+    int producerCount() {
+ return producerCount;
+ }
 
     /** The listener hears nothing more until {@link #announceTo}. */
     synchronized void reset(Checkpoint checkpoint) {
@@ -122,6 +128,7 @@ final class Replica {
     }
 
     private void publish(EntryId applied, LogState from, int bytes) {
+ producerCount = from.producerCount();
         summary = new Summary(
                 applied,
                 from.position(),

@@ -220,6 +220,11 @@ public final class ReplicatedLog implements SiteLog {
         return replica.summary().history();
     }
 
+    /** How many producers' names the site remembers. Cheap. */
+    public int producerCount() {
+        return replica.producerCount();
+    }
+
     @Override
     public long clockMillis() {
         return siteNow().wall();

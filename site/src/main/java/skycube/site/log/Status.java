@@ -29,7 +29,7 @@ record Status(
         long keptFrom,
         Standing standing) {
     /** "SKYLOG", and the version of all that a site's nodes say to each other. */
-    private static final long MAGIC_AND_VERSION = 0x534b_594c_4f47_0003L;
+    private static final long MAGIC_AND_VERSION = 0x534b_594c_4f47_0004L;
 
     byte[] encode() {
         var out = new ByteWriter()

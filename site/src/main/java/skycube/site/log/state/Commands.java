@@ -14,7 +14,7 @@ import skycube.wire.Catalog;
  * Commands as bytes, inside log entries that have their own version and checksum.
  *
  * <pre>
- * 0 named? [producer sequence bodyHash] rejections rejectedCount batch     see {@link Outcomes}, {@link BatchCodec}
+ * 0 named? [producer sequence bodyHash] rejections rejectedCount batch [context]     see {@link Outcomes}, {@link BatchCodec}
  * 1 before keepFrom
  * 2 count entry*                                                           see {@link Catalog.Entry}
  * 3 term id:8 startMillis
@@ -22,6 +22,8 @@ import skycube.wire.Catalog;
  * 5 asOf keepFrom
  * 6 like 3, for an epoch that begins on copied folders
  * </pre>
+ *
+ * An entry of an earlier release has no context.
  */
 public final class Commands {
     private Commands() {}
@@ -37,6 +39,7 @@ public final class Commands {
                 }
                 Outcomes.writeRejections(submission.rejected(), out);
                 out.varint(submission.rejectedCount()).bytes(encoded);
+Outcomes.writeContext(submission.context(), out);
             }
             case Command.Seal(long before, long keepFrom) ->
                 out.oneByte(1).varint(before).varint(keepFrom);
@@ -68,7 +71,8 @@ public final class Commands {
         List<SiteLog.Rejection> rejected = Outcomes.readRejections(in);
         int rejectedCount = Outcomes.number(in);
         byte[] encoded = in.bytes();
+        var context = in.remaining() > 0 ? Outcomes.readContext(in) : SiteLog.ParseContext.UNKNOWN;
         return new Command.Save(
-                new Submission(sender, BatchCodec.decodeOnDemand(schema, encoded), rejected, rejectedCount), encoded);
+                new Submission(sender, BatchCodec.decodeOnDemand(schema, encoded), rejected, rejectedCount, context), encoded);
     }
 }

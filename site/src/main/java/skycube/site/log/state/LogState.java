@@ -24,6 +24,13 @@ import skycube.wire.SettingHistory;
  * node. Position 1 is always a seal, so no receipt lacks a sealed time. Not safe for several threads.
  */
 public final class LogState {
+    /** The version of the checkpoint into which {@link #write} writes. */
+    public static final int VERSION = 6;
+
+    public static final int OLDEST_VERSION = 4;
+    private static final int FIRST_VERSION_WITH_MARKS = 5;
+    private static final int FIRST_VERSION_WITH_NAME_DIGESTS = 6;
+
     private final Archive archive;
     private final Producers producers = new Producers();
     private final Marks marks = new Marks();
@@ -70,6 +77,10 @@ public final class LogState {
         return sealedBefore;
     }
 
+    public int producerCount() {
+        return producers.count();
+    }
+
     public Catalog catalog() {
         return catalog;
     }
@@ -103,22 +114,27 @@ public final class LogState {
     }
 
     public static LogState read(ByteReader in, Archive archive) {
-        LogState state = readWithoutMarks(in, archive);
-        state.marks.read(in);
-        return state;
+        return read(in, archive, VERSION);
     }
 
-    /** Reads all that a checkpoint of version 4 holds. */
-    public static LogState readWithoutMarks(ByteReader in, Archive archive) {
+    /** @param version from {@link #OLDEST_VERSION} to {@link #VERSION} */
+    public static LogState read(ByteReader in, Archive archive, int version) {
         var state = new LogState(archive);
         state.position = in.varint();
         state.sealedBefore = in.varint();
         state.settings = state.settings.with(SiteSettings.read(in));
         state.settingHistory = SettingHistory.read(in);
-        state.producers.read(in);
+        if (version < FIRST_VERSION_WITH_NAME_DIGESTS) {
+            state.producers.readWholeReceipts(in);
+        } else {
+            state.producers.read(in);
+        }
         state.catalog = Catalog.EMPTY.with(Catalog.read(in));
         state.epochTerm = in.varint();
         state.history = LogHistory.read(in);
+        if (version >= FIRST_VERSION_WITH_MARKS) {
+            state.marks.read(in);
+        }
         return state;
     }
 
@@ -153,7 +169,7 @@ public final class LogState {
             if (sender != null && sender.isMark()) {
                 // Sequence 0 asks for the mark, and any other sets it.
                 if (sender.sequence() > 0) {
-                    marks.set(sender.producer(), sealedBefore);
+                    marks.set(sender.producer(), Math.max(sealedBefore, submission.context().clockMillis()));
                 } else if (marks.contains(sender.producer())) {
                     return new Conflict(1);
                 }
@@ -168,8 +184,8 @@ public final class LogState {
                 sealedBefore,
                 submission.rejected(),
                 submission.rejectedCount());
-        if (sender != null && !producers.tryRecord(sender, receipt)) {
-            return new Refusal(Trouble.OVERLOADED, "the site remembers too many producers; reuse their names");
+        if (sender != null && !producers.tryRecord(sender, receipt, submission.context())) {
+            return new Refusal(Trouble.OVERLOADED, "the site remembers " + Producers.MAX_NAMES + " producers, each for 8 days, and has no room for a new name; use one that it knows, or wait");
         }
         var booked = new Booked(++position, sealedBefore, batch);
         archive.add(booked, encoded);

@@ -12,15 +12,15 @@ final class Marks {
     /** At most 12 MB, with the longest names. Beyond this many, the oldest mark is forgotten early. */
     static final int MAX_MARKS = 50_000;
 
-    /** The sealed time at which each mark was last set, the oldest first. */
+    /** The time at which each mark was last set, the oldest first. */
     private final LinkedHashMap<String, Long> setAt = new LinkedHashMap<>();
 
     boolean contains(String name) {
         return setAt.containsKey(name);
     }
 
-    void set(String name, long sealedBefore) {
-        setAt.putLast(name, sealedBefore);
+    void set(String name, long nowMillis) {
+        setAt.putLast(name, nowMillis);
         if (setAt.size() > MAX_MARKS) {
             setAt.pollFirstEntry();
         }

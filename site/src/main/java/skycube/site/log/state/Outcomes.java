@@ -5,6 +5,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.ParseContext;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Rejection;
@@ -17,6 +18,7 @@ import skycube.site.SiteLog.Trouble;
  * 0 position saved late sealedBefore rejections rejectedCount     rejections = count (line text)*
  * 1 newestSequence
  * 2 trouble text
+ * 3 like 0, and then a context                                    context = clockMillis format
  * </pre>
  */
 public final class Outcomes {
@@ -26,10 +28,12 @@ public final class Outcomes {
         var out = new ByteWriter();
         switch (outcome) {
             case Receipt receipt -> {
-                out.oneByte(0).varint(receipt.position()).varint(receipt.saved());
+                ParseContext context = receipt.parseAgainIn();
+ out.oneByte(context == null ? 0 : 3).varint(receipt.position()).varint(receipt.saved());
                 out.varint(receipt.late()).varint(receipt.sealedBefore());
                 writeRejections(receipt.rejected(), out);
                 out.varint(receipt.rejectedCount());
+ if (context != null) { writeContext(context, out); }
             }
             case Conflict(long newestSequence) -> out.oneByte(1).varint(newestSequence);
             case Refusal(Trouble trouble, String detail) ->
@@ -40,11 +44,24 @@ public final class Outcomes {
 
     public static Outcome decode(byte[] bytes) {
         var in = new ByteReader(bytes);
-        return switch (in.below(3)) {
-            case 0 -> new Receipt(in.varint(), number(in), number(in), in.varint(), readRejections(in), number(in));
+        return switch (in.below(4)) {
+            case 0 -> readReceipt(in);
             case 1 -> new Conflict(in.varint());
-            default -> new Refusal(Trouble.values()[in.below(Trouble.values().length)], in.text());
+            case 2 -> new Refusal(Trouble.values()[in.below(Trouble.values().length)], in.text());
+ default -> readReceipt(in).withoutRejected(readContext(in));
         };
+    }
+
+    private static Receipt readReceipt(ByteReader in) {
+        return new Receipt(in.varint(), number(in), number(in), in.varint(), readRejections(in), number(in));
+    }
+
+    static void writeContext(ParseContext context, ByteWriter out) {
+        out.signed(context.clockMillis()).varint(context.format());
+    }
+
+    static ParseContext readContext(ByteReader in) {
+        return new ParseContext(in.signed(), number(in));
     }
 
     static void writeRejections(List<Rejection> rejections, ByteWriter out) {

@@ -14,13 +14,11 @@ import skycube.site.log.state.LogState;
  * segments, so it is small however large the cube is.
  *
  * <pre>
- * "SKYCHK" 0 5 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
+ * "SKYCHK" 0 6 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
  * </pre>
  */
 public record Checkpoint(long term, long index, Index records, LogState state) {
     private static final byte[] HEAD = {'S', 'K', 'Y', 'C', 'H', 'K', 0};
-    private static final int VERSION = 5;
-    private static final int VERSION_WITHOUT_MARKS = 4;
 
     /** The state before any entry. */
     public static Checkpoint origin(Archive archive) {
@@ -34,19 +32,16 @@ public record Checkpoint(long term, long index, Index records, LogState state) {
         }
         var in = new ByteReader(bytes);
         int version = Arrays.equals(in.raw(HEAD.length), HEAD) ? in.oneByte() : 0;
-        if (version == VERSION_WITHOUT_MARKS) {
-            return new Checkpoint(in.varint(), in.varint(), Index.read(in), LogState.readWithoutMarks(in, archive));
+        if (version < LogState.OLDEST_VERSION || version > LogState.VERSION) {
+            throw new CorruptException("expected a checkpoint of version " + LogState.VERSION + ", found " + version);
         }
-        if (version != VERSION) {
-            throw new CorruptException("expected a checkpoint of version " + VERSION + ", found " + version);
-        }
-        return new Checkpoint(in.varint(), in.varint(), Index.read(in), LogState.read(in, archive));
+        return new Checkpoint(in.varint(), in.varint(), Index.read(in), LogState.read(in, archive, version));
     }
 
     static ByteWriter begin(long term, long index) {
         return new ByteWriter()
                 .raw(HEAD, 0, HEAD.length)
-                .oneByte(VERSION)
+                .oneByte(LogState.VERSION)
                 .varint(term)
                 .varint(index);
     }

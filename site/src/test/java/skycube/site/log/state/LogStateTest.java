@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,6 +17,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.ParseContext;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Rejection;
@@ -95,18 +97,34 @@ class LogStateTest {
     }
 
     @Test
-    void atTheBoundNewProducersAreRefusedAndNoneIsForgotten() {
-        var batch = new Batch(1, new long[] {START}, List.of());
-        Outcome outcome;
-        int count = 0;
-        do {
-            var submission = new Submission(new Sender("%0128d".formatted(count++), 1, 0), batch, List.of(), 0);
-            outcome = state.apply(new Command.Save(submission, new byte[0])).orElseThrow();
-        } while (outcome instanceof Receipt && count < 1_000_000);
+    void aProducerIsRememberedForSevenDaysFromItsBatchThoughTheSealWasDaysBehind() {
+        long afterOutage = START + Duration.ofDays(3).toMillis();
+        saveUnchecked("p", 5, REJECTED, new ParseContext(afterOutage, 0));
 
-        assertThat(outcome).isInstanceOf(Refusal.class);
-        assertThat(count).isGreaterThan(50_000);
+        apply(new Command.Seal(afterOutage + Duration.ofDays(7).toMillis(), 0));
+
+        assertThat(save(new Sender("p", 1, 99), START)).isEqualTo(new Conflict(5));
+    }
+
+    @Test
+    void atTheBoundOnlyNewProducersAreRefusedAndNoneIsForgotten() {
+        var context = new ParseContext(START, 0);
+        for (int name = 0; name < Producers.MAX_NAMES; name++) {
+            assertThat(saveUnchecked("%0128d".formatted(name), 1, REJECTED, context)).isInstanceOf(Receipt.class);
+        }
+        var out = new ByteWriter();
+        state.write(out);
+        state = LogState.read(new ByteReader(out.toArray()), records);
+
+        assertThat(out.size()).isLessThan(25 << 20);
+        assertThat(saveUnchecked("new", 1, List.of(), context)).isInstanceOf(Refusal.class);
         assertThat(save(new Sender("%0128d".formatted(0), 0, 0), START)).isEqualTo(new Conflict(1));
+        var grown = Collections.nCopies(100, new Rejection(7, "x".repeat(200)));
+        assertThat(saveUnchecked("%0128d".formatted(0), 2, grown, context)).isInstanceOf(Receipt.class);
+
+        apply(new Command.Seal(START + Duration.ofDays(9).toMillis(), 0));
+        assertThat(saveUnchecked("new", 1, List.of(), context)).isInstanceOf(Receipt.class);
+        assertThat(state.producerCount()).isEqualTo(1);
     }
 
     @Test
@@ -142,6 +160,13 @@ class LogStateTest {
         assertThat(records.keptFrom()).isEqualTo(START + 5_000);
         assertThat(records.sealPosition(START + 5_000)).isEqualTo(2);
         assertThat(state.position()).isEqualTo(3);
+    }
+
+    /** Not by way of bytes, so the batch needs no columns. */
+    private Outcome saveUnchecked(String producer, long sequence, List<Rejection> rejected, ParseContext context) {
+        var batch = new Batch(1, new long[] {START}, List.of());
+        var submission = new Submission(new Sender(producer, sequence, 0), batch, rejected, rejected.size(), context);
+        return state.apply(new Command.Save(submission, new byte[0])).orElseThrow();
     }
 
     private Outcome mark(String name, long sequence) {
