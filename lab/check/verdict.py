@@ -18,7 +18,6 @@ STREAM_LAG = 10_000
 SLICE = 5000
 CURSOR_LIFE = 30_000
 HELD_CURSORS = ("final-cursors", "moved-cursors", "open-cursors", "lost-disk-cursors")
-ADMITTED = {"lost-disk-cursors"}  # The README's limits own up to these. They are counted and shown, but fail no run.
 
 
 class Findings:
@@ -35,7 +34,7 @@ class Findings:
 
     @property
     def has_failed(self):
-        return bool(self.broken.keys() - ADMITTED)
+        return bool(self.broken)
 
     def note_worst(self, name, millis):
         self.worst[name] = max(millis, self.worst.get(name, 0))
@@ -211,8 +210,7 @@ def summary(record, findings, examples):
     lines += [f"  {name} held over a restart: {findings.checked[name]}" for name in HELD_CURSORS
               if findings.checked[name]]
     for promise, evidence in sorted(findings.broken.items()):
-        lines.append(f"  {'KNOWN BREACH' if promise in ADMITTED else 'BROKEN'} {promise}, "
-                     f"{len(evidence)} of {findings.checked[promise]}:")
+        lines.append(f"  BROKEN {promise}, {len(evidence)} of {findings.checked[promise]}:")
         lines += [f"    {each[:350 * examples]}" for each in evidence[::-(-len(evidence) // examples)]]
     if examples > 2:
         lines += [f"  {record.clock(spell.start)} to {record.clock(spell.end)}: {spell.what} ({spell.where})"

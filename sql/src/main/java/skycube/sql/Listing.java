@@ -25,6 +25,10 @@ public final class Listing {
         this.maybe = maybe;
     }
 
+    public Plan plan() {
+        return plan;
+    }
+
     public int count() {
         return rows.length;
     }

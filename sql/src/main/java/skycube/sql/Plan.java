@@ -43,6 +43,9 @@ public interface Plan {
         return Compiler.compile(schema, sql);
     }
 
+    /** The text that it was compiled from. */
+    String sql();
+
     /** Equal for plans that give the same rows, however their text was spelled. Aliases count. */
     long fingerprint();
 

@@ -2,7 +2,6 @@ package skycube.sql;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** Rows in their order, a page at a time. Immutable, and safe for any thread. */
 public interface Rows {
@@ -19,8 +18,8 @@ public interface Rows {
         return Optional.empty();
     }
 
-    /** The {@link Plan#fingerprint} under which both hubs keep these rows. Empty unless they are a stored final answer's. */
-    default OptionalLong storedUnder() {
-        return OptionalLong.empty();
+    /** The plan under which both hubs keep these rows. Empty unless they are a stored final answer's. */
+    default Optional<Plan> storedUnder() {
+        return Optional.empty();
     }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -23,22 +22,28 @@ import skycube.app.http.Problem;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.hub.Answer;
+import skycube.sql.Listing;
+import skycube.sql.Plan;
 import skycube.sql.Rows;
 
 /**
  * Cuts answers into pages, and keeps a revision for as long as a cursor may ask for it. A cursor is a pin's id and an
- * offset. It outlasts the process in one of two ways. The id of a final answer that the hubs store is a digest of what
- * decides its rows, so either hub can look the answer up again and know it. Any other revision has a {@link Ticket}.
+ * offset. It outlasts the process by its {@link Ticket}. The id of a final answer is also a digest of what
+ * decides its rows, so a node that has no ticket can look the answer up again and know it.
  * Safe for any thread.
  */
 public final class AnswerPages {
     private static final int DEFAULT_LIMIT = 1_000;
     public static final int MAX_LIMIT = 100_000;
-    private static final String STORED = "final_";
-    private static final Pattern CURSOR = Pattern.compile("((?:" + STORED + ")?[0-9a-f]{16})-(\\d{1,9})");
+    private static final String FINAL = "final_";
+    private static final Pattern CURSOR = Pattern.compile("((?:" + FINAL + ")?[0-9a-f]{16})-(\\d{1,9})");
     private static final Duration TIDY_PAUSE = Duration.ofMillis(100);
     /** The files of cursors may take this many times their memory. */
     private static final long DISK_FACTOR = 16;
+
+    private static final LookBackSource NO_STORE = _ -> {
+        throw Pins.gone();
+    };
 
     private final Schema schema;
     private final CursorFolder folder;
@@ -81,17 +86,29 @@ public final class AnswerPages {
         Answer get() throws IOException, InterruptedException;
     }
 
+    /** Answers a question that is not the request's, or throws a {@link Problem}. */
+    public interface LookBackSource {
+        Answer get(LookBack question) throws IOException, InterruptedException;
+    }
+
+    /** For a node that stores no final answers. */
+    public void reply(Call call, @Nullable String query, Source source) throws IOException, InterruptedException {
+        reply(call, query, source, NO_STORE);
+    }
+
     /**
      * Replies with the page that the request's {@code limit} and {@code cursor} ask for. The source is asked only if
-     * there is no cursor, or for a stored final answer that is not pinned here.
+     * there is no cursor, or for a final answer that is not pinned here. The store is asked only if the source no longer
+     * gives that answer.
      *
      * @param query null for an answer to {@code /v1/sql}
      */
-    public void reply(Call call, @Nullable String query, Source source) throws IOException, InterruptedException {
+    public void reply(Call call, @Nullable String query, Source source, LookBackSource store)
+            throws IOException, InterruptedException {
         int limit = limit(call);
         String cursor = call.parameter("cursor");
         Page page = cursor != null
-                ? next(query, cursor, limit, source)
+                ? next(query, cursor, limit, source, store)
                 : first(query, source.get(), limit).orElseThrow(AnswerPages::noRoom);
         page.replyTo(call);
     }
@@ -111,10 +128,15 @@ public final class AnswerPages {
         if (rows.count() <= limit) {
             return Optional.of(new Page(heading, rows, 0, rows.count(), null, text, () -> () -> {}));
         }
-        return pin(storedId(heading, rows), heading, rows).map(pin -> page(pin, 0, limit));
+        return pin(finalId(heading, answer), heading, rows).map(pin -> page(pin, 0, limit));
     }
 
     Page next(@Nullable String query, String cursor, int limit, Source source)
+            throws IOException, InterruptedException {
+        return next(query, cursor, limit, source, NO_STORE);
+    }
+
+    Page next(@Nullable String query, String cursor, int limit, Source source, LookBackSource store)
             throws IOException, InterruptedException {
         Matcher parts = CURSOR.matcher(cursor);
         if (!parts.matches()) {
@@ -123,9 +145,7 @@ public final class AnswerPages {
         String id = parts.group(1);
         Pins.Pin pin = pins.find(id).orElse(null);
         if (pin == null) {
-            Ticket.Revision revision = id.startsWith(STORED)
-                    ? lookUp(id, query, source)
-                    : Ticket.redeem(id, folder, schema).orElseThrow(Pins::gone);
+            Ticket.Revision revision = recover(id, query, source, store);
             pin = pin(id, revision.heading(), revision.rows()).orElseThrow(AnswerPages::noRoom);
         }
         int offset = Integer.parseInt(parts.group(2));
@@ -166,6 +186,29 @@ public final class AnswerPages {
         return new Page(pin.heading, pin.rows, offset, end, cursor, text, () -> pins.hold(pin));
     }
 
+    /** Finds a revision that this process does not hold. */
+    private Ticket.Revision recover(String id, @Nullable String query, Source source, LookBackSource store)
+            throws IOException, InterruptedException {
+        switch (Ticket.redeem(id, folder, schema).orElse(null)) {
+            case Ticket.Revision revision -> {
+                return revision;
+            }
+            case Ticket.StoredFinal(LookBack question) -> {
+                try {
+                    return lookUp(id, query, source);
+                } catch (Problem _) {
+                    return lookUp(id, query, () -> store.get(question));
+                }
+            }
+            case null -> {
+                if (!id.startsWith(FINAL)) {
+                    throw Pins.gone();
+                }
+                return lookUp(id, query, source);
+            }
+        }
+    }
+
     private static Ticket.Revision lookUp(String id, @Nullable String query, Source source)
             throws IOException, InterruptedException {
         Answer answer;
@@ -179,7 +222,7 @@ public final class AnswerPages {
             throw new Problem(503, "that cursor's answer is not final here yet; ask again shortly");
         }
         var heading = Heading.of(query, answer);
-        if (!id.equals(storedId(heading, answer.rows()))) {
+        if (!id.equals(finalId(heading, answer))) {
             throw Pins.gone();
         }
         return new Ticket.Revision(heading, answer.rows());
@@ -187,15 +230,17 @@ public final class AnswerPages {
 
     /**
      * A final answer's rows follow from its plan, its window and what it covers of each site. So neither a write-off nor
-     * another query under the same name can give other rows the same id. Null if the rows are not stored.
+     * another query under the same name can give other rows the same id. Null unless the answer is final.
      */
-    private static @Nullable String storedId(Heading heading, Rows rows) {
-        OptionalLong plan = rows.storedUnder();
-        return plan.isEmpty()
+    private static @Nullable String finalId(Heading heading, Answer answer) {
+        Rows rows = answer.rows();
+        Optional<Plan> plan = rows.storedUnder().or(() -> rows.listing().map(Listing::plan));
+        return plan.isEmpty() || !answer.isFinal()
                 ? null
-                : STORED
+                : FINAL
                         + HexFormat.of()
-                                .toHexDigits(Digest.of(plan.getAsLong() + " " + rows.count() + " " + heading.before()));
+                                .toHexDigits(Digest.of(
+                                        plan.get().fingerprint() + " " + rows.count() + " " + heading.before()));
     }
 
     private static Problem noRoom() {

@@ -14,7 +14,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 
 /**
- * Blocks of bytes, one after another in a file that is never synced: their places and checksums stay in memory, and
+ * Blocks of bytes, one after another in a file. Their places and checksums stay in memory, and
  * in each {@link Ticket} that needs them. It is neither mapped nor kept open, so it costs no resident memory and no descriptor. Safe for any thread.
  */
 final class BlockFile {
@@ -22,6 +22,7 @@ final class BlockFile {
     private final Path path;
     private final LongArrayList starts = LongArrayList.of(0);
     private final IntArrayList checksums = new IntArrayList();
+    private int syncedBlocks;
 
     BlockFile(CursorFolder folder, Path path) {
         this.folder = folder;
@@ -58,6 +59,14 @@ final class BlockFile {
         }
         starts.add(starts.topLong() + block.length);
         checksums.add(checksum(block));
+    }
+
+    /** Makes its blocks outlast a power cut, once the folder has been synced too. */
+    synchronized void sync() throws IOException {
+        if (syncedBlocks < checksums.size()) {
+            folder.sync(path);
+            syncedBlocks = checksums.size();
+        }
     }
 
     /** Gives that block, and then each that follows. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import skycube.cube.Disk;
 import skycube.cube.Keys;
 
 /**
@@ -19,11 +20,17 @@ import skycube.cube.Keys;
 final class CursorFolder {
     private static final int FREE_SHARES = 4;
 
+    /** See {@link Disk#sync}. A test replaces it, to learn what a power cut would leave. */
+    interface Syncer {
+        void sync(Path path) throws IOException;
+    }
+
     /** Sorting takes a whole revision into memory, so whoever does it holds this. */
     final Object sorting = new Object();
 
     private final Path path;
     private final long maxBytes;
+    private final Syncer syncer;
     /** Random at first, so that no name is that of a leftover. */
     private final AtomicLong files = new AtomicLong(new SecureRandom().nextLong(1L << 62));
 
@@ -33,7 +40,13 @@ final class CursorFolder {
     private final Map<Path, Long> leftovers = new ConcurrentHashMap<>();
 
     CursorFolder(Path path, long maxBytes) throws IOException {
-        this.path = Files.createDirectories(path);
+        this(path, maxBytes, Disk::sync);
+    }
+
+    CursorFolder(Path path, long maxBytes, Syncer syncer) throws IOException {
+        Disk.makeFolder(path);
+        this.path = path;
+        this.syncer = syncer;
         this.maxBytes = maxBytes;
         try (Stream<Path> left = Files.list(path)) {
             for (Path file : left.toList()) {
@@ -62,6 +75,15 @@ final class CursorFolder {
 
     Path resolve(String name) {
         return path.resolve(name);
+    }
+
+    void sync(Path file) throws IOException {
+        syncer.sync(file);
+    }
+
+    /** Makes the names of the files in it outlast a power cut. */
+    void syncNames() throws IOException {
+        syncer.sync(path);
     }
 
     BlockFile newFile(String kind) {

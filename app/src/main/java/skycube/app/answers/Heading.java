@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.app.http.Json;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.sql.Row;
 
@@ -22,7 +23,7 @@ import skycube.sql.Row;
  * @param before the members that come before the rows, as JSON without its braces
  * @param after likewise, those that come after the cursor
  */
-record Heading(@Nullable String query, List<String> columns, String before, String after) {
+record Heading(@Nullable String query, Span window, List<String> columns, String before, String after) {
     private interface Members {
         void writeTo(JsonGenerator json) throws IOException;
     }
@@ -36,11 +37,16 @@ record Heading(@Nullable String query, List<String> columns, String before, Stri
             writeUnlisted(answer, json);
             writeRollups(answer, json);
         });
-        return new Heading(query, answer.columns(), before, after);
+        return new Heading(query, answer.window(), answer.columns(), before, after);
     }
 
     static Heading read(ByteReader in) {
-        return new Heading(in.flag() ? in.text() : null, in.list(in::text), in.text(), in.text());
+        return new Heading(
+                in.flag() ? in.text() : null,
+                new Span(in.signed(), in.signed()),
+                in.list(in::text),
+                in.text(),
+                in.text());
     }
 
     void write(ByteWriter out) {
@@ -48,6 +54,7 @@ record Heading(@Nullable String query, List<String> columns, String before, Stri
         if (query != null) {
             out.text(query);
         }
+        out.signed(window.start()).signed(window.end());
         out.list(columns, out::text).text(before).text(after);
     }
 

@@ -42,6 +42,10 @@ final class KeyFile {
         blocks.describe(out);
     }
 
+    void sync() throws IOException {
+        blocks.sync();
+    }
+
     void delete() {
         blocks.delete();
     }

@@ -12,6 +12,10 @@ public record LookBack(String sql, Span span, long timeoutMillis) {
     private static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
     private static final long MAX_TIMEOUT_MILLIS = 3_600_000;
 
+    LookBack(String sql, Span span) {
+        this(sql, span, DEFAULT_TIMEOUT_MILLIS);
+    }
+
     public static LookBack read(Call call) throws IOException {
         Setting body = call.json("sql", "from", "to", "timeout");
         return Problem.ifInvalid(() -> {

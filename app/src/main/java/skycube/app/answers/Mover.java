@@ -51,14 +51,14 @@ final class Mover {
     }
 
     /**
-     * Returns once the revision would outlast the process, unless the disk fails: it is then held in memory only. Empty
+     * Returns once the revision would outlast the process and a power cut, unless the disk fails: it is then held in memory only. Empty
      * if there is no room there either.
      *
      * @param id null for any
      */
     Optional<Pins.Pin> pin(@Nullable String id, Heading heading, Rows rows) {
         Optional<Pins.Pin> pin = pins.pin(id, heading, rows).or(() -> makeRoomAndPin(id, heading, rows));
-        if (pin.isPresent() && rows.listing().isPresent()) {
+        if (pin.isPresent()) {
             try (var _ = pins.hold(pin.get())) {
                 tryDisk(() -> pin.get().ticket.writeTo(folder));
             }

@@ -7,12 +7,15 @@ import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 
 /** Rows that are the same whether they are still in memory or have moved to the folder. Any thread may read. */
 final class PinnedRows implements Rows {
     private final int count;
+    private final boolean hasListing;
+    private final Optional<Plan> storedUnder;
     /** The hub keeps a window's newest revision anyway, and while it does, the files need not be read. */
     private final WeakReference<Rows> original;
 
@@ -21,6 +24,8 @@ final class PinnedRows implements Rows {
 
     PinnedRows(Rows rows) {
         count = rows.count();
+        hasListing = rows.listing().isPresent();
+        storedUnder = rows.storedUnder();
         original = new WeakReference<>(rows);
         kept = rows;
     }
@@ -41,12 +46,21 @@ final class PinnedRows implements Rows {
         return rows != null ? rows.page(offset, limit) : requireNonNull(files).page(offset, limit);
     }
 
+    @Override
+    public Optional<Plan> storedUnder() {
+        return storedUnder;
+    }
+
+    boolean canBeWritten() {
+        return hasListing;
+    }
+
     /** Empty once they have moved and nobody else keeps them. */
     Optional<Rows> original() {
         return Optional.ofNullable(original.get());
     }
 
-    /** Writes them unless that has been done. Only if the original has a listing. */
+    /** Writes them unless that has been done. Only if they {@link #canBeWritten}. */
     synchronized RowFiles writeTo(CursorFolder folder) throws IOException {
         if (files == null) {
             files = new RowFiles(folder, requireNonNull(kept).listing().orElseThrow());

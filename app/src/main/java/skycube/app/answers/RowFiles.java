@@ -65,6 +65,12 @@ final class RowFiles {
         totals.describe(out.varint(count));
     }
 
+    /** Syncs the files that {@link #describe} names. */
+    void sync() throws IOException {
+        keys.sync();
+        totals.sync();
+    }
+
     List<Row> page(int offset, int limit) {
         BlockFile file = sorted;
         return file != null ? read(file, offset, limit) : sortAndPage(offset, limit);

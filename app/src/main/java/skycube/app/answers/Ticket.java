@@ -12,26 +12,33 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Schema;
+import skycube.sql.Plan;
 import skycube.sql.Rows;
 import skycube.sql.SqlException;
 
 /**
- * The file by which the next process finds a pin's revision. It is written after the rows and never synced, so it
- * outlasts its process, but perhaps not a power cut. Whatever is torn or missing fails a checksum, and the revision is
+ * The file by which the next process finds a pin's revision. It is synced with the rows before the first page is sent, so
+ * it outlasts a power cut. Whatever is damaged or missing fails a checksum, and the revision is
  * then gone. Safe for any thread.
  *
  * <pre>
  * file  the body's length and bytes; its CRC32C
- * body  the version, {@value #VERSION}; the pin's id; its {@link Heading}; what {@link RowFiles#describe} says
+ * body  the version, {@value #VERSION}; the pin's id; its {@link Heading}; whether the hub stores the rows;
+ *       if so their SQL, or else what {@link RowFiles#describe} says
  * </pre>
  */
 final class Ticket {
     /** It also stands for the form of keys and totals, and for how a plan makes rows of them. */
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(Ticket.class);
 
-    record Revision(Heading heading, Rows rows) {}
+    sealed interface Content {}
+
+    record Revision(Heading heading, Rows rows) implements Content {}
+
+    /** A final answer in the hub's store, which this question finds even if its query has been deleted. */
+    record StoredFinal(LookBack question) implements Content {}
 
     private final String id;
     private final Heading heading;
@@ -45,12 +52,16 @@ final class Ticket {
     }
 
     /** The revision that an earlier process pinned under that id. It takes all of it into memory. */
-    static Optional<Revision> redeem(String id, CursorFolder folder, Schema schema) {
+    static Optional<Content> redeem(String id, CursorFolder folder, Schema schema) {
         for (Path path : folder.leftovers(id)) {
             try {
                 ByteReader in = body(id, Files.readAllBytes(path));
+                Heading heading = Heading.read(in);
+                if (in.flag()) {
+                    return Optional.of(new StoredFinal(new LookBack(in.text(), heading.window())));
+                }
                 synchronized (folder.sorting) {
-                    return Optional.of(new Revision(Heading.read(in), RowFiles.described(folder, schema, in)));
+                    return Optional.of(new Revision(heading, RowFiles.described(folder, schema, in)));
                 }
             } catch (IOException | UncheckedIOException | CorruptException | SqlException e) {
                 LOG.warn("The cursor of {} is lost: {}", path, e.toString());
@@ -59,14 +70,22 @@ final class Ticket {
         return Optional.empty();
     }
 
-    /** Writes the rows and then itself, unless that has been done. */
+    /** Writes and syncs the rows and then itself, unless that has been done. */
     synchronized void writeTo(CursorFolder folder) throws IOException {
-        if (file != null) {
+        Optional<Plan> stored = rows.storedUnder();
+        if (file != null || (stored.isEmpty() && !rows.canBeWritten())) {
             return;
         }
         var out = new ByteWriter().varint(VERSION).text(id);
         heading.write(out);
-        rows.writeTo(folder).describe(out);
+        out.flag(stored.isPresent());
+        if (stored.isPresent()) {
+            out.text(stored.get().sql());
+        } else {
+            RowFiles files = rows.writeTo(folder);
+            files.describe(out);
+            files.sync();
+        }
         byte[] body = out.toArray();
         BlockFile written = folder.newFile(id);
         try {
@@ -74,6 +93,8 @@ final class Ticket {
                     .bytes(body)
                     .signed(BlockFile.checksum(body))
                     .toArray());
+            written.sync();
+            folder.syncNames();
         } catch (IOException e) {
             written.delete();
             throw e;

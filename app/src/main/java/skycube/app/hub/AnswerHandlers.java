@@ -59,7 +59,8 @@ final class AnswerHandlers {
                 () -> desk.peek(name, start)
                         .filter(_ -> after == null)
                         .orElseGet(() -> found(
-                                desk.await((hub, now) -> checking(after, () -> hub.answer(name, start, after, now))))));
+                                desk.await((hub, now) -> checking(after, () -> hub.answer(name, start, after, now))))),
+                this::answer);
     }
 
     void stream(Call call) throws IOException, InterruptedException {
@@ -125,18 +126,18 @@ final class AnswerHandlers {
     }
 
     void lookBack(Call call) throws IOException, InterruptedException {
-        pages.reply(call, null, () -> {
-            var request = LookBack.read(call);
-            Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
-            long timeout = request.timeoutMillis();
-            enter(looksBack, "looks back");
-            try {
-                return found(
-                        desk.await(timeout, (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, now)));
-            } finally {
-                looksBack.release();
-            }
-        });
+        pages.reply(call, null, () -> answer(LookBack.read(call)), this::answer);
+    }
+
+    private Answer answer(LookBack request) throws InterruptedException {
+        Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
+        long timeout = request.timeoutMillis();
+        enter(looksBack, "looks back");
+        try {
+            return found(desk.await(timeout, (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, now)));
+        } finally {
+            looksBack.release();
+        }
     }
 
     void report(Metrics metrics) {

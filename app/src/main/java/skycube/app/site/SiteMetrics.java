@@ -42,7 +42,8 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loo
             reportSettings(log.settings(), metrics);
         }
         metrics.gauge("skycube_site_reachable_peers", "Of the site's two other nodes.", figures.reachablePeers());
-        metrics.gauge("skycube_site_producers", "Names that the site remembers, of at most 500,000.", log.producerCount());
+        metrics.gauge(
+                "skycube_site_producers", "Names that the site remembers, of at most 500,000.", log.producerCount());
         metrics.gauge("skycube_site_record_bytes", "What the saved records take on disk.", figures.recordBytes());
         metrics.gauge("skycube_site_waiting_bytes", "Batches on their way into the log.", figures.waitingBytes());
         metrics.gauge("skycube_site_suspect_segments", "Segments that may be damaged.", figures.suspectSegments());

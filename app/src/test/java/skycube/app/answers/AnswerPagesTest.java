@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -27,6 +26,7 @@ import skycube.app.http.Problem;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.Answer;
+import skycube.sql.Plan;
 import skycube.sql.Row;
 
 class AnswerPagesTest {
@@ -179,11 +179,43 @@ class AnswerPagesTest {
                 .isEqualTo(text(pages.next("q", cursor, 4, Answers::unasked)));
     }
 
+    @Test
+    void aStoredFinalsCursorOutlastsARestartThoughItsQueryIsGoneOrItsBodyIsLeftOut(@TempDir Path folder)
+            throws Exception {
+        var first = new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+        Answer answer = stored(7, 5_000, 42, List.of());
+        String cursor =
+                json(first.first("q", answer, 4).orElseThrow()).get("cursor").asText();
+        String expected = text(first.next("q", cursor, 4, Answers::unasked));
+        AnswerPages.LookBackSource store = question -> {
+            assertThat(question).isEqualTo(new LookBack(sqlOf(7), answer.window()));
+            return answer;
+        };
+
+        for (AnswerPages.Source source : List.<AnswerPages.Source>of(
+                () -> {
+                    throw new Problem(404, "deleted");
+                },
+                () -> {
+                    throw new Problem(400, "no body");
+                },
+                () -> stored(8, 5_000, 42, List.of()),
+                () -> Answers.of(10))) {
+            var restarted =
+                    new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
+            assertThat(text(restarted.next("q", cursor, 4, source, store))).isEqualTo(expected);
+        }
+    }
+
+    private static String sqlOf(long plan) {
+        return "SELECT count(*) AS n FROM requests WHERE status = " + plan;
+    }
+
     private static Answer stored(long plan, long start, long through, List<String> writtenOff) {
         var rows = new Answers.Counting(10) {
             @Override
-            public OptionalLong storedUnder() {
-                return OptionalLong.of(plan);
+            public Optional<Plan> storedUnder() {
+                return Optional.of(Plan.compile(Schema.CDN, sqlOf(plan)));
             }
         };
         return new Answer(

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -261,6 +263,46 @@ class MoverTest {
     }
 
     @Test
+    void aCursorOutlastsAPowerCutFromTheMomentOfItsPage(@TempDir Path afterCut) throws IOException {
+        var syncedContent = new HashMap<Path, byte[]>();
+        var syncedNames = new HashSet<Path>();
+        var cursorFolder = new CursorFolder(folder, AMPLE_BYTES, path -> {
+            if (path.equals(folder)) {
+                syncedNames.addAll(files(""));
+            } else {
+                syncedContent.put(path, Files.readAllBytes(path));
+            }
+        });
+        var pages = new AnswerPages(Schema.CDN, MEMORY_BYTES, cursorFolder, elapsed::get);
+
+        for (int round = 0; round < 3; round++) {
+            Revision revision = grown(LISTING, 3_000);
+            String cursor = pin(pages, revision);
+
+            Path left = Files.createDirectory(afterCut.resolve("cut" + round));
+            for (Path file : syncedNames) {
+                Files.write(left.resolve(file.getFileName()), syncedContent.getOrDefault(file, new byte[0]));
+            }
+            var restarted =
+                    new AnswerPages(Schema.CDN, MEMORY_BYTES, new CursorFolder(left, AMPLE_BYTES), elapsed::get);
+            assertThat(read(restarted, cursor, 2_000)).isEqualTo(expected(revision, 2_000));
+        }
+    }
+
+    @Test
+    void aFinalAnswerThatIsNotStoredIsComputedAgainAfterALostDisk(@TempDir Path emptyDisk) throws Exception {
+        Revision revision = grown(LISTING, 50);
+        AnswerPages first = pages(AMPLE_BYTES);
+        String cursor = cursorOf(first.first("q", asFinal(revision), 0).orElseThrow());
+        var replaced =
+                new AnswerPages(Schema.CDN, MEMORY_BYTES, new CursorFolder(emptyDisk, AMPLE_BYTES), elapsed::get);
+
+        Page page = replaced.next("q", cursor, 7, () -> asFinal(revision));
+
+        assertThat(text(page)).isEqualTo(text(next(first, cursor, 7)));
+    }
+
+    @Test
     void afterARestartAnyDamagedTornOrMissingFileMeansThatTheRevisionIsGone() throws IOException {
         Revision revision = grown(LISTING, 5_000);
         String cursor = pin(pages(AMPLE_BYTES), revision);
@@ -311,6 +353,23 @@ class MoverTest {
 
     private AnswerPages pages(long diskBytes) throws IOException {
         return new AnswerPages(Schema.CDN, MEMORY_BYTES, new CursorFolder(folder, diskBytes), elapsed::get);
+    }
+
+    private static Answer asFinal(Revision revision) {
+        Answer open = revision.answer();
+        return new Answer(
+                open.window(),
+                open.revision(),
+                true,
+                true,
+                List.of(),
+                List.of(),
+                List.of(),
+                open.columns(),
+                open.rows(),
+                null,
+                List.of(),
+                List.of());
     }
 
     private Revision grown(String sql, int moreKeys) {

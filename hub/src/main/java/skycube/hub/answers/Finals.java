@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
@@ -193,8 +192,8 @@ final class Finals {
         }
 
         @Override
-        public OptionalLong storedUnder() {
-            return OptionalLong.of(plan.fingerprint());
+        public Optional<Plan> storedUnder() {
+            return Optional.of(plan);
         }
 
         @Override

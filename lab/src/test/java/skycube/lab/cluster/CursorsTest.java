@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.cube.Disk;
 import skycube.lab.client.Api;
 import skycube.lab.client.Clients;
 import skycube.lab.client.Standing;
@@ -90,12 +92,28 @@ class CursorsTest {
                 assertThat(requests.get(index).settle()).isEqualTo(before.get(index));
             }
             assertThat(ofFinal.at(clients.node("west")).settle()).isEqualTo(before.getLast());
+            assertThat(atSite.at(clients.node("s0-2")).settle()).isEqualTo(before.get(requests.indexOf(atSite)));
 
+            assertThat(ofFinal.settle()).isEqualTo(before.getLast());
             assertThat(east.send(east.request("/v1/queries/brief").DELETE()).isOk())
                     .isTrue();
             put(east, "brief", Map.of("sql", SQL.formatted("sum(bytes)"), "window", "5s", "since", start));
-            new Request(east, brief.path(start, LIMIT), "").secondPage(true);
+            Request withoutBody = new Request(east, atHub.path(), "{}");
+            Wait.until("the new query to have a final answer", PATIENCE, () -> {
+                // Each page renews its cursor.
+                assertThat(List.of(ofFinal.send().status(), atHub.settle().status()))
+                        .containsOnly(200);
+                return east.get(brief.path(start, LIMIT)).body().path("final").asBoolean();
+            });
             cluster.node("east").kill();
+            cluster.node("east").start();
+            assertThat(ofFinal.settle()).isEqualTo(before.getLast());
+            assertThat(withoutBody.settle()).isEqualTo(before.get(requests.indexOf(atHub)));
+
+            cluster.node("east").kill();
+            for (Path file : Disk.list(cluster.node("east").data().resolve("cursors"))) {
+                Files.delete(file);
+            }
             cluster.node("east").start();
             assertThat(ofFinal.settle().status()).isEqualTo(410);
             assertThat(cluster.crashes()).isEmpty();

@@ -103,13 +103,14 @@ public final class Intake {
         try (var body = new DecodedBody(request.body(), request.encoding(), share)) {
             long nowMillis = clockMillis.getAsLong();
             Sequence sequence = request.sequence();
- var copy = new BodyCopy(body, share);
- Parsed parsed = parse(request.format().toLines(sequence == null ? body : copy, schema), nowMillis);
+            var copy = new BodyCopy(body, share);
+            Parsed parsed = parse(request.format().toLines(sequence == null ? body : copy, schema), nowMillis);
             decodedBytes.add(body.length());
             rejectedLines.add(parsed, sequence == null ? request.peer() : sequence.producer(), nowMillis);
             Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), body.hash());
             var context = new ParseContext(nowMillis, request.format().ordinal());
-return new ReadBody(new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context), copy);
+            return new ReadBody(
+                    new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context), copy);
         } catch (BodyException e) {
             throw e;
         } catch (IOException e) {
@@ -120,7 +121,8 @@ return new ReadBody(new Submission(sender, parsed.batch(), parsed.rejections(), 
     /** The log has recognised the body by its hash, so this gives the bad lines that the first receipt listed. */
     private List<Rejection> rejectionsOf(BodyCopy body, ParseContext first) {
         try {
-            return parse(Format.values()[first.format()].toLines(body.replay(), schema), first.clockMillis()).rejections();
+            return parse(Format.values()[first.format()].toLines(body.replay(), schema), first.clockMillis())
+                    .rejections();
         } catch (IOException e) {
             throw new UncheckedIOException("a body that was saved cannot be parsed again", e);
         }

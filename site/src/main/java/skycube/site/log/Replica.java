@@ -70,8 +70,8 @@ final class Replica {
     }
 
     int producerCount() {
- return producerCount;
- }
+        return producerCount;
+    }
 
     /** The listener hears nothing more until {@link #announceTo}. */
     synchronized void reset(Checkpoint checkpoint) {
@@ -128,7 +128,7 @@ final class Replica {
     }
 
     private void publish(EntryId applied, LogState from, int bytes) {
- producerCount = from.producerCount();
+        producerCount = from.producerCount();
         summary = new Summary(
                 applied,
                 from.position(),

@@ -42,17 +42,21 @@ class ResentBatchTest {
 
     @Test
     void thousandsOfBadBatchesRefuseNobodyAndChangeNoReceiptThoughLinesBecomeValidOrTooOld() throws IOException {
-        String lines = String.join("\n", (at(NOW - 6 * DAY) + "\n").repeat(2_000) + BAD, at(NOW + DAY), at(NOW - 8 * DAY));
+        String lines =
+                String.join("\n", (at(NOW - 6 * DAY) + "\n").repeat(2_000) + BAD, at(NOW + DAY), at(NOW - 8 * DAY));
         String array = "[" + String.join(",", at(NOW + DAY), GOOD, BAD) + "]";
         Receipt ofLines = send("lines", 1, lines, Format.NDJSON);
         Receipt ofArray = send("array", 1, array, Format.JSON_ARRAY);
         send("steady", 1, GOOD, Format.NDJSON);
-        assertThat(List.of(ofLines.rejected().size(), ofArray.rejected().size())).containsExactly(3, 2);
+        assertThat(List.of(ofLines.rejected().size(), ofArray.rejected().size()))
+                .containsExactly(3, 2);
 
         for (int pod = 0; pod < 4_000; pod++) {
             send("pod" + pod, 1, GOOD + ("\n" + BAD).repeat(100), Format.NDJSON);
         }
-        assertThat(send("steady", 2, GOOD + ("\n" + BAD).repeat(5), Format.NDJSON).rejected()).hasSize(5);
+        assertThat(send("steady", 2, GOOD + ("\n" + BAD).repeat(5), Format.NDJSON)
+                        .rejected())
+                .hasSize(5);
         clock += 7 * DAY;
         state.apply(new Command.Seal(clock, clock));
         var checkpoint = new ByteWriter();

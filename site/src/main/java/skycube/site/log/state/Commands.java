@@ -39,7 +39,7 @@ public final class Commands {
                 }
                 Outcomes.writeRejections(submission.rejected(), out);
                 out.varint(submission.rejectedCount()).bytes(encoded);
-Outcomes.writeContext(submission.context(), out);
+                Outcomes.writeContext(submission.context(), out);
             }
             case Command.Seal(long before, long keepFrom) ->
                 out.oneByte(1).varint(before).varint(keepFrom);
@@ -73,6 +73,7 @@ Outcomes.writeContext(submission.context(), out);
         byte[] encoded = in.bytes();
         var context = in.remaining() > 0 ? Outcomes.readContext(in) : SiteLog.ParseContext.UNKNOWN;
         return new Command.Save(
-                new Submission(sender, BatchCodec.decodeOnDemand(schema, encoded), rejected, rejectedCount, context), encoded);
+                new Submission(sender, BatchCodec.decodeOnDemand(schema, encoded), rejected, rejectedCount, context),
+                encoded);
     }
 }

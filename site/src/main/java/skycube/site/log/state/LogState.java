@@ -169,7 +169,9 @@ public final class LogState {
             if (sender != null && sender.isMark()) {
                 // Sequence 0 asks for the mark, and any other sets it.
                 if (sender.sequence() > 0) {
-                    marks.set(sender.producer(), Math.max(sealedBefore, submission.context().clockMillis()));
+                    marks.set(
+                            sender.producer(),
+                            Math.max(sealedBefore, submission.context().clockMillis()));
                 } else if (marks.contains(sender.producer())) {
                     return new Conflict(1);
                 }
@@ -185,7 +187,10 @@ public final class LogState {
                 submission.rejected(),
                 submission.rejectedCount());
         if (sender != null && !producers.tryRecord(sender, receipt, submission.context())) {
-            return new Refusal(Trouble.OVERLOADED, "the site remembers " + Producers.MAX_NAMES + " producers, each for 8 days, and has no room for a new name; use one that it knows, or wait");
+            return new Refusal(
+                    Trouble.OVERLOADED,
+                    "the site remembers " + Producers.MAX_NAMES
+                            + " producers, each for 8 days, and has no room for a new name; use one that it knows, or wait");
         }
         var booked = new Booked(++position, sealedBefore, batch);
         archive.add(booked, encoded);

@@ -29,11 +29,13 @@ public final class Outcomes {
         switch (outcome) {
             case Receipt receipt -> {
                 ParseContext context = receipt.parseAgainIn();
- out.oneByte(context == null ? 0 : 3).varint(receipt.position()).varint(receipt.saved());
+                out.oneByte(context == null ? 0 : 3).varint(receipt.position()).varint(receipt.saved());
                 out.varint(receipt.late()).varint(receipt.sealedBefore());
                 writeRejections(receipt.rejected(), out);
                 out.varint(receipt.rejectedCount());
- if (context != null) { writeContext(context, out); }
+                if (context != null) {
+                    writeContext(context, out);
+                }
             }
             case Conflict(long newestSequence) -> out.oneByte(1).varint(newestSequence);
             case Refusal(Trouble trouble, String detail) ->
@@ -48,7 +50,7 @@ public final class Outcomes {
             case 0 -> readReceipt(in);
             case 1 -> new Conflict(in.varint());
             case 2 -> new Refusal(Trouble.values()[in.below(Trouble.values().length)], in.text());
- default -> readReceipt(in).withoutRejected(readContext(in));
+            default -> readReceipt(in).withoutRejected(readContext(in));
         };
     }
 

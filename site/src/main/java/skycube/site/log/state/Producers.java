@@ -40,7 +40,13 @@ final class Producers {
             return new Newest(
                     in.varint(),
                     in.fixed(),
-                    new Receipt(in.varint(), Outcomes.number(in), Outcomes.number(in), in.varint(), List.of(), Outcomes.number(in)),
+                    new Receipt(
+                            in.varint(),
+                            Outcomes.number(in),
+                            Outcomes.number(in),
+                            in.varint(),
+                            List.of(),
+                            Outcomes.number(in)),
                     Outcomes.readContext(in));
         }
 
@@ -99,7 +105,9 @@ final class Producers {
     }
 
     void write(ByteWriter out) {
-        out.list(byName.long2ObjectEntrySet(), entry -> out.fixed(entry.getLongKey()).bytes(entry.getValue()));
+        out.list(
+                byName.long2ObjectEntrySet(),
+                entry -> out.fixed(entry.getLongKey()).bytes(entry.getValue()));
         rejections.write(out);
     }
 
@@ -131,6 +139,9 @@ final class Producers {
         Receipt receipt = newest.receipt();
         return receipt.rejectedCount() == 0
                 ? receipt
-                : rejections.get(name).map(receipt::withRejected).orElseGet(() -> receipt.withoutRejected(newest.context()));
+                : rejections
+                        .get(name)
+                        .map(receipt::withRejected)
+                        .orElseGet(() -> receipt.withoutRejected(newest.context()));
     }
 }

@@ -46,7 +46,9 @@ final class RecentRejections {
     }
 
     void write(ByteWriter out) {
-        out.list(byName.long2ObjectEntrySet(), entry -> out.fixed(entry.getLongKey()).bytes(entry.getValue()));
+        out.list(
+                byName.long2ObjectEntrySet(),
+                entry -> out.fixed(entry.getLongKey()).bytes(entry.getValue()));
     }
 
     void read(ByteReader in) {

@@ -110,7 +110,8 @@ class LogStateTest {
     void atTheBoundOnlyNewProducersAreRefusedAndNoneIsForgotten() {
         var context = new ParseContext(START, 0);
         for (int name = 0; name < Producers.MAX_NAMES; name++) {
-            assertThat(saveUnchecked("%0128d".formatted(name), 1, REJECTED, context)).isInstanceOf(Receipt.class);
+            assertThat(saveUnchecked("%0128d".formatted(name), 1, REJECTED, context))
+                    .isInstanceOf(Receipt.class);
         }
         var out = new ByteWriter();
         state.write(out);
