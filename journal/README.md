@@ -8,6 +8,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [prior-art](prior-art.md): why raw records cannot cross, what others have sent in their place, and why this design.
 
 **Into a site**
+- [producer-names](producer-names.md): the same receipt for 500,000 producers, without keeping their bad lines.
 - [shipper](shipper.md): exactly once from log files that are renamed, copied, compressed and moved.
 - [parser](parser.md): a parser of our own for lines, held to Jackson's verdicts.
 - [batch-format](batch-format.md): the bytes of a batch in the log and on disk, and why they are not Parquet.
@@ -41,7 +42,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 **At a hub**
 - [sql](sql.md): the choice of parser, and evaluating a query over bounds.
 - [large-sums](large-sums.md): sums beyond 2^63 that cost ordinary sums nothing, and an `avg` with DuckDB's last bit.
-- [cursors](cursors.md): cursors that last 30 s in bounded memory, then on disk, and through a restart.
+- [cursors](cursors.md): cursors that last 30 s in bounded memory, then on disk, and through a restart or a power cut; why not through a lost disk.
 - [hub-capacity](hub-capacity.md): a pace for backlogs, and listings that do not fit a hub's memory.
 - [hub-throughput](hub-throughput.md): what kept a hub from 300 sites, and why a restart hurt the other hub.
 - [return](return.md): why the hubs fell silent, and rankings were wide, when a site came back.

@@ -104,11 +104,45 @@ The first three are from a throwaway loop around `AnswerPages`, the others from 
 In `bin/skycube bench --sites 1 --rate 10000 --domains 10000 --queries 400 --seconds 75`, where few answers have a second
 page, a hub took 0.13 cores before and 0.14 after, in one turn each.
 
+## Through a power cut, and a deleted query
+
+The table above refused to sync without having measured it. The files and the folder are now synced before the first page.
+From a throwaway loop around `AnswerPages`, in two turns each, on a virtual disk and a machine at a load of 38:
+
+| ms | unsynced | synced |
+| --- | ---: | ---: |
+| first page of a new revision of 10,000 rows, median | 0.9, 0.5 | 1.8, 1.3 |
+| the same of 2 million rows | 53, 42 | 63, 50 |
+| and of its window's first revision | 466, 263 | 305, 202 |
+| 400 revisions of 10,000 rows at once, until the last | 331, 97 | 221, 257 |
+
+That disk syncs in well under a millisecond. A revision takes up to four syncs, so a disk that needs 10 ms for one adds 40 ms.
+We did not measure such a disk. Only the request's thread waits, and readers of one revision share the work.
+
+A stored final answer now has a ticket too, with its SQL and window instead of rows. If the request no longer leads to the
+answer, because the query was deleted or the body is left out, the hub asks that question as a look back. And every final
+answer's id is now the digest, also a site node's, so a node without the ticket computes it again from the request's body.
+
+## A lost disk
+
+A revision that is not final, at a node that restarts without its disk, is the one case that we cannot keep.
+
+| option | why not |
+| --- | --- |
+| let the other hub serve it | each hub makes its own revisions, from the frames that it has at that moment |
+| copy it to the other hub before its first page | every streamed revision would cross the wide area, about 200 MB in 35 s for the 400 listings above, and each first page would wait for that. With one hub, or a cut between the two, there is nowhere to copy it |
+| make it again from the positions in its heading | a degraded revision also depends on what each site had withheld at that moment, which nobody keeps. An exact one follows from the positions, but a hub cannot ask a site for its totals as of an earlier position |
+| go on in a newer revision | rows would be skipped or repeated without a word |
+| answer 503 until the 30 s have passed | the check would pass, since it looks for an early 410. But the rows would never come, and the reader would only learn that up to 30 s later |
+
+So the reply is 410 at once, which is true, and the reader begins again. The contract makes no exception for a lost disk, so
+this is a breach. `lab/check` used to print it and pass. It now fails.
+
 ## What is weak
 
-- A first page with a cursor now waits for the page cache to take its revision, and so for a disk that is far behind.
+- A first page with a cursor now waits for the disk to sync its revision.
 - If the disk fails or is full, the page is still sent, and its cursor ends with the process.
-- A final's cursor does not hold the SQL. So after a restart it needs its query to exist, or its look back's body.
+- A final's cursor does not hold the SQL. So at a node without its ticket it needs its query to exist, or its look back's body.
 - The first reader of a moved revision takes all of it into memory for the sort, outside the budget, and large keys
   go into a mapped `Slab` until the next collection. A node sorts one at a time, so such readers queue.
   If the disk has no room for the sorted copy, each of their pages sorts again.

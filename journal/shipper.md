@@ -122,7 +122,7 @@ Now the site knows a log by its text. Before a file's lines are sent, the shippe
 the file up to one of its first four records. For a log that is new to its state, it asks for those marks. It asks only
 then, because logs on two machines can begin with the same health check, and that must not stop a running shipper. Marks
 are kept apart from producers, and the oldest of 50,000 is dropped: 1,000 shippers that rotate hourly make 192,000 in eight
-days, and a site refuses batches beyond about 130,000 producers.
+days, and a site then refused batches beyond about 130,000 producers ([now 500,000](producer-names.md)).
 
 Sending a file's first batch under the mark's name would have needed no change at the site. But if two machines then used
 one name, a retry could no longer learn whether it had been saved.

@@ -265,7 +265,7 @@ components:
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 100000, default: 1000}}
-    cursor: {name: cursor, in: query, description: From the page before. It is for the same node or for either hub if the answer is a hub's final one., schema: {type: string}}
+    cursor: {name: cursor, in: query, description: From the page before. It is for the same node. That of a final answer also works at the other hub or at another node of the same site., schema: {type: string}}
     after: {name: after, in: query, description: A revision that the answer must not regress from., schema: {type: string}}
 
   requestBodies:
