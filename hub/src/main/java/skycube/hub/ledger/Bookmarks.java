@@ -99,10 +99,10 @@ final class Bookmarks {
      * Drops the marks that the site no longer reports, unless they still say something of a needed window. Returns whether
      * there were any.
      *
-     * @param needed each query's windows from the oldest that is not final on; not empty
+     * @param needed each query's windows from the oldest that is not final on
      */
     boolean prune(List<Series> needed) {
-        long neededFrom = needed.stream().mapToLong(Series::first).min().orElseThrow();
+        long neededFrom = needed.stream().mapToLong(Series::first).min().orElse(Long.MAX_VALUE);
         var kept = new ArrayList<Mark>();
         for (Mark mark : marks.reversed()) {
             if (isReported(mark)

@@ -232,9 +232,8 @@ public final class Ledger {
             List<Series> needed = unfinished.apply(view);
             if (needed.isEmpty()) {
                 dropAbandoned(view, changes);
-            } else {
-                prune(view, needed, changes);
             }
+            prune(view, needed, changes);
         }
         bookmarks.values().removeIf(Map::isEmpty);
         for (BoardId id : shelf.unusedFor(LINGER_MILLIS)) {

@@ -65,6 +65,16 @@ class LeftoversTest {
     }
 
     @Test
+    void aViewThatOnlyQuestionsUseKeepsOnlyItsLastBookmarks() {
+        String sql = TOP.replace("GROUP", "WHERE bytes > 0 GROUP");
+        for (int question = 1; question <= 20; question++) {
+            ask(sql, new Span(at(0), at(5 * question)));
+            hubs.run(3);
+            assertThat(objectsOf(WEST).get(MARK)).isLessThanOrEqualTo(6);
+        }
+    }
+
+    @Test
     void aDeletedQueryLeavesNoBookmarksInAViewThatLivesOn() {
         var minute = new Hub.Request("minute", TOP, 60_000, 60_000, 5_000, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(minute, now));
