@@ -187,6 +187,7 @@ public final class Answers implements Links.Listener {
             line.orders().retain(topics::uses);
         }
         if (isTimeVouchedFor(now)) {
+            topics.all().forEach(topic -> giveUpUnrecoverable(topic, now));
             links.deactivateSilent(site -> time >= site.since() && isRetired(site), now);
             finals.expire(time, fleet.finalsMillis());
         }
@@ -339,6 +340,27 @@ public final class Answers implements Links.Listener {
             topics.all().forEach(topic -> chaser.chase(topic, time, now));
         }
         evaluator.evaluate(due, time, now);
+    }
+
+    /**
+     * A hub that lost its disk can get a stopped site's windows only from the other hub. One that expires there first would
+     * stay open for ever, and keep every other site from deleting its records.
+     */
+    private void giveUpUnrecoverable(Topic topic, Now now) {
+        List<Question> unrecoverable = topic.questions().values().stream()
+                .takeWhile(question -> question.window().end() <= time - fleet.finalsMillis())
+                .filter(question -> hasStoppedSite(question, now) && topic.isTooOldToRecover(question.window(), time))
+                .toList();
+        for (Question question : unrecoverable) {
+            topic.giveUp(question.window());
+            question.close(new Hub.Expired("final answers are kept for " + fleet.finalsMillis() + " ms"));
+        }
+    }
+
+    private boolean hasStoppedSite(Question question, Now now) {
+        return question.topic().sitesIn(question.window()).stream()
+                .filter(site -> site.countsIn(question.window()) && !site.isInServiceAt(time))
+                .anyMatch(site -> !links.line(site.name()).isReachable(now));
     }
 
     /** The other hub may have an older final and lack this one, so it is asked for each. */

@@ -67,6 +67,9 @@ final class Query {
     private long recentFrom = Long.MAX_VALUE;
     /** Where {@link #recentFrom} was at first: it falls as old windows are opened, newest first. */
     private long oldBefore;
+
+    /** When this process first opened the query's windows. */
+    private long startedAt = Long.MIN_VALUE;
     /** The start of the newest window that nobody could supply. */
     private long givenUpThrough = Long.MIN_VALUE;
 
@@ -118,6 +121,11 @@ final class Query {
         return Math.max(window.end() + topic.finalsMillis(), definition.createdAt() + afterAsking);
     }
 
+    /** Whether the window ended before this process knew the query, and has expired, so that a new start would not open it. */
+    boolean isTooOldToRecover(Span window, long time) {
+        return window.end() <= startedAt && expiresAt(window) <= time;
+    }
+
     /** Keeps the window's final answer from being deleted before {@link #expiresAt}. */
     void holdFinal(Span window) {
         if (expiresAt(window) > window.end() + topic.finalsMillis()) {
@@ -131,6 +139,7 @@ final class Query {
             coming = old.endingAfter(time - RECENT_MILLIS);
             recentFrom = coming.first();
             oldBefore = recentFrom;
+            startedAt = time;
         }
         for (; coming.first() <= time; coming = next(coming)) {
             open(coming.window(coming.first()));

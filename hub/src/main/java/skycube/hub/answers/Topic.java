@@ -189,6 +189,12 @@ final class Topic {
         }
     }
 
+    boolean isTooOldToRecover(Span window, long time) {
+        return queries.stream()
+                .filter(query -> query.windows().has(window))
+                .allMatch(query -> query.isTooOldToRecover(window, time));
+    }
+
     /** Neither the sites nor the other hub can supply that window. */
     void giveUp(Span window) {
         questions.remove(window);
