@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -41,6 +42,8 @@ import skycube.wire.Report.Status;
 public final class Ledger {
     private static final char BOOKMARKS = 'm';
     private static final char KNOWN_LOGS = 's';
+    /** A known log's position is also stored alone, so that a frame does not write all the log's epochs again. */
+    private static final char POSITIONS = 'S';
     /** The other hub may still be asking about a window that is final here. */
     public static final long LINGER_MILLIS = 20_000;
 
@@ -90,6 +93,11 @@ public final class Ledger {
             var in = new ByteReader(value);
             logs.put(in.text(), KnownLog.read(in));
         });
+        store.scan(new byte[] {POSITIONS}, (_, value) -> {
+            var in = new ByteReader(value);
+            String site = in.text();
+            logs.put(site, knownLog(site).at(in.varint()));
+        });
     }
 
     public KnownLog knownLog(String site) {
@@ -106,7 +114,7 @@ public final class Ledger {
         // The bookmarks go first: with a bookmark, a window without a sheet would count as empty after a crash.
         dropBookmarks(name);
         shelf.forEach(board -> store.write(board.remove(name)));
-        store.write(List.of(know(name, KnownLog.after(site.losses().getLast()))));
+        store.write(know(name, KnownLog.after(site.losses().getLast())));
         store.sync();
         return true;
     }
@@ -197,7 +205,7 @@ public final class Ledger {
                 byView.computeIfAbsent(report.view(), _ -> new ArrayList<>()).add(new Filed(arrival, report));
             }
             seals.put(arrival.site(), arrival.progress().sealedBefore());
-            changes.add(know(
+            changes.addAll(know(
                     arrival.site(),
                     knownLog(arrival.site())
                             .advancedTo(arrival.log(), arrival.progress().position())));
@@ -346,11 +354,17 @@ public final class Ledger {
         return bookmarks.getOrDefault(view, Collections.emptySortedMap());
     }
 
-    private Store.Put know(String site, KnownLog log) {
+    private List<Store.Change> know(String site, KnownLog log) {
+        boolean hasOnlyMoved = knownLog(site).at(log.position()).equals(log);
         logs.put(site, log);
+        Store.Put position = putOfSite(POSITIONS, site, out -> out.varint(log.position()));
+        return hasOnlyMoved ? List.of(position) : List.of(putOfSite(KNOWN_LOGS, site, log::write), position);
+    }
+
+    private static Store.Put putOfSite(char table, String site, Consumer<ByteWriter> value) {
         var out = new ByteWriter().text(site);
-        log.write(out);
-        return new Store.Put(new ByteWriter().oneByte(KNOWN_LOGS).text(site).toArray(), out.toArray());
+        value.accept(out);
+        return new Store.Put(new ByteWriter().oneByte(table).text(site).toArray(), out.toArray());
     }
 
     private static Store.Put save(long view, String site, Bookmarks marks) {

@@ -1,43 +1,37 @@
 package skycube.hub.links;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.Store;
 
 /**
- * Stores when each site was last heard, so that a restart of the hub does not make a silent site look reachable.
+ * Stores when each site was last heard, so that a restart of the hub does not make a silent site look reachable. Each site
+ * has a key of its own, so that those which have left are never written again.
  *
  * <pre>
- * version count (site wallTime)*
+ * 'H' version site     wallTime
  * </pre>
  */
 final class LastHeard {
-    private static final byte[] KEY = {'H'};
-    private static final int VERSION = 1;
+    private static final char TABLE = 'H';
+    private static final int VERSION = 2;
     private static final long SAVE_MILLIS = 1_000;
 
     private final Store store;
-    private final Map<String, Long> stored = new HashMap<>();
     private long savedAt = Now.LONG_AGO;
 
     LastHeard(Store store) {
         this.store = store;
-        if (store.get(KEY) instanceof byte[] bytes && bytes[0] == VERSION) {
-            var in = new ByteReader(bytes);
-            in.oneByte();
-            in.list(() -> Map.entry(in.text(), in.signed()))
-                    .forEach(entry -> stored.put(entry.getKey(), entry.getValue()));
-        }
     }
 
     /** How long the site had been silent before this process knew of it. One that was never heard counts as long silent. */
     long silentMillis(String site, Now now) {
-        return stored.get(site) instanceof Long time ? Math.max(0, now.wall() - time) : -Now.LONG_AGO;
+        return store.get(key(site)) instanceof byte[] time
+                ? Math.max(0, now.wall() - new ByteReader(time).signed())
+                : -Now.LONG_AGO;
     }
 
     /** It does not sync, because the next frame's commit does. */
@@ -47,16 +41,20 @@ final class LastHeard {
         }
         long since = now.since(savedAt);
         savedAt = now.elapsed();
-        List<SiteLine> heard = lines.stream()
+        List<Store.Change> heard = lines.stream()
                 .filter(line -> line.hasBeenHeard() && line.silentMillis(now) <= since)
+                .<Store.Change>map(line -> new Store.Put(
+                        key(line.site().name()),
+                        new ByteWriter()
+                                .signed(now.wall() - line.silentMillis(now))
+                                .toArray()))
                 .toList();
         if (!heard.isEmpty()) {
-            heard.forEach(line -> stored.put(line.site().name(), now.wall() - line.silentMillis(now)));
-            var out = new ByteWriter().oneByte(VERSION);
-            out.list(
-                    List.copyOf(stored.entrySet()),
-                    entry -> out.text(entry.getKey()).signed(entry.getValue()));
-            store.write(List.of(new Store.Put(KEY, out.toArray())));
+            store.write(heard);
         }
+    }
+
+    private static byte[] key(String site) {
+        return new ByteWriter().oneByte(TABLE).oneByte(VERSION).text(site).toArray();
     }
 }

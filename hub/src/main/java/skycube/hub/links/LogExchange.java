@@ -28,13 +28,14 @@ import skycube.wire.Session;
  * a restored log that lacks only what the other has counted, also after a restart and while the other is down.
  *
  * <pre>
- * key    'o', site
- * value  {@link PeerLog}
+ * 'o' site     {@link PeerLog}
+ * 'O' site     the position in it, which replaces the one above, so that a move does not write all epochs again
  * </pre>
  */
 final class LogExchange {
     private static final Logger LOG = LoggerFactory.getLogger(LogExchange.class);
-    private static final char TABLE = 'o';
+    private static final char LOGS = 'o';
+    private static final char POSITIONS = 'O';
 
     private final Store store;
     private final Ledger ledger;
@@ -51,7 +52,12 @@ final class LogExchange {
     }
 
     PeerLog stored(String site) {
-        return store.get(keyOf(site)) instanceof byte[] bytes ? PeerLog.read(new ByteReader(bytes)) : PeerLog.NONE;
+        PeerLog log = store.get(keyOf(LOGS, site)) instanceof byte[] bytes
+                ? PeerLog.read(new ByteReader(bytes))
+                : PeerLog.NONE;
+        return store.get(keyOf(POSITIONS, site)) instanceof byte[] position
+                ? log.at(new ByteReader(position).varint())
+                : log;
     }
 
     /** Sends every log when a session begins, and afterwards only what has changed. */
@@ -125,14 +131,19 @@ final class LogExchange {
                     site,
                     Instant.ofEpochMilli(next.divergence().orElseThrow().start()));
         }
+        long position = next.heard().position();
         if (!next.equals(before)) {
+            changes.add(new Store.Put(
+                    keyOf(POSITIONS, site), new ByteWriter().varint(position).toArray()));
+        }
+        if (!next.equals(before.at(position))) {
             var out = new ByteWriter();
             next.write(out);
-            changes.add(new Store.Put(keyOf(site), out.toArray()));
+            changes.add(new Store.Put(keyOf(LOGS, site), out.toArray()));
         }
     }
 
-    private static byte[] keyOf(String site) {
-        return new ByteWriter().oneByte(TABLE).text(site).toArray();
+    private static byte[] keyOf(char table, String site) {
+        return new ByteWriter().oneByte(table).text(site).toArray();
     }
 }

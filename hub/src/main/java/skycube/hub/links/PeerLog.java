@@ -33,6 +33,10 @@ record PeerLog(KnownLog heard, Optional<Span> divergence) {
                 : present.comparedWith(own);
     }
 
+    PeerLog at(long position) {
+        return new PeerLog(heard.at(position), divergence);
+    }
+
     /** Where the hubs' histories part, as long as no loss is accepted. */
     OptionalLong disputedFrom() {
         return isUnresolved() ? OptionalLong.of(divergence.orElseThrow().start()) : OptionalLong.empty();

@@ -157,6 +157,7 @@ public final class SiteLine {
         decoder = null;
         refusal = null;
         inbox.clear();
+        orders = new OrderBook();
     }
 
     public Chain chain() {
