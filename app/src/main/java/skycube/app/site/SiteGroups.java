@@ -29,7 +29,7 @@ import skycube.sql.Result;
  * One site's totals, in the form that a plan evaluates. Measures are exact from the start. A percentile starts as the
  * bucket that holds its rank, and narrows split by split, but only in the rows that the answer may show.
  */
-final class SiteGroups {
+public final class SiteGroups {
     /** Bounds the memory of one round. */
     private static final int MAX_RANGES = 20_000;
 
@@ -45,7 +45,7 @@ final class SiteGroups {
 
     private record Target(int percentile, int row) {}
 
-    SiteGroups(Plan plan, Place place, Partial totals) {
+    public SiteGroups(Plan plan, Place place, Partial totals) {
         this.plan = plan;
         cells = totals.groups();
         ranks = new long[plan.percentiles().size()][cells.size()];
@@ -68,7 +68,7 @@ final class SiteGroups {
     }
 
     /** The result is void after the next {@link #narrow}. */
-    Result evaluate() {
+    public Result evaluate() {
         return plan.evaluate(new Groups(keys, low, high, LargeSums.between(cells, cells), null));
     }
 

@@ -1,19 +1,26 @@
 package skycube.lab.sim;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import skycube.app.Failure;
 import skycube.app.Subcommand;
 import skycube.hub.Answer;
+import skycube.lab.client.Folders;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.year.LongRun;
+import skycube.lab.sim.year.Schedule;
 
 @Command(
         name = "simulate",
@@ -40,8 +47,18 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
     private boolean trace;
 
+    @Option(
+            names = "--days",
+            paramLabel = "N",
+            description =
+                    "Instead, runs one cluster for that many days, at least 360, and fails if anything keeps growing.")
+    private @Nullable Integer days;
+
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
+        if (days != null) {
+            return runFor(days);
+        }
         var range = SEEDS.matcher(seeds);
         if (!range.matches()) {
             throw new Failure("--seeds takes a number, or two such as 1..1000");
@@ -72,6 +89,22 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
                 outcomes.stream().mapToLong(Outcome::degradedAnswers).sum(),
                 broken.isEmpty() ? "none" : broken);
         return broken.isEmpty() ? 0 : 1;
+    }
+
+    private int runFor(int count) throws IOException {
+        if (count < 360 || operators || slips || trace) {
+            throw new Failure("--days takes 360 or more, since retention must turn over first, and no other option");
+        }
+        System.setProperty("org.slf4j.simpleLogger.log.skycube", "error");
+        Path folder = Files.createTempDirectory("skycube-year");
+        try {
+            List<String> failures = LongRun.run(Schedule.ofDays(count), folder, Seams.UNTOUCHED, System.out::println);
+            failures.forEach(failure -> System.out.println("FAILED: " + failure));
+            System.out.println("failures " + failures.size());
+            return failures.isEmpty() ? 0 : 1;
+        } finally {
+            Folders.delete(folder);
+        }
     }
 
     private Outcome run(long seed) {

@@ -16,6 +16,7 @@ public final class Disk implements Store {
     private final TreeMap<byte[], byte[]> current = new TreeMap<>(Arrays::compareUnsigned);
     private final List<List<Change>> unsynced = new ArrayList<>();
     private boolean isKnownCurrent;
+    private long writtenBytes;
 
     @Override
     public byte @Nullable [] get(byte[] key) {
@@ -31,6 +32,14 @@ public final class Disk implements Store {
     public void write(List<Change> changes) {
         unsynced.add(List.copyOf(changes));
         apply(changes, current);
+        for (Change change : changes) {
+            writtenBytes += change instanceof Put(byte[] key, byte[] value) ? key.length + value.length : 0;
+        }
+    }
+
+    /** The keys and values of all puts since the hub started on this disk. */
+    public long writtenBytes() {
+        return writtenBytes;
     }
 
     @Override

@@ -16,6 +16,7 @@ public final class Machine {
     private final Timeline timeline;
     private final SplittableRandom random;
     private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
+    private Executor turns = Runnable::run;
     private String name;
     private @Nullable Endpoint endpoint;
     private int life;
@@ -61,6 +62,11 @@ public final class Machine {
         skewMillis = millis;
     }
 
+    /** Each turn of the endpoint is given to the meter, which must run it at once. */
+    public void meterTurns(Executor meter) {
+        turns = meter;
+    }
+
     public void pause() {
         paused = true;
     }
@@ -100,10 +106,12 @@ public final class Machine {
     void turn(long delayMillis, Consumer<Endpoint> call) {
         post(delayMillis, () -> {
             if (endpoint instanceof Endpoint running) {
-                call.accept(running);
-                do {
-                    running.poll(now());
-                } while (running.hasWork());
+                turns.execute(() -> {
+                    call.accept(running);
+                    do {
+                        running.poll(now());
+                    } while (running.hasWork());
+                });
             }
         });
     }

@@ -21,6 +21,7 @@ public final class SimulatedHub {
     private final Machine machine;
     private final long memoryBytes;
     private Disk disk = new Disk();
+    private Duration finals = Duration.ofDays(30);
     private int disksLost;
     private @Nullable Hub hub;
     private Layout file;
@@ -77,7 +78,7 @@ public final class SimulatedHub {
                 random.split(),
                 memoryBytes,
                 Hub.Capacity.USUAL,
-                Duration.ofDays(30).toMillis());
+                finals.toMillis());
         try {
             machine.boot(() -> new Process(hub = new Hub(world.seams().hub(parts), machine.now())));
         } catch (TopologyRefusedException refusal) {
@@ -95,6 +96,15 @@ public final class SimulatedHub {
         if (wasCurrent) {
             disk.markCurrent();
         }
+    }
+
+    /** Call it before the hub first starts. */
+    public void keepFinalsFor(Duration retention) {
+        finals = retention;
+    }
+
+    public Disk disk() {
+        return disk;
     }
 
     public Disk copyOfDisk() {

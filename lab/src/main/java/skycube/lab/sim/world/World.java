@@ -18,6 +18,15 @@ public final class World {
 
     /** @param memoryBytes for each cube, uplink and hub; a small one makes them evict and load again */
     public World(Layout layout, long memoryBytes, SplittableRandom random, Seams seams) {
+        this(layout, layout.sites(), memoryBytes, random, seams);
+    }
+
+    /** Starts only the hubs. The caller runs a {@link StoredSite} for each site. */
+    public static World ofHubs(Layout layout, long memoryBytes, SplittableRandom random, Seams seams) {
+        return new World(layout, List.of(), memoryBytes, random, seams);
+    }
+
+    private World(Layout layout, List<Layout.Site> started, long memoryBytes, SplittableRandom random, Seams seams) {
         this.layout = layout;
         this.random = random;
         this.seams = seams;
@@ -26,7 +35,7 @@ public final class World {
         this.hubs = layout.hubs().stream()
                 .map(name -> new SimulatedHub(this, name, memoryBytes))
                 .toList();
-        layout.sites().forEach(site -> sites.add(new SimulatedSite(this, site, layout, memoryBytes)));
+        started.forEach(site -> sites.add(new SimulatedSite(this, site, layout, memoryBytes)));
         hubs.forEach(hub -> timeline.after(random.nextInt(500), hub::start));
     }
 

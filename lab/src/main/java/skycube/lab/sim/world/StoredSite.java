@@ -1,0 +1,184 @@
+package skycube.lab.sim.world;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import skycube.cube.Batch;
+import skycube.cube.BatchCodec;
+import skycube.cube.Demand;
+import skycube.cube.Span;
+import skycube.hub.Demands;
+import skycube.lab.client.Folders;
+import skycube.site.CatalogKeeper;
+import skycube.site.Horizon;
+import skycube.site.Retention;
+import skycube.site.SiteLog;
+import skycube.site.log.state.Command;
+import skycube.site.log.state.LogState;
+import skycube.site.log.state.SiteSettings;
+import skycube.site.uplink.Uplink;
+import skycube.site.views.SiteCube;
+import skycube.sql.Plan;
+import skycube.wire.Catalog;
+import skycube.wire.FrameCodec;
+import skycube.wire.Layout;
+import skycube.wire.LinkBudget;
+
+/** A site for long runs: one {@link StoredNode} that always leads, and the real {@link Uplink}. Its records expire. */
+public final class StoredSite implements CatalogKeeper {
+    private static final long LATENESS_MILLIS = 2_000;
+
+    private final World world;
+    private final Layout file;
+    private final Layout.Site entry;
+    private final Path folder;
+    private final long memoryBytes;
+    private final SplittableRandom random;
+    private final Machine machine;
+    private final Demands compiler;
+    private StoredNode node;
+    private Uplink uplink;
+    private List<Demand> demands = List.of();
+
+    public StoredSite(World world, Layout file, String name, Retention retention, Path folder, long memoryBytes)
+            throws IOException {
+        this.world = world;
+        this.file = file;
+        this.entry = file.site(name).orElseThrow();
+        this.folder = folder;
+        this.memoryBytes = memoryBytes;
+        random = world.random();
+        machine = new Machine(name, world.timeline(), random);
+        machine.setClockOff(world.hubs().getFirst().machine().now().wall()
+                - world.timeline().now());
+        compiler = new Demands(sql -> Plan.compile(file.schema(), sql), name);
+        world.network().addSite(name, random);
+        node = new StoredNode(folder.resolve("disk0"), file.schema(), entry.place(), memoryBytes, Optional.empty());
+        node.state().apply(new Command.Configure(SiteSettings.of(retention, LATENESS_MILLIS)));
+        lead();
+    }
+
+    public Layout.Site entry() {
+        return entry;
+    }
+
+    public Machine machine() {
+        return machine;
+    }
+
+    public Path folder() {
+        return folder;
+    }
+
+    public Horizon horizon() {
+        return node.horizon();
+    }
+
+    public SiteCube cube() {
+        return node.cube();
+    }
+
+    /** The product's objects, from which all that the site holds in memory can be reached. */
+    public List<Object> heapRoots() {
+        return List.of(node.state(), node.cube(), compiler, uplink);
+    }
+
+    @Override
+    public Catalog catalog() {
+        return node.state().catalog();
+    }
+
+    @Override
+    public void remember(List<Catalog.Entry> entries) {
+        machine.post(random.nextInt(10), () -> {
+            node.state().apply(new Command.Remember(entries));
+            compileCatalog();
+        });
+    }
+
+    public SiteLog.Outcome save(SiteLog.Sender sender, Batch batch) {
+        var submission = new SiteLog.Submission(sender, batch, List.of(), 0);
+        return node.state()
+                .apply(new Command.Save(submission, BatchCodec.encode(batch)))
+                .orElseThrow();
+    }
+
+    /** Seals what is due. Records stay while the roll-up lacks them or a hub needs them, as in the site process. */
+    public void seal() {
+        long before = sealable();
+        if (before > node.state().sealedBefore()) {
+            long keepFrom = Math.min(node.cube().rolledUpBefore(), uplink.neededFrom());
+            node.state().apply(new Command.Seal(before, Math.clamp(keepFrom, 0, before)));
+        }
+    }
+
+    public boolean hasTasks() {
+        return node.hasTasks();
+    }
+
+    /** Does the cube's background work. Different sites may do so side by side, while the timeline stands still. */
+    public void runTasks() {
+        node.runTasks();
+    }
+
+    public void checkpoint() throws IOException {
+        node.checkpoint();
+    }
+
+    public void stop() {
+        world.network().kill(machine, false);
+    }
+
+    /** A node on an empty folder copies the checkpoint, the segments and the roll-up, and takes over. The old folder goes. */
+    public void replaceDisk() throws IOException {
+        stop();
+        StoredNode old = node;
+        Path empty = folder.resolve("disk" + old.state().epochTerm());
+        node = new StoredNode(empty, file.schema(), entry.place(), memoryBytes, Optional.of(old));
+        lead();
+        node.runTasks();
+        node.cube().rollUpObstacle().ifPresent(obstacle -> {
+            throw new IllegalStateException("the new disk of " + entry.name() + " is still " + obstacle);
+        });
+        node.forgetPeer();
+        Folders.delete(old.folder());
+    }
+
+    private void lead() {
+        LogState state = node.state();
+        long term = state.epochTerm() + 1;
+        state.apply(new Command.BeginEpoch(
+                term, random.nextLong(1, Long.MAX_VALUE), machine.now().wall()));
+        state.apply(new Command.Seal(sealable(), 0));
+        state.announceTo(node.cube());
+        compileCatalog();
+        uplink = new Uplink(world.seams()
+                .uplink(new Uplink.Parts(
+                        file,
+                        entry,
+                        node.cube(),
+                        this,
+                        () -> demands,
+                        () -> OptionalLong.of(term),
+                        state::history,
+                        world.network().dialer(machine),
+                        FrameCodec.STANDARD,
+                        new LinkBudget(),
+                        random.split(),
+                        memoryBytes)));
+        machine.boot(() -> uplink);
+        world.network().wake();
+    }
+
+    private long sealable() {
+        return Span.sliceOf(machine.now().wall() - LATENESS_MILLIS);
+    }
+
+    private void compileCatalog() {
+        demands = compiler.of(catalog());
+        node.cube().keepFor(demands);
+    }
+}

@@ -1,0 +1,129 @@
+package skycube.lab.sim.year;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.hub.Hub;
+import skycube.lab.client.Folders;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.StoredSite;
+import skycube.lab.sim.world.Timeline;
+import skycube.lab.sim.world.World;
+import skycube.wire.Layout;
+
+/**
+ * The nodes of a long run, and their clocks. The hub east and the site s0 never restart, so that nothing which they leak
+ * is ever released. The hub west and the site s1 do.
+ */
+final class Cluster {
+    /** Small enough for the caches that it bounds to fill in the first month. */
+    private static final long MEMORY_BYTES = 4 << 20;
+
+    private static final long STEP_MILLIS = 100;
+    private static final long PATIENCE_MILLIS = 600_000;
+
+    private final World world;
+    private final Schedule schedule;
+    private final Path folder;
+    private final List<StoredSite> sites = new ArrayList<>();
+    private long skippedMillis;
+
+    Cluster(Schedule schedule, Path folder, Seams seams) throws IOException {
+        this.schedule = schedule;
+        this.folder = folder;
+        var layout = new Layout(
+                Schema.CDN,
+                List.of("east", "west"),
+                List.of(
+                        new Layout.Site(new Place("s0", "r0"), "east"),
+                        new Layout.Site(new Place("s1", "r1"), "west")));
+        world = World.ofHubs(layout, MEMORY_BYTES, new SplittableRandom(1), seams);
+        world.hubs().forEach(hub -> hub.keepFinalsFor(schedule.finals()));
+        for (Layout.Site site : layout.sites()) {
+            startSite(layout, site.name());
+        }
+    }
+
+    SimulatedHub east() {
+        return world.hubs().getFirst();
+    }
+
+    SimulatedHub west() {
+        return world.hubs().getLast();
+    }
+
+    List<SimulatedHub> hubs() {
+        return world.hubs();
+    }
+
+    /** Those that run, s0 and s1 first. */
+    List<StoredSite> sites() {
+        return sites;
+    }
+
+    long wall() {
+        return world.timeline().now() + skippedMillis;
+    }
+
+    /** How long the nodes have worked, without the jumps. */
+    Duration worked() {
+        return Duration.ofMillis(world.timeline().now() - Timeline.EPOCH);
+    }
+
+    StoredSite startSite(Layout file, String name) throws IOException {
+        sites.add(new StoredSite(world, file, name, schedule.retention(), folder.resolve(name), MEMORY_BYTES));
+        return sites.getLast();
+    }
+
+    void removeSite(StoredSite site) throws IOException {
+        site.stop();
+        sites.remove(site);
+        Folders.delete(site.folder());
+    }
+
+    /** Sets all wall clocks forward. Elapsed time stands still, so connections and chains last. */
+    void jumpTo(long wall) {
+        if (wall < wall()) {
+            throw new CheckFailedException("a round took longer than the time until the next");
+        }
+        skippedMillis += wall - wall();
+        hubs().forEach(hub -> hub.machine().setClockOff(skippedMillis));
+        sites.forEach(site -> site.machine().setClockOff(skippedMillis));
+    }
+
+    void runFor(long millis) {
+        for (long run = 0; run < millis; run += STEP_MILLIS) {
+            sites.forEach(StoredSite::seal);
+            sites.stream().filter(StoredSite::hasTasks).toList().parallelStream()
+                    .forEach(StoredSite::runTasks);
+            world.timeline().runFor(STEP_MILLIS);
+        }
+    }
+
+    void runUntil(String what, BooleanSupplier isDone) {
+        for (long run = 0; !isDone.getAsBoolean(); run += STEP_MILLIS) {
+            if (run > PATIENCE_MILLIS) {
+                throw new CheckFailedException("waited ten minutes for " + what);
+            }
+            runFor(STEP_MILLIS);
+        }
+    }
+
+    <T> T await(String what, CompletableFuture<T> reply) {
+        runUntil(what, reply::isDone);
+        return reply.join();
+    }
+
+    Hub serving(SimulatedHub hub) {
+        runUntil(hub.name() + " to serve", () -> hub.serving().isPresent());
+        return hub.serving().orElseThrow();
+    }
+}
