@@ -17,6 +17,9 @@ outdid it, which never happened, and each pruning compared every pair. A deleted
 In `LeftoversTest`, 48 questions left 124 bookmarks, and now leave the standing query's 3. A bookmark that is still reported is never
 dropped: the next report would restore it from the first window of its series, and so claim windows that the hub has cleared.
 
+On real nodes, 4,320 questions then took a median of 0.37 s at first and at last. The idle hub took 0.031 cores before them, and 0.016 in
+the 20 s after, in which it wrote 6 kB/s.
+
 Questions also left a byte meter and a backlog estimate for each view and site (36 and 33 after ten questions), standing orders for each
 length of window, and at the site a `Wish` for each length. All now go with the last query that uses them. A question's final answer stays for
 the finals' retention, as any other does.
