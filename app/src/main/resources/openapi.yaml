@@ -428,6 +428,9 @@ components:
           type: [object, "null"]
           description: The hubs' finals with this site can differ for windows that end in this span.
           properties: {from: {type: integer}, to: {type: integer}}
+        needed_from: {type: integer, description: This hub has the final answers of the site's windows that start before this.}
+        keeps_for: {type: array, items: {type: string}, description: The absent sites and hub for which it keeps more than its retention.}
+        keeps: {type: [string, "null"], enum: [totals, records, null], description: What it keeps for them.}
         silent_ms: {type: [integer, "null"]}
         position: {type: integer}
         bytes_received: {type: integer}

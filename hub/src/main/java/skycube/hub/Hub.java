@@ -170,7 +170,8 @@ public final class Hub implements Endpoint {
             Set<Answer.Degradation> degradedBy,
             long backlogBytes,
             int windowsOwed,
-            long millisToFinal) {
+            long millisToFinal,
+            Keeping keeping) {
         public String site() {
             return member.name();
         }
@@ -193,6 +194,15 @@ public final class Hub implements Endpoint {
             int queries,
             int views,
             List<SiteStatus> sites) {}
+
+    /**
+     * What a site must keep beyond its retention.
+     *
+     * @param neededFrom this hub has the final answers of the site's windows that start before this
+     * @param awaited the sites and the hub that are out of reach, and that it keeps something for
+     * @param asRecords whether it cannot know all queries, and so keeps records instead of their totals
+     */
+    public record Keeping(long neededFrom, List<String> awaited, boolean asRecords) {}
 
     /** A longer gap between turns means that the hub did not run. */
     private static final long PAUSE_MILLIS = 5_000;
@@ -271,7 +281,7 @@ public final class Hub implements Endpoint {
             answers.poll(ClusterTime.of(links.activeLines(), now), now);
             links.reply(now);
         }
-        links.poll(registry.catalog(), answers.neededFrom(), now);
+        links.poll(registry.catalog(), answers::neededFrom, now);
         registrar.poll(now);
     }
 
@@ -311,6 +321,7 @@ public final class Hub implements Endpoint {
                 line.divergenceUpTo(time)
                         .filter(span -> span.end() > time - active.get().finalsMillis()),
                 links.finalsHeldAfter(line.site().name()),
+                answers.keepingOf(line, now),
                 now);
     }
 

@@ -11,34 +11,62 @@ import skycube.cube.Span;
  * @param minutesFrom the roll-up's minutes before this have expired
  * @param hoursFrom the roll-up's hours before this have expired
  * @param rollUpBefore the minutes and hours that end by this time belong in the roll-up
+ * @param retainedFrom from this time up to {@code recordsFrom}, the standing queries' totals are kept in place of the
+ *     records, because a hub still needs them. The two times are equal while no hub is behind.
+ * @param overdueBefore the minutes that end by this time are so far past the retention that totals should replace them
  */
-public record Horizon(long begunAt, long recordsFrom, long minutesFrom, long hoursFrom, long rollUpBefore) {
+public record Horizon(
+        long begunAt,
+        long recordsFrom,
+        long minutesFrom,
+        long hoursFrom,
+        long rollUpBefore,
+        long retainedFrom,
+        long overdueBefore) {
     public static final long MINUTE_MILLIS = 60_000;
     public static final long HOUR_MILLIS = 3_600_000;
+
+    /** It leaves time for a new query to reach the site before the records that it asks for are replaced. */
+    private static final long LEAST_GRACE_MILLIS = 30_000;
 
     /** The horizon before the first seal. */
     public static final Horizon NONE = new Horizon(0, 0, 0, 0, 0);
 
+    /** A horizon that retains no totals. */
+    public Horizon(long begunAt, long recordsFrom, long minutesFrom, long hoursFrom, long rollUpBefore) {
+        this(begunAt, recordsFrom, minutesFrom, hoursFrom, rollUpBefore, recordsFrom, 0);
+    }
+
+    /** The horizon after a seal that retains no totals beyond the records. */
+    public Horizon afterSeal(long sealedBefore, long keepFrom, Retention retention) {
+        return afterSeal(sealedBefore, keepFrom, keepFrom, retention);
+    }
+
     /**
      * Returns the horizon after a seal. A minute joins the roll-up when half of the records' retention has passed.
      * However short their own retention, minutes stay until the records of their whole hour have expired, because only
-     * that shows that the hour has been made.
+     * that shows that the hour has been made. Records are overdue a sixteenth of the retention after it has passed, so
+     * that a window as long as the retention does not have every record totalled twice.
      *
-     * @param neededFrom records from this time on stay, whatever the retention
+     * @param keepFrom records from this time on stay, whatever the retention
+     * @param neededFrom retained totals from this time on stay
      */
-    public Horizon afterSeal(long sealedBefore, long neededFrom, Retention retention) {
+    public Horizon afterSeal(long sealedBefore, long keepFrom, long neededFrom, Retention retention) {
         long begun = begunAt == 0 ? sealedBefore : begunAt;
-        long due = Span.sliceOf(Math.min(neededFrom, sealedBefore - retention.recordsMillis()));
+        long due = Span.sliceOf(Math.min(keepFrom, sealedBefore - retention.recordsMillis()));
         long records = due >= begun ? Math.max(recordsFrom, due) : recordsFrom;
         long expiredHours = floor(records, HOUR_MILLIS);
         long minutes = floor(sealedBefore - retention.minutesMillis(), MINUTE_MILLIS);
         long hours = floor(sealedBefore - retention.hoursMillis(), HOUR_MILLIS);
+        long grace = Math.max(LEAST_GRACE_MILLIS, retention.recordsMillis() / 16);
         return new Horizon(
                 begun,
                 records,
                 Math.max(minutesFrom, Math.min(minutes, expiredHours)),
                 Math.max(hoursFrom, Math.min(hours, expiredHours)),
-                Math.max(rollUpBefore, floor(sealedBefore - retention.recordsMillis() / 2, MINUTE_MILLIS)));
+                Math.max(rollUpBefore, floor(sealedBefore - retention.recordsMillis() / 2, MINUTE_MILLIS)),
+                Math.max(retainedFrom, Math.min(records, Span.sliceOf(neededFrom))),
+                Math.max(0, floor(sealedBefore - retention.recordsMillis() - grace, MINUTE_MILLIS)));
     }
 
     /** Whether the log still knows the seal's position and the count of late records at both ends of the span. */
@@ -51,7 +79,7 @@ public record Horizon(long begunAt, long recordsFrom, long minutesFrom, long hou
         long minute = floor(through, MINUTE_MILLIS);
         long hour = floor(through, HOUR_MILLIS);
         return after < begunAt
-                || through >= recordsFrom
+                || through >= retainedFrom
                 || (minute > after && minute >= minutesFrom)
                 || (hour > after && hour >= hoursFrom);
     }

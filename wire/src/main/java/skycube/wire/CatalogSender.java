@@ -88,6 +88,10 @@ final class CatalogSender {
         }
     }
 
+    boolean peerHasStoredAll(Catalog catalog) {
+        return storedInFull == catalog;
+    }
+
     boolean peerHasStored(Catalog.Entry entry) {
         return storedInFull.has(entry) || storedBesides.has(entry);
     }

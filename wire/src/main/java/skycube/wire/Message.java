@@ -158,11 +158,13 @@ public sealed interface Message {
      * From a hub to its sites, whenever it changes.
      *
      * @param relays whether it reaches the other hub, with room to spare
-     * @param neededFrom the hub has final answers for all windows that start before this
+     * @param neededFrom the hub has final answers for all of this site's windows that start before this
+     * @param knowsAllQueries whether the site has been given every query that either hub has acknowledged
      * @param pace in bytes a second, this site's share of the backlog that the hub can take
      * @param full open windows of which the hub can hold no more small groups, so that they must wait to be asked for
      */
-    record Outlook(boolean relays, long neededFrom, long pace, List<Full> full) implements Message {}
+    record Outlook(boolean relays, long neededFrom, boolean knowsAllQueries, long pace, List<Full> full)
+            implements Message {}
 
     record Full(long view, Span window) {}
 

@@ -40,7 +40,7 @@ import skycube.wire.Message.Taken;
  * {@link Hello} carries the protocol's version. Lists of definitions and orders are compressed.
  */
 public final class Messages {
-    private static final int VERSION = 12;
+    private static final int VERSION = 13;
 
     private Messages() {}
 
@@ -78,10 +78,11 @@ public final class Messages {
                 begin(6, chain, out).varint(next).flag(gap).varint(waited);
             case Lost(Chain chain) -> begin(7, chain, out);
             case Orders orders -> pack(begin(8, orders.chain(), out), body -> OrderFormat.write(orders, body));
-            case Outlook(boolean relays, long neededFrom, long pace, var full) ->
+            case Outlook(boolean relays, long neededFrom, boolean knowsAllQueries, long pace, var full) ->
                 out.oneByte(9)
                         .flag(relays)
                         .signed(neededFrom)
+                        .flag(knowsAllQueries)
                         .varint(pace)
                         .list(full, one -> write(one.view(), one.window(), out));
             case Relayed(String site, Message inner) ->
@@ -129,7 +130,11 @@ public final class Messages {
             case 8 -> OrderFormat.read(Chain.read(in), unpack(in));
             case 9 ->
                 new Outlook(
-                        in.flag(), in.signed(), in.varint(), in.list(() -> new Full(in.fixed(), Plain.readSpan(in))));
+                        in.flag(),
+                        in.signed(),
+                        in.flag(),
+                        in.varint(),
+                        in.list(() -> new Full(in.fixed(), Plain.readSpan(in))));
             case 11 -> new Taken(in.varint(), in.varint());
             case 12 -> new FinalWanted(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE));
             case 13 -> new FinalPart(in.fixed(), Plain.readSpan(in), in.below(Integer.MAX_VALUE), in.bytes());

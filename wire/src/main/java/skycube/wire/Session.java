@@ -68,6 +68,11 @@ public final class Session {
         return (hasTheirCatalog || entry instanceof Fleet) && sender.peerHasStored(entry);
     }
 
+    /** Whether the peer has confirmed all of that catalog. */
+    public boolean peerHasStoredAll(Catalog catalog) {
+        return hasTheirCatalog && sender.peerHasStoredAll(catalog);
+    }
+
     /** What has arrived and is not yet known to be on this end's disk. */
     public List<Catalog.Entry> unstored() {
         return unstored.stream().flatMap(List::stream).toList();

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,10 +79,35 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
                 .valueStream()
                 .filter(site -> site.hasNonNull("finals_held_after") && !site.hasNonNull("refused"))
                 .map(StatusCommand::hold);
-        return Stream.of(status.get("warnings").valueStream().map(JsonNode::asText), refusals, doubts, holds)
+        return Stream.of(
+                        status.get("warnings").valueStream().map(JsonNode::asText),
+                        refusals,
+                        doubts,
+                        holds,
+                        keeping(status))
                 .flatMap(notes -> notes)
                 .map(note -> "\n\nNote that " + note + ".")
                 .collect(Collectors.joining());
+    }
+
+    /** One note for all the sites that keep the same for the same absent sites and hub. */
+    private static Stream<String> keeping(JsonNode status) {
+        var sitesByWhat = new TreeMap<String, List<String>>();
+        for (JsonNode site : status.get("sites")) {
+            if (site.hasNonNull("keeps") && !site.path("retired").asBoolean()) {
+                String awaited = site.get("keeps_for")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .collect(Collectors.joining(" and "));
+                sitesByWhat
+                        .computeIfAbsent(
+                                site.get("keeps").asText() + " are kept beyond their retention for " + awaited,
+                                _ -> new ArrayList<>())
+                        .add(site.get("site").asText());
+            }
+        }
+        return sitesByWhat.entrySet().stream()
+                .map(kept -> kept.getKey() + ", at " + String.join(", ", kept.getValue()));
     }
 
     private static String hold(JsonNode site) {

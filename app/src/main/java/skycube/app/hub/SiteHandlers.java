@@ -127,6 +127,13 @@ record SiteHandlers(Desk desk, Node node) {
                         site.finalsHeldAfter().isPresent()
                                 ? site.finalsHeldAfter().getAsLong()
                                 : null)
+                .put("needed_from", site.keeping().neededFrom())
+                .putPOJO("keeps_for", site.keeping().awaited())
+                .put(
+                        "keeps",
+                        site.keeping().awaited().isEmpty()
+                                ? null
+                                : site.keeping().asRecords() ? "records" : "totals")
                 .put("silent_ms", known(site.silentMillis()))
                 .put("position", site.position())
                 .put("bytes_received", site.bytesReceived())

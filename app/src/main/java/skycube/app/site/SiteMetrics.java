@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import skycube.app.http.Metrics;
 import skycube.app.link.LinkLoop;
+import skycube.site.Horizon;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
 import skycube.site.ingest.Intake;
@@ -21,6 +22,7 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loo
         reportLog(metrics);
         reportIntake(metrics);
         reportCube(metrics);
+        reportHorizon(metrics);
         loop.report(metrics);
         loop.submit(_ -> Optional.of(uplink.stats()))
                 .completeOnTimeout(Optional.empty(), LOOP_WAIT_MILLIS, TimeUnit.MILLISECONDS)
@@ -82,10 +84,34 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loo
                 "skycube_cube_rollup_lost_files",
                 "Files of the roll-up that no node has or can make.",
                 stats.rollUpLost());
+        metrics.gauge(
+                "skycube_cube_retained_bytes",
+                "Totals kept in place of expired records, for final answers that a hub lacks.",
+                stats.retainedBytes());
+        metrics.gauge(
+                "skycube_cube_retained_lost_files", "Minutes of those totals that no node has.", stats.retainedLost());
         metrics.counter(
                 "skycube_cube_scanned_seconds_total",
                 "Event time totalled from records on disk.",
                 stats.scannedMillis() / 1e3);
+    }
+
+    private void reportHorizon(Metrics metrics) {
+        Horizon horizon = log.records().horizon();
+        String name = "skycube_site_kept_from_seconds";
+        String help = "The oldest time of which the site keeps records, and retained totals; 0 until any have expired.";
+        metrics.gauge(name, help, horizon.recordsFrom() / 1e3, "of", "records");
+        metrics.gauge(name, help, horizon.retainedFrom() / 1e3, "of", "totals");
+        if (log.health().role() == SiteLog.Role.LEADER) {
+            uplink.needs()
+                    .byHub()
+                    .forEach((hub, from) -> metrics.gauge(
+                            "skycube_site_needed_from_seconds",
+                            "The oldest time that a hub last said it needs; 0 if this leader has not heard it.",
+                            from / 1e3,
+                            "hub",
+                            hub));
+        }
     }
 
     private void reportIntake(Metrics metrics) {

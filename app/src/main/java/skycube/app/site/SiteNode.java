@@ -73,7 +73,8 @@ final class SiteNode {
         opened.complete(log);
         catalog = new CompiledCatalog(log, schema, place(), cube::keepFor);
         uplink = new Uplink(uplinkParts());
-        hubsNeedFrom = () -> Math.max(0, uplink.neededFrom());
+        hubsNeedFrom = () -> uplink.needs().from();
+        cube.retainTotalsWhile(uplink::knowsAllQueries);
         log.refuseRecordsWhile(uplink::schemaConflict);
         intake = new Intake(schema, log::clockMillis, log::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
@@ -159,6 +160,7 @@ final class SiteNode {
                         node.site().latenessMillis()),
                 () -> hubsNeedFrom.getAsLong(),
                 cube::rolledUpBefore,
+                cube::retainedBefore,
                 progress,
                 cube,
                 cube,

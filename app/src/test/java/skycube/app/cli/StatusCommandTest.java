@@ -19,4 +19,19 @@ class StatusCommandTest {
                 .contains("the site gru", "after 1970-01-01T00:03:00Z stay open")
                 .doesNotContain("syd");
     }
+
+    @Test
+    void theNotesSayWhatIsKeptForWhom() throws Exception {
+        String notes = StatusCommand.notes(new ObjectMapper().readTree("""
+                {"warnings": [], "sites": [
+                  {"site": "fra", "keeps": "totals", "keeps_for": ["syd"]},
+                  {"site": "gru", "keeps": "totals", "keeps_for": ["syd"]},
+                  {"site": "nrt", "keeps": null, "keeps_for": []},
+                  {"site": "syd", "keeps": "records", "keeps_for": ["syd"]}]}"""));
+
+        assertThat(notes)
+                .contains("totals are kept beyond their retention for syd, at fra, gru.")
+                .contains("records are kept beyond their retention for syd, at syd.")
+                .doesNotContain("nrt");
+    }
 }

@@ -3,6 +3,7 @@ package skycube.app.hub;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -35,7 +36,8 @@ class HubMetricsTest {
                 Set.of(),
                 0,
                 0,
-                0);
+                0,
+                new Hub.Keeping(0, List.of(), false));
         var metrics = new Metrics();
 
         HubMetrics.reportDoubt(site, metrics);

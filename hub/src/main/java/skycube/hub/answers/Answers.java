@@ -63,7 +63,7 @@ public final class Answers implements Links.Listener {
     private long sweptAt = Now.LONG_AGO;
     private long chasedAt = Now.LONG_AGO;
     private long tidiedAt = Now.LONG_AGO;
-    private long neededFrom;
+    private Map<String, Long> neededFrom = Map.of();
 
     public Answers(Hub.Parts parts, Ledger ledger, Links links, Crew crew) {
         this.parts = parts;
@@ -170,7 +170,8 @@ public final class Answers implements Links.Listener {
         }
         if (now.since(tidiedAt) >= TIDY_MILLIS) {
             tidiedAt = now.elapsed();
-            neededFrom = Math.floorDiv(Math.min(topics.saveProgress(), time), NEEDED_STEP_MILLIS) * NEEDED_STEP_MILLIS;
+            topics.saveProgress();
+            neededFrom = topics.neededBySite(time);
             tidy(now);
         }
     }
@@ -193,9 +194,20 @@ public final class Answers implements Links.Listener {
         }
     }
 
-    /** All windows that start before this are final. */
-    public long neededFrom() {
-        return neededFrom;
+    /** Of the windows that the site is in, all that start before this are final. */
+    public long neededFrom(String site) {
+        return Math.floorDiv(neededFrom.getOrDefault(site, 0L), NEEDED_STEP_MILLIS) * NEEDED_STEP_MILLIS;
+    }
+
+    public Hub.Keeping keepingOf(SiteLine site, Now now) {
+        List<FleetSite> absent = links.activeLines().stream()
+                .filter(line -> !line.isReachable(now))
+                .map(SiteLine::site)
+                .toList();
+        var awaited = new ArrayList<>(topics.awaitedWith(site.site(), absent, time));
+        links.peer().name().filter(_ -> !links.peer().isUp()).ifPresent(awaited::add);
+        return new Hub.Keeping(
+                neededFrom(site.site().name()), awaited, !site.isReachable(now) || !links.hasAllQueries(now));
     }
 
     public int views() {

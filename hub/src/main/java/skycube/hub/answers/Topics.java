@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Series;
+import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.Store;
 import skycube.hub.ledger.BoardId;
@@ -26,6 +27,7 @@ import skycube.sql.Plan;
 import skycube.sql.SqlException;
 import skycube.wire.Definition;
 import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 
 /** The catalog's queries, compiled and sorted by plan and view. It notes on disk how far each has become final. */
 final class Topics {
@@ -122,13 +124,40 @@ final class Topics {
                 .anyMatch(query -> query.windows().length() == length);
     }
 
-    /** Returns the start of the oldest window that is not final. */
-    long saveProgress() {
+    /** For each site, the start of the oldest window that has the site in it and is not final, or that time if it is earlier. */
+    Map<String, Long> neededBySite(long time) {
+        var needed = new HashMap<String, Long>();
+        fleet.sites().forEach(site -> needed.put(site.name(), time));
+        for (Query query : queries.values()) {
+            Span oldest = query.windows().window(query.neededFrom());
+            for (FleetSite site : fleet.sites()) {
+                if (oldest.start() < needed.getOrDefault(site.name(), time)
+                        && query.topic().counts(site, oldest)) {
+                    needed.put(site.name(), oldest.start());
+                }
+            }
+        }
+        return needed;
+    }
+
+    /** Which of the absent sites hold up a window that has ended and has that site in it. */
+    List<String> awaitedWith(FleetSite site, List<FleetSite> absent, long time) {
+        return absent.stream()
+                .filter(other -> queries.values().stream().anyMatch(query -> {
+                    Span oldest = query.windows().window(query.neededFrom());
+                    return oldest.end() <= time
+                            && !query.definition().isLookBack()
+                            && query.topic().counts(other, oldest)
+                            && query.topic().counts(site, oldest);
+                }))
+                .map(FleetSite::name)
+                .toList();
+    }
+
+    void saveProgress() {
         var changes = new ArrayList<Store.Change>();
-        long oldest = Long.MAX_VALUE;
         for (Query query : queries.values()) {
             long from = query.neededFrom();
-            oldest = Math.min(oldest, from);
             if (!Objects.equals(savedProgress.put(query.definition().id(), from), from)) {
                 changes.add(new Store.Put(
                         key(query.definition()), new ByteWriter().signed(from).toArray()));
@@ -137,7 +166,6 @@ final class Topics {
         if (!changes.isEmpty()) {
             store.write(changes);
         }
-        return oldest;
     }
 
     private void add(Definition definition) {

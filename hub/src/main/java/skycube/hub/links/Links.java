@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -435,7 +437,7 @@ public final class Links {
     }
 
     /** Keeps the sessions alive and their catalogs in step. */
-    public void poll(Catalog catalog, long neededFrom, Now now) {
+    public void poll(Catalog catalog, ToLongFunction<String> neededFrom, Now now) {
         peer.poll(catalog, now);
         membership.poll(peer, now);
         lastHeard.save(activeLines(), now);
@@ -443,10 +445,16 @@ public final class Links {
             logs.tell(session, lines(), activeLines(), now);
         }
         long behind = sitesBehind(now);
+        boolean hasAllQueries = hasAllQueries(now);
         for (Caller caller : List.copyOf(callers.values())) {
             // A site that the fleet lacks is told nothing, so it lets none of its records expire.
             Outlook outlook = lines.get(caller.session.connection().peer()) instanceof SiteLine line
-                    ? new Outlook(peer.relays(now), neededFrom, paceOf(line, behind, now), fullAt(line))
+                    ? new Outlook(
+                            peer.relays(now),
+                            neededFrom.applyAsLong(line.site().name()),
+                            hasAllQueries && hasCaughtUp(caller, catalog),
+                            paceOf(line, behind, now),
+                            fullAt(line))
                     : null;
             if (caller.isLost(now)) {
                 caller.session.connection().close();
@@ -461,6 +469,29 @@ public final class Links {
             session.offer(catalog, true, now);
             session.keepAlive(Dialing.HUB_PULSE_MILLIS, now);
         });
+    }
+
+    /**
+     * Whether every acknowledged query has reached this hub. One that the other hub took is also on a site, so without that
+     * hub it takes the catalogs of all sites.
+     */
+    public boolean hasAllQueries(Now now) {
+        if (peer.name().isEmpty() || hasPeersCatalog()) {
+            return true;
+        }
+        Set<String> heard = callers.values().stream()
+                .filter(caller -> caller.session.hasTheirCatalog())
+                .map(caller -> caller.session.connection().peer())
+                .collect(Collectors.toSet());
+        return linesInService(now).stream()
+                .allMatch(line -> heard.contains(line.site().name()));
+    }
+
+    /** Once a site has caught up, news reaches it within moments, and is not worth two more outlooks each time. */
+    private boolean hasCaughtUp(Caller caller, Catalog catalog) {
+        return (caller.told != null && caller.told.knowsAllQueries())
+                || (caller.session.peerHasStoredAll(catalog)
+                        && sessions().allMatch(session -> session.unstored().isEmpty()));
     }
 
     private void onLogsHeard(List<Message.LogHeard> heard) {

@@ -221,6 +221,7 @@ public final class SiteLine {
             boolean isRetired,
             Optional<Span> finalsInDoubt,
             OptionalLong finalsHeldAfter,
+            Hub.Keeping keeping,
             Now now) {
         String route = !isSpeaking(now) ? "" : relayed ? otherHub : hub;
         Set<Answer.Degradation> degradedBy = now.since(degradedAt) < UNREACHABLE_MILLIS ? degradations : Set.of();
@@ -240,7 +241,8 @@ public final class SiteLine {
                 degradedBy,
                 backlog.bytes(debt),
                 debt.windows(),
-                isSpeaking(now) ? backlog.millis(debt, now) : -1);
+                isSpeaking(now) ? backlog.millis(debt, now) : -1,
+                keeping);
     }
 
     public OrderBook orders() {

@@ -20,10 +20,11 @@ import skycube.site.log.state.SiteSettings;
  * @param folder the log's own, under the node's data folder; it is made if it is missing
  * @param trust admits the nodes of this site and nobody else; it is asked about certificates only, never addresses
  * @param settings those in this node's topology. The site's own are in its log: see {@link SettingsRequest}.
- * @param neededFrom the oldest time that a standing query still needs, from which on nothing expires: {@code
+ * @param neededFrom the oldest time that a standing query still needs, from which on records or retained totals stay: {@code
  *     Long.MAX_VALUE} if none needs any, 0 while that is not known. Asked at the leader only, from any thread.
  * @param rolledUpBefore the time before which this node has the long-term roll-up on its disk. Records expire only once
  *     two nodes have. Asked from any thread.
+ * @param retainedBefore likewise for the retained totals, without which records that a hub needs do not expire
  * @param panes this node's, for the others to copy
  * @param rollUp likewise
  * @param onFatal told once, from any thread, that the node cannot go on safely; it should end the process
@@ -38,6 +39,7 @@ public record LogConfig(
         SiteSettings settings,
         LongSupplier neededFrom,
         LongSupplier rolledUpBefore,
+        LongSupplier retainedBefore,
         SiteLog.Listener listener,
         PaneSource panes,
         RollUpSource rollUp,

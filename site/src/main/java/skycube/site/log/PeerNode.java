@@ -179,13 +179,17 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     }
 
     @Override
-    public byte[] readRollUp(Span span, long offset) throws IOException {
+    public byte[] readRollUp(Family family, Span span, long offset) throws IOException {
         if (!isReachable()) {
             throw new IOException("cannot reach " + describeTrouble());
         }
         return ask(
                 PeerCall.ROLL_UP,
-                new ByteWriter().varint(span.start()).varint(span.end()).varint(offset));
+                new ByteWriter()
+                        .oneByte(family.ordinal())
+                        .varint(span.start())
+                        .varint(span.end())
+                        .varint(offset));
     }
 
     CompletableFuture<byte[]> configure(SiteSettings changes) {

@@ -30,6 +30,7 @@ import skycube.site.log.raft.NodeTls;
 import skycube.site.log.raft.Raft;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
+import skycube.site.log.state.Holdings;
 import skycube.site.log.state.Outcomes;
 import skycube.site.log.state.RollUpQuorum;
 import skycube.site.log.state.SealPolicy;
@@ -304,18 +305,24 @@ public final class ReplicatedLog implements SiteLog {
             }
             unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
         }
-        sealer.poll(term, replica.summary(), rolledUpBefore(), savingPeers(), unsettledMillis, now);
+        sealer.poll(term, replica.summary(), holdings(), savingPeers(), unsettledMillis, now);
         if (term.isPresent()
                 && fullDisks().refusal().isPresent()
                 && !reachablePeers().isEmpty()) {
-            sealer.expire(rolledUpBefore(), now);
+            sealer.expire(holdings(), now);
         }
     }
 
-    private long rolledUpBefore() {
+    private Holdings holdings() {
+        return new Holdings(
+                heldByQuorum(config.rolledUpBefore().getAsLong(), Status::rolledUpBefore),
+                heldByQuorum(config.retainedBefore().getAsLong(), Status::retainedBefore));
+    }
+
+    private long heldByQuorum(long own, Function<Status, Long> ofPeer) {
         return RollUpQuorum.heldBefore(Stream.concat(
-                        Stream.of(config.rolledUpBefore().getAsLong()),
-                        peers.stream().flatMap(peer -> peer.status().stream()).map(Status::rolledUpBefore))
+                        Stream.of(own),
+                        peers.stream().flatMap(peer -> peer.status().stream()).map(ofPeer))
                 .toList());
     }
 
@@ -446,8 +453,11 @@ public final class ReplicatedLog implements SiteLog {
                 CompletableFuture.completedFuture(
                         config.panes().readPane(in.varint(), in.below(Integer.MAX_VALUE), in.varint()));
             case ROLL_UP ->
-                CompletableFuture.completedFuture(
-                        config.rollUp().readRollUp(new Span(in.varint(), in.varint()), in.varint()));
+                CompletableFuture.completedFuture(config.rollUp()
+                        .readRollUp(
+                                RollUpSource.Family.values()[in.below(RollUpSource.Family.values().length)],
+                                new Span(in.varint(), in.varint()),
+                                in.varint()));
             case CONFIGURE -> proposeSettings(SiteSettings.read(in));
             case READ_INDEX -> readIndexReport().thenApply(ReadIndex.Report::encode);
         };
@@ -475,6 +485,7 @@ public final class ReplicatedLog implements SiteLog {
                 now.wall(),
                 arrivals.unsettledMillis(now),
                 config.rolledUpBefore().getAsLong(),
+                config.retainedBefore().getAsLong(),
                 raft.mark(),
                 replica.summary().applied(),
                 leads,

@@ -8,7 +8,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
-import skycube.site.log.state.RollUpQuorum;
+import skycube.site.log.state.Holdings;
 import skycube.site.log.state.SealPolicy;
 
 /** Runs a {@link SealPolicy} while this node leads, and proposes the seals. Safe for any thread. */
@@ -33,22 +33,21 @@ final class Sealer {
 
     /**
      * One thread calls it, several times a second. A new log takes its first leader's settings before its first seal.
-     *
-     * @param rolledUpBefore see {@link RollUpQuorum}
      */
     void poll(
             OptionalLong leadingTerm,
             Replica.Summary state,
-            long rolledUpBefore,
+            Holdings held,
             int reachable,
             long unsettledMillis,
             Now now) {
         long before = due(leadingTerm, state, reachable, unsettledMillis, now);
         if (before > state.sealedBefore() && pending.isDone()) {
-            long keepFrom = Math.min(rolledUpBefore, config.neededFrom().getAsLong());
+            long neededFrom = Math.max(0, config.neededFrom().getAsLong());
             Command command = state.sealedBefore() == 0 && !state.settings().equals(config.settings())
                     ? new Command.Configure(config.settings())
-                    : new Command.Seal(before, Math.clamp(keepFrom, 0, before));
+                    : new Command.Seal(
+                            before, Math.min(held.keepFrom(neededFrom), before), Math.min(neededFrom, before));
             pending = proposer.propose(Commands.encode(command));
         }
     }
@@ -57,12 +56,13 @@ final class Sealer {
      * The thread that polls calls this while the site refuses records. Nothing is sealed then, but records must go on
      * expiring, or the disks would stay full.
      */
-    void expire(long rolledUpBefore, Now now) {
+    void expire(Holdings held, Now now) {
         long asOf = Span.sliceOf(now.wall());
         if (asOf != expiredAsOf && pending.isDone()) {
             expiredAsOf = asOf;
-            long keepFrom = Math.min(rolledUpBefore, config.neededFrom().getAsLong());
-            pending = proposer.propose(Commands.encode(new Command.Expire(asOf, Math.max(0, keepFrom))));
+            long neededFrom = Math.max(0, config.neededFrom().getAsLong());
+            pending = proposer.propose(
+                    Commands.encode(new Command.Expire(asOf, held.keepFrom(neededFrom), Math.min(neededFrom, asOf))));
         }
     }
 

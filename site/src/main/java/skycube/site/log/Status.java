@@ -12,6 +12,7 @@ import skycube.site.log.raft.Mark;
  * @param fieldsDigest see {@link FieldAgreement}
  * @param unsettledMillis see {@link Arrivals#unsettledMillis}
  * @param rolledUpBefore see {@link LogConfig#rolledUpBefore}
+ * @param retainedBefore see {@link LogConfig#retainedBefore}
  * @param leads whether it leads, in which case {@code applied} is all that earlier terms committed, or more
  * @param isOnCopy see {@link CopyDetector}
  * @param keptFrom records before this time have expired
@@ -21,6 +22,7 @@ record Status(
         long wallMillis,
         long unsettledMillis,
         long rolledUpBefore,
+        long retainedBefore,
         Mark mark,
         EntryId applied,
         boolean leads,
@@ -37,7 +39,8 @@ record Status(
                 .fixed(fieldsDigest)
                 .signed(wallMillis)
                 .signed(unsettledMillis)
-                .signed(rolledUpBefore);
+                .signed(rolledUpBefore)
+                .signed(retainedBefore);
         mark.write(out);
         applied.write(out);
         standing.write(out.flag(leads).flag(isDiskFull).flag(isOnCopy).varint(keptFrom));
@@ -51,6 +54,7 @@ record Status(
         }
         return new Status(
                 in.fixed(),
+                in.signed(),
                 in.signed(),
                 in.signed(),
                 in.signed(),

@@ -55,9 +55,10 @@ final class HubLine {
 
     private long knownBefore;
     private @Nullable Session session;
+    private @Nullable Session outlookCameOn;
     private long changedAt;
     private long polledAt;
-    private Outlook outlook = new Outlook(false, Long.MIN_VALUE, Long.MAX_VALUE, List.of());
+    private Outlook outlook = new Outlook(false, Long.MIN_VALUE, false, Long.MAX_VALUE, List.of());
 
     HubLine(String site, String hub, Connection.Dialer dialer, LinkControl budget) {
         this.hub = hub;
@@ -102,6 +103,12 @@ final class HubLine {
 
     void onOutlook(Outlook news) {
         outlook = news;
+        outlookCameOn = dialing.session();
+    }
+
+    /** See {@link Outlook#knowsAllQueries}. The hub's word holds only for the session on which it came. */
+    boolean knowsAllQueries() {
+        return isUp() && session == outlookCameOn && outlook.knowsAllQueries();
     }
 
     /** Whether the fleet lists this hub. One that it does not list gets the catalog, which tells it so, and no frames. */

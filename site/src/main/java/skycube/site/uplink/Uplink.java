@@ -94,7 +94,8 @@ public final class Uplink implements Endpoint {
     private long chainsBegun;
     private long framesSent;
     private long bytesSent;
-    private volatile long neededFrom = Long.MIN_VALUE;
+    private volatile HubNeeds needs = HubNeeds.UNKNOWN;
+    private volatile boolean knowsAllQueries;
     private volatile Optional<String> schemaConflict = Optional.empty();
 
     public Uplink(Parts parts) {
@@ -142,6 +143,7 @@ public final class Uplink implements Endpoint {
         }
         if (!leading.equals(term) || written != history) {
             term = leading;
+            knowsAllQueries = false;
             history = written;
             endChain();
             lines.forEach(line -> line.dialing().hangUp(now));
@@ -156,6 +158,7 @@ public final class Uplink implements Endpoint {
                 broadcast.feed().breakSilence();
             }
         }
+        knowsAllQueries = lines.stream().anyMatch(HubLine::knowsAllQueries);
         shareCatalog(catalog, now);
         renewChain(leading.getAsLong(), now);
         if (broadcast != null) {
@@ -172,9 +175,14 @@ public final class Uplink implements Endpoint {
                 broadcast == null ? 0 : broadcast.feed().backlogBytes());
     }
 
-    /** Records from this time on may still be needed for a final answer at some hub. Any thread may ask. */
-    public long neededFrom() {
-        return neededFrom;
+    /** What the hubs last said that they need for final answers. Any thread may ask. */
+    public HubNeeds needs() {
+        return needs;
+    }
+
+    /** Whether this node leads, and its catalog has every query that either hub has acknowledged. Any thread may ask. */
+    public boolean knowsAllQueries() {
+        return knowsAllQueries;
     }
 
     /**
@@ -198,11 +206,9 @@ public final class Uplink implements Endpoint {
         switch (message) {
             case Outlook outlook -> {
                 line.onOutlook(outlook);
-                neededFrom = lines.stream()
-                        .filter(each -> each.isIn(parts.catalog().catalog()))
-                        .mapToLong(each -> each.outlook().neededFrom())
-                        .min()
-                        .orElse(Long.MIN_VALUE);
+                Catalog catalog = parts.catalog().catalog();
+                needs = HubNeeds.of(
+                        lines.stream().filter(each -> each.isIn(catalog)).toList(), catalog);
             }
             case Message.Refused(String reason) -> line.onRefused(reason, now);
             case Relayed(var _, Message.ToSite inner) ->

@@ -24,14 +24,21 @@ final class Backstage implements LiveTotals.Helpers {
     private final List<Consumer<Snapshot>> upkeep;
     private volatile Snapshot latest = Snapshot.NOTHING;
 
-    Backstage(SiteCube.Parts parts, Scanner scanner, ViewPanes panes, RollUpKeeper keeper) {
+    Backstage(
+            SiteCube.Parts parts,
+            Scanner scanner,
+            ViewPanes panes,
+            RollUpKeeper keeper,
+            RetainedTotalsKeeper retainer) {
         this.scanner = scanner;
         this.panes = panes;
         // Coding between events keeps tallies from piling up faster than they shrink.
         inbox = new Inbox(parts.executor(), parts.settings().queueBytes(), this::codeLayers);
         catchUps = new TaskLane(parts.executor(), parts.settings().threads());
         writes = new TaskLane(parts.executor(), parts.settings().threads());
-        rollUp = parts.settings().rollsUp() ? latestOnly(parts.executor(), keeper::tend) : _ -> {};
+        rollUp = parts.settings().rollsUp()
+                ? latestOnly(parts.executor(), keeper::tend).andThen(latestOnly(parts.executor(), retainer::tend))
+                : _ -> {};
         upkeep = List.of(
                 latestOnly(parts.executor(), panes::rollUp),
                 latestOnly(parts.executor(), panes::makeUpForAbsence),
@@ -39,7 +46,7 @@ final class Backstage implements LiveTotals.Helpers {
                 oncePer(Grain.MINUTE, latestOnly(parts.executor(), snapshot -> panes.expire(snapshot.sealedBefore()))));
     }
 
-    /** Starts a round of the {@link RollUpKeeper}. */
+    /** Starts a round of the {@link RollUpKeeper}, and one of the {@link RetainedTotalsKeeper}. */
     void tendRollUp(Snapshot snapshot) {
         latest = snapshot.withoutTotals();
         rollUp.accept(latest);

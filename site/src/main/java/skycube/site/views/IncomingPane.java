@@ -3,6 +3,7 @@ package skycube.site.views;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import skycube.cube.CorruptException;
 import skycube.cube.Span;
 
@@ -35,11 +36,14 @@ final class IncomingPane implements AutoCloseable {
         }
     }
 
-    /** @throws CorruptException if the file is damaged, lacks the view, or was made from another log */
-    void publishIfSound(BoundView view, Span span, long sealPosition) {
+    /** @throws CorruptException if the file is damaged, lacks a required view, or was made from another log */
+    void publishIfSound(List<BoundView> required, Span span, long sealPosition) {
         try {
             PaneFormat.Directory directory = PaneFormat.readDirectory(draft::read, bytes, span, sealPosition);
-            PaneFormat.verify(draft::read, directory.requireRowsOf(view.id()));
+            directory.lacking(required).ifPresent(view -> {
+                throw new CorruptException("expected the view " + Long.toHexString(view.id()) + ", found only others");
+            });
+            PaneFormat.verify(draft::read, directory.allRows());
             draft.publish(true);
         } catch (EOFException _) {
             throw new CorruptException("a file of " + bytes + " bytes is cut short");

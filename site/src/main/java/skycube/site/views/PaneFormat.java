@@ -5,6 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import skycube.cube.CorruptException;
 import skycube.cube.Disk;
 import skycube.cube.Span;
@@ -116,25 +118,29 @@ final class PaneFormat {
             return 128 + tail.capacity();
         }
 
-        /** @throws CorruptException if the file was made for another view, as under other rules for a level */
-        List<Row> requireRowsOf(long view) {
-            List<Row> found = rowsOf(view);
-            if (found.isEmpty()) {
-                throw new CorruptException("expected the view " + Long.toHexString(view) + ", found only others");
-            }
-            return found;
+        /** Returns one of those views that the file lacks, as it does if it was made under other rules for a level. */
+        Optional<BoundView> lacking(List<BoundView> views) {
+            return views.stream().filter(view -> rowsOf(view.id()).isEmpty()).findFirst();
         }
 
         /** None if the view is not in the pane. */
         List<Row> rowsOf(long view) {
             var found = new ArrayList<Row>();
             for (int row = firstFrom(view); row < rows && tail.getLong(row * ROW_BYTES) == view; row++) {
-                int at = row * ROW_BYTES;
-                var totals = new Extent(tail.getLong(at + 8), tail.getInt(at + 16), tail.getInt(at + 20));
-                var values = new Extent(totals.offset + totals.length, tail.getInt(at + 24), tail.getInt(at + 28));
-                found.add(new Row(view, totals, values));
+                found.add(row(row));
             }
             return found;
+        }
+
+        List<Row> allRows() {
+            return IntStream.range(0, rows).mapToObj(this::row).toList();
+        }
+
+        private Row row(int row) {
+            int at = row * ROW_BYTES;
+            var totals = new Extent(tail.getLong(at + 8), tail.getInt(at + 16), tail.getInt(at + 20));
+            var values = new Extent(totals.offset + totals.length, tail.getInt(at + 24), tail.getInt(at + 28));
+            return new Row(tail.getLong(at), totals, values);
         }
 
         private int firstFrom(long view) {

@@ -158,12 +158,12 @@ final class Panes {
     }
 
     /**
-     * Copies another node's file, and keeps it only if all of the view is sound, so that damage cannot spread.
+     * Copies another node's file, and keeps it only if it is sound and has the required views, so that damage cannot spread.
      *
      * @return false if that node has no sound copy
      * @throws IOException if that node fails. This node's disk throws {@link UncheckedIOException}.
      */
-    boolean copyChecked(Span span, BoundView view, Remote remote) throws IOException {
+    boolean copyChecked(Span span, List<BoundView> required, Remote remote) throws IOException {
         byte[] chunk = remote.chunkAt(0);
         if (chunk.length == 0) {
             return false;
@@ -175,7 +175,7 @@ final class Panes {
                 chunk = remote.chunkAt(incoming.bytes());
                 incoming.append(chunk);
             }
-            incoming.publishIfSound(view, span, sealPosition(span));
+            incoming.publishIfSound(required, span, sealPosition(span));
             addReplacing(new Pane(name, span, incoming.bytes(), 0));
             return true;
         } catch (CorruptException e) {
@@ -185,17 +185,16 @@ final class Panes {
         }
     }
 
-    /** Drops the pane if it lacks the view or is damaged. Only its directory is read, unless {@code isThorough}. */
-    void check(Pane pane, BoundView view, boolean isThorough) {
+    /** Drops the pane if it lacks a required view or is damaged. Only its directory is read, unless {@code isThorough}. */
+    void check(Pane pane, List<BoundView> required, boolean isThorough) {
         PaneFormat.Bytes file = (offset, length) -> store.read(pane.name, offset, length);
         try {
-            List<Row> rows = PaneFormat.readDirectory(file, pane.bytes, pane.span, sealPosition(pane.span))
-                    .rowsOf(view.id());
-            if (rows.isEmpty()) {
+            Directory directory = PaneFormat.readDirectory(file, pane.bytes, pane.span, sealPosition(pane.span));
+            if (directory.lacking(required).orElse(null) instanceof BoundView view) {
                 throw new IOException("it was made under another schema, so it lacks "
                         + view.view().canonical());
             }
-            PaneFormat.verify(file, isThorough ? rows : List.of());
+            PaneFormat.verify(file, isThorough ? directory.allRows() : List.of());
         } catch (IOException | CorruptException e) {
             lose(pane, e);
         }

@@ -23,15 +23,29 @@ final class Reader {
     /** @param isAbandoned lets the work stop early, by throwing */
     record Ask(BoundView view, Span span, Snapshot snapshot, BooleanSupplier isAbandoned) {}
 
+    /** The spans whose files were copied from other nodes for one ask. */
+    private record Copied(Set<Span> standing, Set<Span> retained) {
+        Copied() {
+            this(new HashSet<>(), new HashSet<>());
+        }
+    }
+
     private final Supplier<Records> records;
     private final ViewPanes panes;
     private final StandingRollUp standing;
+    private final RetainedTotals retained;
     private final Scanner scanner;
 
-    Reader(Supplier<Records> records, ViewPanes panes, StandingRollUp standing, Scanner scanner) {
+    Reader(
+            Supplier<Records> records,
+            ViewPanes panes,
+            StandingRollUp standing,
+            RetainedTotals retained,
+            Scanner scanner) {
         this.records = records;
         this.panes = panes;
         this.standing = standing;
+        this.retained = retained;
         this.scanner = scanner;
     }
 
@@ -43,7 +57,7 @@ final class Reader {
 
     /** The sealed slices that reading would have to scan the records for. */
     List<Long> sealedGaps(Ask ask) {
-        return cover(ask, new HashSet<>()).gaps().stream()
+        return cover(ask, new Copied()).gaps().stream()
                 .filter(slice -> slice < ask.snapshot.sealedBefore())
                 .toList();
     }
@@ -65,7 +79,7 @@ final class Reader {
 
     /** Each failed attempt rules out a pane, and no file of the roll-up is copied twice, so the attempts end. */
     private <T> T gather(Ask ask, Part part, Supplier<T> empty, BiConsumer<T, Chunk> add) {
-        var copied = new HashSet<Span>();
+        var copied = new Copied();
         while (true) {
             T gathered = empty.get();
             try {
@@ -89,7 +103,7 @@ final class Reader {
     }
 
     /** A span whose seal the log has forgotten has expired, even if panes remain: its answer could not name the seal. */
-    private Cover cover(Ask ask, Set<Span> copied) {
+    private Cover cover(Ask ask, Copied copied) {
         while (true) {
             Horizon horizon = records.get().horizon();
             if (!horizon.knowsEndsOf(ask.span)) {
@@ -98,7 +112,7 @@ final class Reader {
             try {
                 return coverFromOwnFiles(ask);
             } catch (ExpiredException _) {
-                if (!standing.copyLacking(ask, copied)) {
+                if (!retained.copyLacking(ask, copied.retained) && !standing.copyLacking(ask, copied.standing)) {
                     return coverFromOwnFiles(ask); // Another thread may have copied the file meanwhile.
                 }
             }
@@ -111,9 +125,14 @@ final class Reader {
                         .held(ask.view, span.start())
                         .map(chunks -> (_, reader) -> chunks.get().forEach(reader))
                 : Optional.empty();
+        // Retained minutes go first: a slice's pane from elsewhere could leave a rest that nothing covers.
         return Cover.of(
                 extent(ask),
-                List.of(panes.shelf(ask.view, ask.snapshot), memory, standing.shelf(ask.view, ask.snapshot)));
+                List.of(
+                        retained.shelf(ask.view, ask.snapshot),
+                        panes.shelf(ask.view, ask.snapshot),
+                        memory,
+                        standing.shelf(ask.view, ask.snapshot)));
     }
 
     /** The roll-up's first files begin a little before the site did, and must be used whole. */

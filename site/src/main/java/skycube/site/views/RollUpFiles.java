@@ -1,18 +1,12 @@
 package skycube.site.views;
 
-import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import skycube.cube.Span;
 import skycube.site.Horizon;
 import skycube.site.Records;
@@ -24,31 +18,20 @@ import skycube.site.RollUpSource;
  * it from one that was lost. Safe for any thread.
  */
 final class RollUpFiles {
-    private static final Logger LOG = LoggerFactory.getLogger(RollUpFiles.class);
-
-    enum Copy {
-        HERE,
-        /** Every other node has answered, and none has a sound copy. */
-        NOWHERE,
-        /** A node that has not answered may have it. */
-        UNKNOWN
-    }
 
     private final BoundView view;
     private final Panes panes;
     private final Scanner scanner;
     private final Supplier<Records> records;
-    private final Supplier<List<RollUpSource>> peers;
+    private final DurablePanes durable;
     private final long scratchBytes;
-    private final Set<Span> givenUp = ConcurrentHashMap.newKeySet();
-    private final AtomicLong copied = new AtomicLong();
 
     RollUpFiles(SiteCube.Parts parts, BoundView view, Scanner scanner) {
         this.view = view;
-        this.panes = new Panes(parts, "standing", true);
+        this.durable = new DurablePanes(parts, RollUpSource.Family.STANDING, List.of(view));
+        this.panes = durable.panes();
         this.scanner = scanner;
         this.records = parts.records();
-        this.peers = parts.peers();
         this.scratchBytes = parts.settings().scratchBytes();
     }
 
@@ -63,49 +46,12 @@ final class RollUpFiles {
                 .toList();
     }
 
-    Panes panes() {
-        return panes;
-    }
-
-    /** The spans whose files no node had and none could make, when that was last tried. */
-    Set<Span> givenUp() {
-        return givenUp;
-    }
-
-    long copied() {
-        return copied.get();
+    DurablePanes durable() {
+        return durable;
     }
 
     Optional<ChunkSource> find(Span span) {
         return panes.find(view, span);
-    }
-
-    void checkDirectory(Panes.Pane pane) {
-        panes.check(pane, view, false);
-    }
-
-    void checkWhole(Panes.Pane pane) {
-        panes.check(pane, view, true);
-    }
-
-    /** Copies the file from another node, unless this one has it. */
-    synchronized Copy copy(Span span) {
-        if (panes.hasFile(span)) {
-            return Copy.HERE;
-        }
-        Copy outcome = Copy.NOWHERE;
-        for (RollUpSource peer : peers.get()) {
-            try {
-                if (panes.copyChecked(span, view, offset -> peer.readRollUp(span, offset))) {
-                    copied.incrementAndGet();
-                    return Copy.HERE;
-                }
-            } catch (IOException e) {
-                LOG.debug("A node did not give the roll-up of {}: {}", span, e.toString());
-                outcome = Copy.UNKNOWN;
-            }
-        }
-        return outcome;
     }
 
     /** Returns the work that makes the file, if this node has what it is made from. */

@@ -48,8 +48,9 @@ final class RollUpKeeper {
 
     RollUpKeeper(RollUpFiles files, Supplier<Records> records, BooleanSupplier isFollower) {
         this.files = files;
-        this.scrubber = new RollUpScrubber(files);
-        this.inventory = new RollUpInventory(files.panes(), files.givenUp());
+        this.scrubber = new RollUpScrubber(files.durable());
+        this.inventory =
+                new RollUpInventory(files.durable().panes(), files.durable().givenUp());
         this.records = records;
         this.isFollower = isFollower;
     }
@@ -102,7 +103,7 @@ final class RollUpKeeper {
     private void getLacking(Horizon horizon, Snapshot snapshot) {
         boolean asksAgain = snapshot.sealedBefore() - askedAgainAt >= ASK_AGAIN_MILLIS;
         askedAgainAt = asksAgain ? snapshot.sealedBefore() : askedAgainAt;
-        if (asksAgain && !files.givenUp().isEmpty()) {
+        if (asksAgain && !files.durable().givenUp().isEmpty()) {
             inventory.startOver();
         }
         List<Span> lacking = inventory.lacking(snapshot.sealedBefore());
@@ -110,17 +111,17 @@ final class RollUpKeeper {
         int missing = 0;
         try {
             for (Span span : lacking) {
-                if (files.givenUp().contains(span)) {
+                if (files.durable().givenUp().contains(span)) {
                     askAgainIf(asksAgain, span, snapshot);
                     continue;
                 }
                 holdings = new Holdings(span.end() - Grain.MINUTE.millis, missing);
-                RollUpFiles.Copy outcome = get(span, snapshot);
-                if (outcome == RollUpFiles.Copy.NOWHERE) {
+                DurablePanes.Copy outcome = get(span, snapshot);
+                if (outcome == DurablePanes.Copy.NOWHERE) {
                     lost.add(span);
-                } else if (outcome == RollUpFiles.Copy.UNKNOWN && span.end() <= horizon.recordsFrom()) {
+                } else if (outcome == DurablePanes.Copy.UNKNOWN && span.end() <= horizon.recordsFrom()) {
                     missing++;
-                } else if (outcome == RollUpFiles.Copy.UNKNOWN) {
+                } else if (outcome == DurablePanes.Copy.UNKNOWN) {
                     isBehind = true;
                     return;
                 }
@@ -140,37 +141,37 @@ final class RollUpKeeper {
     }
 
     private void askAgainIf(boolean isTime, Span span, Snapshot snapshot) {
-        if (isTime && get(span, snapshot) == RollUpFiles.Copy.HERE) {
-            files.givenUp().remove(span);
+        if (isTime && get(span, snapshot) == DurablePanes.Copy.HERE) {
+            files.durable().givenUp().remove(span);
         }
     }
 
     /** Copies the file or makes it. The outcome is also {@code UNKNOWN} while this node waits for the leader to make it. */
-    private RollUpFiles.Copy get(Span span, Snapshot snapshot) {
-        RollUpFiles.Copy copy = files.copy(span);
-        if (copy == RollUpFiles.Copy.HERE) {
+    private DurablePanes.Copy get(Span span, Snapshot snapshot) {
+        DurablePanes.Copy copy = files.durable().copy(span);
+        if (copy == DurablePanes.Copy.HERE) {
             waitingSince = NOT_WAITING;
             return copy;
         }
         Optional<Runnable> maker = files.maker(span, snapshot);
         if (maker.isEmpty()) {
             // An hour whose records are kept lacks only a minute that the next round will make again.
-            return span.start() < records.get().keptFrom() ? copy : RollUpFiles.Copy.UNKNOWN;
+            return span.start() < records.get().keptFrom() ? copy : DurablePanes.Copy.UNKNOWN;
         }
         if (isFollower.getAsBoolean() && span.end() > records.get().keptFrom()) {
             waitingSince = Math.min(waitingSince, snapshot.sealedBefore());
             if (snapshot.sealedBefore() - waitingSince < PATIENCE_MILLIS) {
-                return RollUpFiles.Copy.UNKNOWN;
+                return DurablePanes.Copy.UNKNOWN;
             }
         }
         maker.get().run();
-        return RollUpFiles.Copy.HERE;
+        return DurablePanes.Copy.HERE;
     }
 
     private void giveUp(List<Span> lost) {
         lost.removeIf(span -> RollUpInventory.hasExpired(span, records.get().horizon()));
         if (!lost.isEmpty()) {
-            files.givenUp().addAll(lost);
+            files.durable().givenUp().addAll(lost);
             LOG.error(
                     "No node has {} files of the long-term roll-up, between {} and {}, and their records have expired."
                             + " Questions that need them get 410. If you have a backup, stop one node and put its"

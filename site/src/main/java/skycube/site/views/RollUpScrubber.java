@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Finds the roll-up files that have vanished or are damaged, and drops them, so that {@link RollUpKeeper} gets them
+ * Finds the durable panes that have vanished or are damaged, and drops them, so that their keeper gets them
  * again. It reads each file's directory at the start, or else as soon as the log has sealed its span, lists the folder every minute, and reads all bytes once a day,
  * newest first. One thread at a time calls it.
  */
@@ -14,12 +14,12 @@ final class RollUpScrubber {
 
     private static final long INTERVAL_MILLIS = 24 * Grain.HOUR.millis;
 
-    private final RollUpFiles files;
+    private final DurablePanes files;
     private final Deque<Panes.Pane> toRead = new ArrayDeque<>();
     private long steppedAt;
     private long nextRoundAt;
 
-    RollUpScrubber(RollUpFiles files) {
+    RollUpScrubber(DurablePanes files) {
         this.files = files;
     }
 

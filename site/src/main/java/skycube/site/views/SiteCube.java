@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import skycube.cube.Booked;
@@ -56,6 +57,8 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
      * @param scannedMillis how much event time has been totalled from stored records, since the start
      * @param rollUpCopied files of the long-term roll-up copied from other nodes, since the start
      * @param rollUpLost files of it that no node has, and that cannot be made again
+     * @param retainedBytes the totals that are kept in place of expired records, for a hub that is behind
+     * @param retainedLost minutes of those that no node has
      */
     public record Stats(
             int views,
@@ -65,7 +68,9 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
             long panesLost,
             long scannedMillis,
             long rollUpCopied,
-            int rollUpLost) {}
+            int rollUpLost,
+            long retainedBytes,
+            int retainedLost) {}
 
     /** A window up to this long loads from its slices in good time. Rolling up all views adds a third to the CPU. */
     private static final long SHORT_WINDOW_MILLIS = 300_000;
@@ -73,13 +78,16 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private final Parts parts;
     private final Scanner scanner;
     private final ViewPanes panes;
-    private final RollUpFiles rollUp;
+    private final DurablePanes rollUp;
+    private final RetainedTotals retained;
+    private final RetainedTotalsKeeper retainer;
     private final RollUpKeeper keeper;
     private final Backstage backstage;
     private final Inbox inbox;
     private final Loads loads;
     private final Look.Desk desk;
     private final AtomicLong feedSerials = new AtomicLong();
+    private volatile BooleanSupplier knowsAllQueries = () -> false;
     private volatile KeptViews kept = KeptViews.NONE;
     private volatile Optional<PaneSource> leader = Optional.empty();
 
@@ -96,11 +104,13 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         scanner = new Scanner(parts.records, parts.settings);
         panes = new ViewPanes(parts, scanner, () -> kept, () -> leader);
         var standing = new StandingRollUp(parts, scanner);
-        rollUp = standing.files();
-        keeper = new RollUpKeeper(rollUp, parts.records, () -> leader.isPresent());
-        backstage = new Backstage(parts, scanner, panes, keeper);
+        rollUp = standing.files().durable();
+        keeper = new RollUpKeeper(standing.files(), parts.records, () -> leader.isPresent());
+        retained = new RetainedTotals(parts, scanner);
+        retainer = new RetainedTotalsKeeper(retained, parts.records, () -> knowsAllQueries.getAsBoolean());
+        backstage = new Backstage(parts, scanner, panes, keeper, retainer);
         inbox = backstage.inbox();
-        var reader = new Reader(parts.records, panes, standing, scanner);
+        var reader = new Reader(parts.records, panes, standing, retained, scanner);
         loads = new Loads(reader, panes, parts.executor, parts.settings.threads());
         desk = new Look.Desk(reader, parts.records, new TaskLane(parts.executor, 1), parts.settings.lookBytes());
         increments = new Increments(parts.settings.incrementBytes());
@@ -128,6 +138,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     public void discardFrom(long sealedBefore) {
         panes.files().deleteIf(pane -> pane.span().end() > sealedBefore);
         rollUp.panes().deleteIf(pane -> pane.span().end() > sealedBefore);
+        retained.files().panes().deleteIf(pane -> pane.span().end() > sealedBefore);
     }
 
     @Override
@@ -154,6 +165,17 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
                         .filter(demand -> demand.windows().length() > SHORT_WINDOW_MILLIS)
                         .map(Demand::view)
                         .collect(Collectors.toSet()));
+        retained.demand(demands, this::bind);
+    }
+
+    /**
+     * Lets this node total overdue records for the views of {@link #keepFor}, so that they can expire although a hub still
+     * needs their windows.
+     *
+     * @param knowsAllQueries whether those views are, right now, those of every query that any hub has acknowledged
+     */
+    public void retainTotalsWhile(BooleanSupplier knowsAllQueries) {
+        this.knowsAllQueries = knowsAllQueries;
     }
 
     /**
@@ -174,8 +196,8 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     @Override
-    public byte[] readRollUp(Span span, long offset) throws IOException {
-        return rollUp.panes().readChunk(span, 0, offset);
+    public byte[] readRollUp(Family family, Span span, long offset) throws IOException {
+        return (family == Family.STANDING ? rollUp : retained.files()).panes().readChunk(span, 0, offset);
     }
 
     /** The first cut waits for all that the log has told, so that a new leader never reports less than the old one. */
@@ -240,14 +262,19 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         return keeper.heldBefore();
     }
 
-    /** Says why another node's disk must not be replaced yet, if this node lacks part of the long-term roll-up. */
+    /** Of the records before this time, this node has the totals that a hub may still need. */
+    public long retainedBefore() {
+        return retainer.heldBefore();
+    }
+
+    /** Says why another node's disk must not be replaced yet, if this node lacks part of the roll-up or of the retained totals. */
     public Optional<String> rollUpObstacle() {
-        return keeper.obstacle();
+        return keeper.obstacle().or(retainer::obstacle);
     }
 
     /** Call it about once a second, so that the repair of the roll-up goes on while nothing is sealed. */
     public void retryRollUp() {
-        if (keeper.isBehind() || keeper.hasHorizonMoved()) {
+        if (keeper.isBehind() || retainer.isBehind() || keeper.hasHorizonMoved()) {
             backstage.tendRollUpAgain();
         }
     }
@@ -258,10 +285,14 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
                 inbox.bytes(),
                 inbox.inTurn(() -> live.memoryBytes()),
                 panes.files().bytes() + rollUp.panes().bytes(),
-                panes.files().lost() + rollUp.panes().lost(),
+                panes.files().lost()
+                        + rollUp.panes().lost()
+                        + retained.files().panes().lost(),
                 scanner.scannedMillis(),
                 rollUp.copied(),
-                rollUp.givenUp().size());
+                rollUp.givenUp().size(),
+                retained.files().panes().bytes(),
+                retained.files().givenUp().size());
     }
 
     private synchronized void keep(Set<View> views, Set<View> withLongWindows) {

@@ -82,19 +82,9 @@ final class StandingRollUp {
         Horizon horizon = records.get().horizon();
         var sealed = new Span(
                 ask.span().start(), Math.min(ask.span().end(), ask.snapshot().sealedBefore()));
-        boolean hasCopied = false;
-        for (Span span : RollUpFiles.expected(horizon, sealed)) {
-            if (span.start() < horizon.recordsFrom()
-                    && !files.panes().hasFile(span)
-                    && !files.givenUp().contains(span)) {
-                Scanner.requireWanted(ask.isAbandoned());
-                RollUpFiles.Copy copy = copied.contains(span) ? RollUpFiles.Copy.UNKNOWN : files.copy(span);
-                if (copy == RollUpFiles.Copy.UNKNOWN) {
-                    throw new RollUpPendingException(span);
-                }
-                hasCopied |= copy == RollUpFiles.Copy.HERE && copied.add(span);
-            }
-        }
-        return hasCopied;
+        List<Span> expired = RollUpFiles.expected(horizon, sealed).stream()
+                .filter(span -> span.start() < horizon.recordsFrom())
+                .toList();
+        return files.durable().copyLacking(expired, ask, copied);
     }
 }

@@ -68,9 +68,10 @@ final class NodeMain implements SiteLog.Listener {
                         SiteSettings.Key.RECORDS, 1_000 * retentionSeconds(site.resolve("retention" + number))))),
                 () -> neededFrom,
                 () -> rolledUpBefore,
+                () -> 0,
                 this,
                 (_, _, _) -> new byte[0],
-                (_, _) -> new byte[0],
+                (_, _, _) -> new byte[0],
                 NodeMain::halt);
         Path fullSign = site.resolve("full" + number);
         log = ReplicatedLog.open(

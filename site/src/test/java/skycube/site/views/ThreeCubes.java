@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import skycube.cube.Batch;
 import skycube.cube.Booked;
+import skycube.cube.Demand;
 import skycube.cube.Filter;
 import skycube.cube.Schema;
 import skycube.cube.Span;
@@ -19,6 +21,7 @@ import skycube.cube.View;
 import skycube.site.Horizon;
 import skycube.site.Retention;
 import skycube.site.RollUpSource;
+import skycube.site.log.state.Holdings;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.RollUpQuorum;
 
@@ -35,6 +38,10 @@ final class ThreeCubes {
     /** A node reads it when it starts. */
     Schema schema = Schema.CDN;
 
+    /** What the hubs say that they need, and the queries that the nodes are given when they start. */
+    long neededFrom = Long.MAX_VALUE;
+
+    List<Demand> demands = List.of();
     long sealedBefore = START;
 
     private final Draws draws = new Draws(new SplittableRandom(1));
@@ -59,6 +66,8 @@ final class ThreeCubes {
             cube = new SiteCube(new SiteCube.Parts(
                     schema, Oracle.PLACE, () -> records, () -> peers, store, tasks::add, Rig.rollingUp()));
             cube.follow(this == nodes.getFirst() ? Optional.empty() : Optional.of((_, _, _) -> new byte[0]));
+            cube.keepFor(demands);
+            cube.retainTotalsWhile(() -> this == nodes.getFirst());
             cube.onReset(position, sealedBefore);
             isUp = true;
         }
@@ -83,11 +92,11 @@ final class ThreeCubes {
         }
 
         @Override
-        public byte[] readRollUp(Span span, long offset) throws IOException {
+        public byte[] readRollUp(Family family, Span span, long offset) throws IOException {
             if (!isUp) {
                 throw new IOException("the node is down");
             }
-            return cube.readRollUp(span, offset);
+            return cube.readRollUp(family, span, offset);
         }
     }
 
@@ -105,8 +114,8 @@ final class ThreeCubes {
             position++;
             seal(
                     sealedBefore + 20_000,
-                    RollUpQuorum.heldBefore(
-                            up().map(node -> node.cube.rolledUpBefore()).toList()));
+                    new Holdings(heldBy(SiteCube::rolledUpBefore), heldBy(SiteCube::retainedBefore))
+                            .keepFrom(neededFrom));
             up().forEach(node -> node.cube.onSeal(position, sealedBefore));
             runTasks();
         }
@@ -128,10 +137,14 @@ final class ThreeCubes {
 
     /** The totals, the seal's position and the late count must be what they were when the span was sealed. */
     void assertAnswers(Node node, Span span) {
-        Look look = node.cube.look(BY_DOMAIN, span);
+        assertAnswers(node, BY_DOMAIN, span);
+    }
+
+    void assertAnswers(Node node, View view, Span span) {
+        Look look = node.cube.look(view, span);
         var load = look.load();
         runTasks();
-        assertThat(Oracle.tables(load.join())).isEqualTo(Oracle.tables(BY_DOMAIN, oracle.records(span, 0, position)));
+        assertThat(Oracle.tables(load.join())).isEqualTo(Oracle.tables(view, oracle.records(span, 0, position)));
         assertThat(look.through())
                 .isEqualTo(sealPositions.ceilingEntry(span.end()).getValue());
         assertThat(look.late())
@@ -141,15 +154,24 @@ final class ThreeCubes {
     }
 
     Throwable failureOf(Node node, Span span) {
-        var load = node.cube.look(BY_DOMAIN, span).load();
+        return failureOf(node, BY_DOMAIN, span);
+    }
+
+    Throwable failureOf(Node node, View view, Span span) {
+        var load = node.cube.look(view, span).load();
         runTasks();
         return load.exceptionNow();
     }
 
-    private void seal(long before, long neededFrom) {
+    private long heldBy(Function<SiteCube, Long> heldBefore) {
+        return RollUpQuorum.heldBefore(
+                up().map(node -> heldBefore.apply(node.cube)).toList());
+    }
+
+    private void seal(long before, long keepFrom) {
         sealedBefore = before;
         sealPositions.put(before, position);
-        records.seal(position, before, records.horizon().afterSeal(before, neededFrom, retention));
+        records.seal(position, before, records.horizon().afterSeal(before, keepFrom, neededFrom, retention));
     }
 
     private Stream<Node> up() {

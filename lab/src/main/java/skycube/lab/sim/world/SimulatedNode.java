@@ -1,5 +1,7 @@
 package skycube.lab.sim.world;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -10,9 +12,12 @@ import skycube.cube.Booked;
 import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.cube.Schema;
+import skycube.cube.Span;
 import skycube.hub.Demands;
 import skycube.site.CatalogKeeper;
+import skycube.site.Horizon;
 import skycube.site.PaneSource;
+import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
@@ -46,6 +51,7 @@ public final class SimulatedNode implements CatalogKeeper {
     private MemoryPaneStore panes = new MemoryPaneStore();
     private SiteClock clock = new SiteClock();
     private @Nullable SiteCube cube;
+    private @Nullable Uplink uplink;
     private boolean cubeListens;
     private Catalog shown = Catalog.EMPTY;
     private int applied;
@@ -77,7 +83,13 @@ public final class SimulatedNode implements CatalogKeeper {
         }
         var settings = CubeSettings.defaults().withLimits(memoryBytes, 2);
         cube = new SiteCube(new SiteCube.Parts(
-                file.schema(), entry().place(), () -> records, List::of, panes, machine.executor(), settings));
+                file.schema(),
+                entry().place(),
+                () -> records,
+                () -> site.peersOf(this),
+                panes,
+                machine.executor(),
+                settings));
         var parts = new Uplink.Parts(
                 file,
                 entry(),
@@ -91,7 +103,8 @@ public final class SimulatedNode implements CatalogKeeper {
                 new LinkBudget(),
                 random.split(),
                 memoryBytes);
-        machine.boot(() -> new Uplink(world.seams().uplink(parts)));
+        machine.boot(() -> uplink = new Uplink(world.seams().uplink(parts)));
+        cube.retainTotalsWhile(() -> uplink != null && uplink.knowsAllQueries());
         world.network().wake();
     }
 
@@ -143,6 +156,36 @@ public final class SimulatedNode implements CatalogKeeper {
     @Override
     public void remember(List<Catalog.Entry> entries) {
         machine.post(random.nextInt(50), () -> site.remember(this, entries));
+    }
+
+    /** The cube of its present or its last life. */
+    public SiteCube cube() {
+        return requireNonNull(cube);
+    }
+
+    /** Call it while the node is down. */
+    public void losePanes() {
+        panes = new MemoryPaneStore();
+    }
+
+    public Horizon horizon() {
+        return records.horizon();
+    }
+
+    long neededFrom() {
+        return requireNonNull(uplink).needs().from();
+    }
+
+    byte[] readRollUp(RollUpSource.Family family, Span span, long offset) throws IOException {
+        if (!isInTouch()) {
+            throw new IOException("the node is out of reach");
+        }
+        return cube().readRollUp(family, span, offset);
+    }
+
+    /** False after a restart, however quick. */
+    boolean believesItLeads() {
+        return believedTerm != NO_TERM;
     }
 
     boolean isInTouch() {

@@ -3,12 +3,19 @@ package skycube.lab.sim.world;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
+import skycube.site.Retention;
+import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
+import skycube.site.log.state.Holdings;
+import skycube.site.log.state.RollUpQuorum;
 import skycube.site.log.state.SealPolicy;
+import skycube.site.log.state.SiteSettings;
+import skycube.site.views.SiteCube;
 import skycube.wire.Catalog;
 import skycube.wire.Layout;
 import skycube.wire.LogHistory;
@@ -31,6 +38,7 @@ public final class SimulatedSite {
 
     private final List<SimulatedNode> nodes;
     private @Nullable Reign reign;
+    private boolean expires;
     private SimulatedLog log = new SimulatedLog();
     private long electionAt;
 
@@ -58,7 +66,9 @@ public final class SimulatedSite {
     public Optional<SimulatedNode> leader() {
         return Optional.ofNullable(reign)
                 .map(Reign::leader)
-                .filter(leader -> leader.isInTouch() && inTouch().size() > 1);
+                .filter(leader -> leader.believesItLeads()
+                        && leader.isInTouch()
+                        && inTouch().size() > 1);
     }
 
     public SimulatedLog log() {
@@ -135,8 +145,29 @@ public final class SimulatedSite {
         inTouch.stream().filter(node -> node != leader).forEach(node -> leader.readClock(nodes.indexOf(node), node));
         long before = reign.policy().poll(log.state().sealedBefore(), inTouch.size() - 1, leader.siteTime());
         if (before > log.state().sealedBefore()) {
-            commit(new Command.Seal(before, 0));
+            long neededFrom = expires ? Math.min(leader.neededFrom(), before) : 0;
+            var held =
+                    new Holdings(heldBy(inTouch, SiteCube::rolledUpBefore), heldBy(inTouch, SiteCube::retainedBefore));
+            commit(new Command.Seal(before, expires ? Math.min(held.keepFrom(neededFrom), before) : 0, neededFrom));
         }
+    }
+
+    private static long heldBy(List<SimulatedNode> nodes, Function<SiteCube, Long> heldBefore) {
+        return RollUpQuorum.heldBefore(
+                nodes.stream().map(SimulatedNode::cube).map(heldBefore).toList());
+    }
+
+    /** From now on records expire, as on real nodes. Without this call they never do. */
+    public void expireAfter(Retention retention) {
+        expires = true;
+        commit(new Command.Configure(SiteSettings.of(retention, LATENESS_MILLIS)));
+    }
+
+    List<RollUpSource> peersOf(SimulatedNode node) {
+        return nodes.stream()
+                .filter(other -> other != node)
+                .<RollUpSource>map(other -> other::readRollUp)
+                .toList();
     }
 
     private List<SimulatedNode> inTouch() {

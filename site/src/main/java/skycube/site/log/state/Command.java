@@ -9,11 +9,22 @@ public sealed interface Command {
     /** @param encoded the batch as it travelled, which the archive stores as it is */
     record Save(SiteLog.Submission submission, byte[] encoded) implements Command {}
 
-    /** Closes all time before {@code before}, and lets records expire by the retention, except those from {@code keepFrom} on. */
-    record Seal(long before, long keepFrom) implements Command {}
+    /**
+     * Closes all time before {@code before}, and lets records expire by the retention, except those from {@code keepFrom} on.
+     * Retained totals from {@code neededFrom} on stay too.
+     */
+    record Seal(long before, long keepFrom, long neededFrom) implements Command {
+        public Seal(long before, long keepFrom) {
+            this(before, keepFrom, keepFrom);
+        }
+    }
 
     /** Lets records expire as a seal at {@code asOf} would, but closes no time and takes no position. */
-    record Expire(long asOf, long keepFrom) implements Command {}
+    record Expire(long asOf, long keepFrom, long neededFrom) implements Command {
+        public Expire(long asOf, long keepFrom) {
+            this(asOf, keepFrom, keepFrom);
+        }
+    }
 
     record Remember(List<Catalog.Entry> entries) implements Command {}
 

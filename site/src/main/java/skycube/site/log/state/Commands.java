@@ -15,12 +15,14 @@ import skycube.wire.Catalog;
  *
  * <pre>
  * 0 named? [producer sequence bodyHash] rejections rejectedCount batch [context]     see {@link Outcomes}, {@link BatchCodec}
- * 1 before keepFrom
+ * 1 before keepFrom                                                        only read: 7 has replaced it
  * 2 count entry*                                                           see {@link Catalog.Entry}
  * 3 term id:8 startMillis
  * 4 changes     see {@link SiteSettings}
- * 5 asOf keepFrom
+ * 5 asOf keepFrom                                                          only read: 8 has replaced it
  * 6 like 3, for an epoch that begins on copied folders
+ * 7 before keepFrom neededFrom
+ * 8 asOf keepFrom neededFrom
  * </pre>
  *
  * An entry of an earlier release has no context.
@@ -41,27 +43,29 @@ public final class Commands {
                 out.varint(submission.rejectedCount()).bytes(encoded);
                 Outcomes.writeContext(submission.context(), out);
             }
-            case Command.Seal(long before, long keepFrom) ->
-                out.oneByte(1).varint(before).varint(keepFrom);
+            case Command.Seal(long before, long keepFrom, long neededFrom) ->
+                out.oneByte(7).varint(before).varint(keepFrom).varint(neededFrom);
             case Command.Remember(List<Catalog.Entry> entries) -> Catalog.write(entries, out.oneByte(2));
             case Command.BeginEpoch(long term, long id, long startMillis, boolean isOnCopies) ->
                 out.oneByte(isOnCopies ? 6 : 3).varint(term).fixed(id).signed(startMillis);
             case Command.Configure(SiteSettings changes) -> changes.write(out.oneByte(4));
-            case Command.Expire(long asOf, long keepFrom) ->
-                out.oneByte(5).varint(asOf).varint(keepFrom);
+            case Command.Expire(long asOf, long keepFrom, long neededFrom) ->
+                out.oneByte(8).varint(asOf).varint(keepFrom).varint(neededFrom);
         }
         return out.toArray();
     }
 
     public static Command decode(Schema schema, byte[] bytes) {
         var in = new ByteReader(bytes);
-        return switch (in.below(7)) {
+        return switch (in.below(9)) {
             case 0 -> readSave(schema, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
             case 2 -> new Command.Remember(Catalog.read(in));
             case 3 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
             case 4 -> new Command.Configure(SiteSettings.read(in));
             case 5 -> new Command.Expire(in.varint(), in.varint());
+            case 7 -> new Command.Seal(in.varint(), in.varint(), in.varint());
+            case 8 -> new Command.Expire(in.varint(), in.varint(), in.varint());
             default -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), true);
         };
     }

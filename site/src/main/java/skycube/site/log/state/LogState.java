@@ -25,7 +25,7 @@ import skycube.wire.SettingHistory;
  */
 public final class LogState {
     /** The version of the checkpoint into which {@link #write} writes. */
-    public static final int VERSION = 6;
+    public static final int VERSION = 7;
 
     public static final int OLDEST_VERSION = 4;
     private static final int FIRST_VERSION_WITH_MARKS = 5;
@@ -59,8 +59,8 @@ public final class LogState {
             case Command.Save(Submission submission, byte[] encoded) -> {
                 return Optional.of(save(submission, encoded));
             }
-            case Command.Seal(long before, long keepFrom) -> seal(before, keepFrom);
-            case Command.Expire(long asOf, long keepFrom) -> expire(asOf, keepFrom);
+            case Command.Seal(long before, long keepFrom, long neededFrom) -> seal(before, keepFrom, neededFrom);
+            case Command.Expire(long asOf, long keepFrom, long neededFrom) -> expire(asOf, keepFrom, neededFrom);
             case Command.Remember(List<Catalog.Entry> entries) -> catalog = catalog.with(entries);
             case Command.BeginEpoch epoch -> begin(epoch);
             case Command.Configure(SiteSettings changes) -> configure(settings.with(changes));
@@ -208,23 +208,25 @@ public final class LogState {
         return late;
     }
 
-    private void expire(long asOf, long keepFrom) {
+    private void expire(long asOf, long keepFrom, long neededFrom) {
         if (position > 0) {
             archive.seal(
                     position,
                     sealedBefore,
-                    archive.horizon().afterSeal(asOf, Math.min(keepFrom, sealedBefore), settings.retention()));
+                    archive.horizon()
+                            .afterSeal(asOf, Math.min(keepFrom, sealedBefore), neededFrom, settings.retention()));
         }
     }
 
-    private void seal(long before, long keepFrom) {
+    private void seal(long before, long keepFrom, long neededFrom) {
         if (before <= sealedBefore) {
             return;
         }
         sealedBefore = before;
         producers.forgetSilent(before);
         marks.forgetOld(before);
-        archive.seal(++position, before, archive.horizon().afterSeal(before, keepFrom, settings.retention()));
+        archive.seal(
+                ++position, before, archive.horizon().afterSeal(before, keepFrom, neededFrom, settings.retention()));
         if (listener != null) {
             listener.onSeal(position, before);
         }

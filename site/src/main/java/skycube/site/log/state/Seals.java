@@ -10,12 +10,13 @@ import skycube.site.Horizon;
 import skycube.site.Records;
 
 /**
- * The seals that an answer may still name: all since the oldest record, one for each minute and hour of the roll-up, and
- * the site's first. By default those are at most 17,280 + 10,080 + 9,600. Each notes how many late records came before
+ * The seals that an answer may still name: all since the oldest record or retained total, one for each minute and hour of the roll-up, and
+ * the site's first. By default those are at most 17,280 + 10,080 + 9,600, and 17,280 more for each day of
+ * retained totals. Each notes how many late records came before
  * it, so a span's late count outlives its records too. Not safe for several threads.
  *
  * <pre>
- * horizon:5 late count (time position lateBefore)*     each number of a seal less that of the seal before
+ * horizon:7 late count (time position lateBefore)*     each number of a seal less that of the seal before
  * </pre>
  */
 public final class Seals {
@@ -39,7 +40,7 @@ public final class Seals {
         Horizon old = horizon;
         horizon = newHorizon;
         // Only the seals that one of the horizon's limits has just passed can have expired.
-        dropExpired(old.recordsFrom(), horizon.recordsFrom());
+        dropExpired(old.retainedFrom(), horizon.retainedFrom());
         dropExpired(old.minutesFrom(), horizon.minutesFrom());
         dropExpired(old.hoursFrom(), horizon.hoursFrom());
     }
@@ -71,6 +72,7 @@ public final class Seals {
     public void write(ByteWriter out) {
         out.varint(horizon.begunAt()).varint(horizon.recordsFrom()).varint(horizon.minutesFrom());
         out.varint(horizon.hoursFrom()).varint(horizon.rollUpBefore());
+        out.varint(horizon.retainedFrom()).varint(horizon.overdueBefore());
         out.varint(late).varint(times.size());
         for (int seal = 0; seal < times.size(); seal++) {
             for (LongArrayList column : columns()) {
@@ -80,8 +82,15 @@ public final class Seals {
     }
 
     public static Seals read(ByteReader in) {
+        return read(in, true);
+    }
+
+    /** @param hasRetained false for the bytes of a release whose horizon had only its first five times */
+    public static Seals read(ByteReader in, boolean hasRetained) {
         var seals = new Seals();
-        seals.horizon = new Horizon(in.varint(), in.varint(), in.varint(), in.varint(), in.varint());
+        seals.horizon = hasRetained
+                ? new Horizon(in.varint(), in.varint(), in.varint(), in.varint(), in.varint(), in.varint(), in.varint())
+                : new Horizon(in.varint(), in.varint(), in.varint(), in.varint(), in.varint());
         seals.late = in.varint();
         for (int left = in.count(); left > 0; left--) {
             for (LongArrayList column : seals.columns()) {

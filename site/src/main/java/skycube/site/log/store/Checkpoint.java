@@ -14,11 +14,12 @@ import skycube.site.log.state.LogState;
  * segments, so it is small however large the cube is.
  *
  * <pre>
- * "SKYCHK" 0 6 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
+ * "SKYCHK" 0 7 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
  * </pre>
  */
 public record Checkpoint(long term, long index, Index records, LogState state) {
     private static final byte[] HEAD = {'S', 'K', 'Y', 'C', 'H', 'K', 0};
+    private static final int FIRST_VERSION_WITH_RETAINED = 7;
 
     /** The state before any entry. */
     public static Checkpoint origin(Archive archive) {
@@ -35,7 +36,11 @@ public record Checkpoint(long term, long index, Index records, LogState state) {
         if (version < LogState.OLDEST_VERSION || version > LogState.VERSION) {
             throw new CorruptException("expected a checkpoint of version " + LogState.VERSION + ", found " + version);
         }
-        return new Checkpoint(in.varint(), in.varint(), Index.read(in), LogState.read(in, archive, version));
+        return new Checkpoint(
+                in.varint(),
+                in.varint(),
+                Index.read(in, version >= FIRST_VERSION_WITH_RETAINED),
+                LogState.read(in, archive, version));
     }
 
     static ByteWriter begin(long term, long index) {

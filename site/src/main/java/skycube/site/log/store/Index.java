@@ -88,8 +88,9 @@ public final class Index {
         out.varint(position).list(byName.values(), segment -> segment.write(out));
     }
 
-    public static Index read(ByteReader in) {
-        var index = new Index(Seals.read(in));
+    /** See {@link Seals#read(ByteReader, boolean)}. */
+    public static Index read(ByteReader in, boolean hasRetained) {
+        var index = new Index(Seals.read(in, hasRetained));
         index.position = in.varint();
         for (Segment segment : in.list(() -> Segment.read(in))) {
             index.byName.put(segment.content().name(), segment);

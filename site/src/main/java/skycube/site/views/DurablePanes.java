@@ -1,0 +1,107 @@
+package skycube.site.views;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Span;
+import skycube.site.RollUpSource;
+
+/**
+ * A family of pane files that outlive their records, one for each span. Every file is synced, and one that is lacking is
+ * copied from another node. Safe for any thread.
+ */
+final class DurablePanes {
+    private static final Logger LOG = LoggerFactory.getLogger(DurablePanes.class);
+
+    enum Copy {
+        HERE,
+        /** Every other node has answered, and none has a sound copy. */
+        NOWHERE,
+        /** A node that has not answered may have it. */
+        UNKNOWN
+    }
+
+    private final RollUpSource.Family family;
+    private final List<BoundView> required;
+    private final Panes panes;
+    private final Supplier<List<RollUpSource>> peers;
+    private final Set<Span> givenUp = ConcurrentHashMap.newKeySet();
+    private final AtomicLong copied = new AtomicLong();
+
+    /** @param required the views without which a file is of no use */
+    DurablePanes(SiteCube.Parts parts, RollUpSource.Family family, List<BoundView> required) {
+        this.family = family;
+        this.required = required;
+        this.panes = new Panes(parts, family.name().toLowerCase(Locale.ROOT), true);
+        this.peers = parts.peers();
+    }
+
+    Panes panes() {
+        return panes;
+    }
+
+    /** The spans whose files no node had and none could make, when that was last tried. */
+    Set<Span> givenUp() {
+        return givenUp;
+    }
+
+    long copied() {
+        return copied.get();
+    }
+
+    void checkDirectory(Panes.Pane pane) {
+        panes.check(pane, required, false);
+    }
+
+    void checkWhole(Panes.Pane pane) {
+        panes.check(pane, required, true);
+    }
+
+    /** Copies the file from another node, unless this one has it. */
+    synchronized Copy copy(Span span) {
+        if (panes.hasFile(span)) {
+            return Copy.HERE;
+        }
+        Copy outcome = Copy.NOWHERE;
+        for (RollUpSource peer : peers.get()) {
+            try {
+                if (panes.copyChecked(span, required, offset -> peer.readRollUp(family, span, offset))) {
+                    copied.incrementAndGet();
+                    return Copy.HERE;
+                }
+            } catch (IOException e) {
+                LOG.debug("A node did not give the {} file of {}: {}", family, span, e.toString());
+                outcome = Copy.UNKNOWN;
+            }
+        }
+        return outcome;
+    }
+
+    /**
+     * Copies the files of those spans that this node lacks, for a question about expired records.
+     *
+     * @param copiedBefore the spans that were copied for this question before, to which the new ones are added
+     * @return whether any came, so that the question is worth trying again
+     * @throws RollUpPendingException if a node that is out of reach may have one, or if a fresh copy could not be read
+     */
+    boolean copyLacking(List<Span> spans, Reader.Ask ask, Set<Span> copiedBefore) {
+        boolean hasCopied = false;
+        for (Span span : spans) {
+            if (!panes.hasFile(span) && !givenUp.contains(span)) {
+                Scanner.requireWanted(ask.isAbandoned());
+                Copy copy = copiedBefore.contains(span) ? Copy.UNKNOWN : copy(span);
+                if (copy == Copy.UNKNOWN) {
+                    throw new RollUpPendingException(span);
+                }
+                hasCopied |= copy == Copy.HERE && copiedBefore.add(span);
+            }
+        }
+        return hasCopied;
+    }
+}

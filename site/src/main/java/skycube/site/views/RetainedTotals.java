@@ -1,0 +1,131 @@
+package skycube.site.views;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import skycube.cube.Demand;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.cube.View;
+import skycube.site.Horizon;
+import skycube.site.Records;
+import skycube.site.RollUpSource;
+
+/**
+ * The standing queries' totals for the time whose records have expired while a hub still lacks final answers. They hold
+ * every group, and the values behind percentiles, so they answer any ask as the records would. This class writes and reads
+ * them; {@link RetainedTotalsKeeper} sees that the files are there. Safe for any thread.
+ *
+ * <p>Each minute has one pane file. A view whose windows all begin and end on a minute is in it once, under its own id. Any
+ * other is in it once for each slice, under its id plus the slice's number, from 1 to 12.
+ */
+final class RetainedTotals {
+    private record Need(BoundView view, Demand demand) {
+        boolean overlaps(Span span) {
+            Series windows = demand.windows().endingAfter(span.start());
+            return windows.first() < Math.min(span.end(), demand.until());
+        }
+
+        boolean isInMinutes() {
+            Series windows = demand.windows();
+            return LongStream.of(windows.first(), windows.length(), windows.slide())
+                    .allMatch(millis -> millis % Grain.MINUTE.millis == 0);
+        }
+    }
+
+    private final DurablePanes files;
+    private final Scanner scanner;
+    private final Supplier<Records> records;
+    private volatile List<Need> needs = List.of();
+
+    RetainedTotals(SiteCube.Parts parts, Scanner scanner) {
+        this.files = new DurablePanes(parts, RollUpSource.Family.RETAINED, List.of());
+        this.scanner = scanner;
+        this.records = parts.records();
+    }
+
+    /** The minutes that have retained time before {@code end}, oldest first. */
+    static List<Span> minutes(Horizon horizon, long start, long end) {
+        long from = Math.max(start, Math.max(horizon.retainedFrom(), horizon.rollUpFrom()));
+        long minute = Grain.MINUTE.millis;
+        return from >= end || horizon.begunAt() == 0
+                ? List.of()
+                : LongStream.range(Math.floorDiv(from, minute), Math.ceilDiv(end, minute))
+                        .mapToObj(number -> Grain.MINUTE.around(number * minute))
+                        .toList();
+    }
+
+    /** Whether some of the minute's retained time has no records any more. */
+    static boolean hasLostRecords(Span minute, Horizon horizon) {
+        return Math.max(minute.start(), horizon.retainedFrom()) < horizon.recordsFrom();
+    }
+
+    DurablePanes files() {
+        return files;
+    }
+
+    void demand(List<Demand> demands, Function<View, BoundView> binder) {
+        needs = demands.stream()
+                .map(demand -> new Need(binder.apply(demand.view()), demand))
+                .toList();
+    }
+
+    /** Totals a minute's records. Of the first minute, some may have expired before any hub fell behind. */
+    void make(Span minute, Snapshot snapshot) {
+        long start = Math.clamp(records.get().horizon().retainedFrom(), minute.start(), minute.end());
+        var byMinute = new TreeMap<Long, BoundView>();
+        var bySlice = new TreeMap<Long, BoundView>();
+        for (Need need : needs) {
+            if (need.overlaps(minute)) {
+                (need.isInMinutes() && start == minute.start() ? byMinute : bySlice).put(need.view.id(), need.view);
+            }
+        }
+        byMinute.keySet().removeAll(bySlice.keySet());
+        var parts = new TreeMap<Span, List<BoundView>>();
+        parts.put(minute, List.copyOf(byMinute.values()));
+        for (long slice = start; slice < minute.end(); slice += Span.SLICE_MILLIS) {
+            parts.put(Grain.SLICE.around(slice), List.copyOf(bySlice.values()));
+        }
+        parts.values().removeIf(List::isEmpty);
+        var entries = new ArrayList<BoundView>();
+        parts.forEach((span, views) -> views.forEach(view -> entries.add(entry(view, span))));
+        files.panes()
+                .write(
+                        minute,
+                        entries,
+                        snapshot.sealedBefore(),
+                        writer -> parts.forEach((span, views) -> scanner.chunks(
+                                new Scanner.Scan(span, snapshot.position()),
+                                views,
+                                (view, chunk) -> writer.add(entry(view, span), chunk))));
+    }
+
+    Cover.Shelf shelf(BoundView view, Snapshot snapshot) {
+        return span -> {
+            Span minute = Grain.MINUTE.around(span.start());
+            return span.end() <= minute.end() && minute.end() <= snapshot.sealedBefore()
+                    ? files.panes().find(entry(view, span), minute)
+                    : Optional.empty();
+        };
+    }
+
+    /** See {@link DurablePanes#copyLacking}. */
+    boolean copyLacking(Reader.Ask ask, Set<Span> copiedBefore) {
+        Horizon horizon = records.get().horizon();
+        long end = Math.min(ask.span().end(), horizon.recordsFrom());
+        return files.copyLacking(minutes(horizon, ask.span().start(), end), ask, copiedBefore);
+    }
+
+    private static BoundView entry(BoundView view, Span span) {
+        return Grain.of(span) == Grain.MINUTE
+                ? view
+                : new BoundView(
+                        view.id() + 1 + Math.floorMod(span.start(), Grain.MINUTE.millis) / Span.SLICE_MILLIS,
+                        view.view());
+    }
+}
