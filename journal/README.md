@@ -61,6 +61,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [operator-checks](operator-checks.md): the documents followed with one slip, and a moved node and full disks on separate machines.
 - [growth](growth.md): what can grow in the fleet, the log's identity and the roll-up's copies, and a question that copied a file for ever.
 - [ageing](ageing.md): what questions and departed sites left behind, old questions, and the work that grew with the files kept.
+- [retained-totals](retained-totals.md): what a site keeps while another site or a hub is away.
 - [lab](lab.md): auditing a run that no one machine can hold.
 - [baseline](baseline.md): the first commit that kept every promise, and its figures.
 - [sixty-sites](sixty-sites.md): what broke at six, twenty and sixty sites, and the collapse that fed itself.

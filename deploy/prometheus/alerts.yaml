@@ -14,10 +14,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} runs but does not serve; its /health says why", runbook: a-node-does-not-serve}
       - alert: SkycubeRollUpIncomplete
-        expr: skycube_cube_rollup_checked == 0 or skycube_cube_rollup_lost_files > 0
+        expr: skycube_cube_rollup_checked == 0 or skycube_cube_rollup_lost_files > 0 or skycube_cube_retained_lost_files > 0
         for: 1h
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} lacks part of the long-term roll-up", runbook: a-disk-is-lost-or-damaged}
+        annotations: {summary: "{{ $labels.instance }} lacks part of the long-term roll-up, or of the totals retained for a hub", runbook: a-disk-is-lost-or-damaged}
       - alert: SkycubeSiteMissing
         expr: max by (site) (skycube_site_reachable) == 0
         for: 1m
