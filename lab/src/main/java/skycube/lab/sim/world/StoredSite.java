@@ -17,6 +17,7 @@ import skycube.site.Horizon;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
+import skycube.site.log.state.Holdings;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.Uplink;
@@ -106,12 +107,13 @@ public final class StoredSite implements CatalogKeeper {
                 .orElseThrow();
     }
 
-    /** Seals what is due. Records stay while the roll-up lacks them or a hub needs them, as in the site process. */
+    /** Seals what is due. Records stay until the roll-up and the retained totals have them, as in the site process. */
     public void seal() {
         long before = sealable();
         if (before > node.state().sealedBefore()) {
-            long keepFrom = Math.min(node.cube().rolledUpBefore(), uplink.neededFrom());
-            node.state().apply(new Command.Seal(before, Math.clamp(keepFrom, 0, before)));
+            long neededFrom = Math.min(uplink.needs().from(), before);
+            var held = new Holdings(node.cube().rolledUpBefore(), node.cube().retainedBefore());
+            node.state().apply(new Command.Seal(before, Math.min(held.keepFrom(neededFrom), before), neededFrom));
         }
     }
 
@@ -169,6 +171,7 @@ public final class StoredSite implements CatalogKeeper {
                         new LinkBudget(),
                         random.split(),
                         memoryBytes)));
+        node.cube().retainTotalsWhile(uplink::knowsAllQueries);
         machine.boot(() -> uplink);
         world.network().wake();
     }
