@@ -59,6 +59,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 **Judging it**
 - [simulator](simulator.md): the bugs that it found, those planted to test it, and what it cannot show.
 - [operator-checks](operator-checks.md): the documents followed with one slip, and a moved node and full disks on separate machines.
+- [catalog](catalog.md): its bound, how only differences cross, deletions as ranges of ids, and messages that stopped nodes.
 - [growth](growth.md): what can grow in the fleet, the log's identity and the roll-up's copies, and a question that copied a file for ever.
 - [ageing](ageing.md): what questions and departed sites left behind, old questions, and the work that grew with the files kept.
 - [retained-totals](retained-totals.md): what a site keeps while another site or a hub is away.

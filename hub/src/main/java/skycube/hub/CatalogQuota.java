@@ -15,7 +15,7 @@ final class CatalogQuota {
     static final int MAX_QUERY_BYTES = 8 << 20;
 
     static final int MAX_LOOK_BACKS = 1_000;
-    static final int MAX_LOOK_BACK_BYTES = 2 << 20;
+    static final int MAX_LOOK_BACK_BYTES = 4 << 20;
 
     private final Usage standing = new Usage("standing queries", MAX_QUERIES, MAX_QUERY_BYTES);
     private final Usage lookBacks = new Usage("one-time questions under way", MAX_LOOK_BACKS, MAX_LOOK_BACK_BYTES);

@@ -13,7 +13,6 @@ import skycube.cube.Series;
 import skycube.cube.View;
 import skycube.cube.aggregate.Binding;
 import skycube.sql.Plan;
-import skycube.sql.SqlException;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.Fleet;
@@ -50,12 +49,12 @@ public final class Demands {
         return byDefinition.values().stream().flatMap(List::stream).toList();
     }
 
-    /** The list is empty if the query does not concern this site, or does not fit the schema. */
+    /** The list is empty if the query does not concern this site, or cannot be compiled, which the hubs report. */
     private List<Demand> compile(Definition definition) {
         Plan plan;
         try {
             plan = compiler.apply(definition.sql());
-        } catch (SqlException _) {
+        } catch (RuntimeException | StackOverflowError _) {
             return List.of();
         }
         if (plan.usesRegion()) {

@@ -5,7 +5,7 @@ public interface Connection {
     /** The name of the hub or the site (not of its node) at the other end, as its certificate proves. */
     String peer();
 
-    /** Queues a message. The protocol bounds how much it leaves unacknowledged. Does nothing once closed. */
+    /** Queues a message. The protocol bounds how much it leaves unacknowledged. Does nothing once closed. A message that is too large breaks the connection. */
     void send(byte[] message);
 
     /** Drops the connection and all that is queued. The endpoint hears no more of it, not even {@code onClose}. */

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Series;
 
 /**
@@ -32,6 +33,12 @@ public record Definition(
         implements Catalog.Entry {
 
     public static final long NEVER = Long.MAX_VALUE;
+
+    /** The most windows of one query that may be open at once. */
+    public static final long MAX_SLIDES = 60;
+
+    /** The latest time and the longest duration. Sums of a few of them cannot overflow. */
+    public static final long MAX_MILLIS = 1L << 60;
 
     /** The versions of one definition. The first wins: any tombstone over the live one, and the earliest tombstone. */
     static final Comparator<Definition> PRECEDENCE =
@@ -86,8 +93,9 @@ public record Definition(
         }
     }
 
+    /** @throws CorruptException also for durations that no hub accepts, since they could stop every node that has them */
     public static Definition read(ByteReader in) {
-        return new Definition(
+        var definition = new Definition(
                 in.fixed(),
                 in.text(),
                 in.text(),
@@ -98,5 +106,20 @@ public record Definition(
                 in.varint(),
                 in.varint(),
                 in.flag() ? in.varint() : NEVER);
+        if (!definition.hasUsableTimes()) {
+            throw new CorruptException("the query %s has the windows %s and a refresh of %d ms, which no hub accepts"
+                    .formatted(definition.idText(), definition.windows, definition.refreshMillis));
+        }
+        return definition;
+    }
+
+    private boolean hasUsableTimes() {
+        return refreshMillis > 0
+                && refreshMillis <= MAX_MILLIS
+                && windows.length() > 0
+                && windows.length() <= MAX_MILLIS
+                && (isLookBack() || windows.length() / windows.slide() <= MAX_SLIDES)
+                && -MAX_MILLIS <= windows.first()
+                && windows.first() <= MAX_MILLIS;
     }
 }

@@ -189,8 +189,10 @@ public sealed interface Message {
     /**
      * Between hubs: how far the sender has heard each site's log, so that a hub which has heard less refuses a restored log
      * too. It lists every site when a session begins, and later those whose history has changed.
+     *
+     * @param isLast false if the list goes on in the next message
      */
-    record LogsHeard(List<LogHeard> logs) implements Message {}
+    record LogsHeard(List<LogHeard> logs, boolean isLast) implements Message {}
 
     /** @param lossEpoch names the site's newest accepted loss that the sender has acted on, or is 0 */
     record LogHeard(String site, LogHistory history, long position, long lossEpoch) {}

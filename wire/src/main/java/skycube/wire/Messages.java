@@ -40,7 +40,7 @@ import skycube.wire.Message.Taken;
  * {@link Hello} carries the protocol's version. Lists of definitions and orders are compressed.
  */
 public final class Messages {
-    private static final int VERSION = 13;
+    private static final int VERSION = 14;
 
     private Messages() {}
 
@@ -104,14 +104,15 @@ public final class Messages {
             case Proposal(long base, Fleet next) -> pack(out.oneByte(17).fixed(base), next::write);
             case Rejection(long proposed, String reason) ->
                 out.oneByte(18).fixed(proposed).text(reason);
-            case LogsHeard(var logs) ->
+            case LogsHeard(var logs, boolean isLast) ->
                 out.oneByte(19)
                         .list(
                                 logs,
                                 log -> log.history()
                                         .write(out.text(log.site())
                                                 .varint(log.position())
-                                                .fixed(log.lossEpoch())));
+                                                .fixed(log.lossEpoch())))
+                        .flag(isLast);
             case PositionsHeard(var positions) ->
                 out.oneByte(27).list(positions, heard -> out.text(heard.site()).varint(heard.position()));
         };
@@ -143,7 +144,7 @@ public final class Messages {
             case 16 -> new Refused(in.text());
             case 17 -> new Proposal(in.fixed(), Fleet.read(unpack(in)));
             case 18 -> new Rejection(in.fixed(), in.text());
-            case 19 -> new LogsHeard(in.list(() -> readLogHeard(in)));
+            case 19 -> new LogsHeard(in.list(() -> readLogHeard(in)), in.flag());
             case 20 -> new Message.FleetWanted();
             case 24 -> new Message.SiteCopy(in.varint(), in.flag());
             case 25 -> new Message.MembershipWanted();

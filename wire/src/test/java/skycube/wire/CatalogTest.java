@@ -1,6 +1,7 @@
 package skycube.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +10,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.CorruptException;
 import skycube.cube.Series;
 
 final class CatalogTest {
@@ -45,6 +47,17 @@ final class CatalogTest {
         Catalog inner = Catalog.EMPTY.with(List.of(definition(2, "sql"), definition(3, "sql")));
 
         assertThat(outer.digest()).isNotEqualTo(inner.digest());
+    }
+
+    @Test
+    void aDefinitionWhoseTimesCouldStopANodeIsNotRead() {
+        var neverRests = new Definition(1, "q", "sql", new Series(5_000, 5_000, 0), 0, false, "", 0, false);
+        var endless = new Definition(1, "q", "sql", new Series(5_000L << 30, 5_000, 0), 5_000, false, "", 0, false);
+
+        for (Definition definition : List.of(neverRests, endless)) {
+            byte[] bytes = Messages.encode(new Message.Definitions(List.of(definition), true));
+            assertThatThrownBy(() -> Messages.decode(bytes)).isInstanceOf(CorruptException.class);
+        }
     }
 
     static Definition definition(long id, String sql) {

@@ -6,6 +6,7 @@ import skycube.app.http.Problem;
 import skycube.app.topology.Setting;
 import skycube.app.topology.Times;
 import skycube.cube.Span;
+import skycube.wire.Definition;
 
 /** The body of {@code POST /v1/sql}. */
 public record LookBack(String sql, Span span, long timeoutMillis) {
@@ -32,6 +33,7 @@ public record LookBack(String sql, Span span, long timeoutMillis) {
         setting.require(
                 millis >= 0 && millis % Span.SLICE_MILLIS == 0,
                 "must be a multiple of 5 s, such as " + Span.sliceOf(Math.max(0, millis)));
+        setting.require(millis <= Definition.MAX_MILLIS, "is too far in the future");
         return millis;
     }
 }

@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.Clock;
 import skycube.app.Failure;
+import skycube.app.Halt;
 import skycube.app.Node;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpServer;
@@ -24,7 +25,10 @@ record HubProcess(HttpServer http) {
     private static final Logger LOG = LoggerFactory.getLogger(HubProcess.class);
 
     static HubProcess start(Node node, WarmUp warmUp) throws IOException, InterruptedException {
-        var loop = new LinkLoop();
+        var loop = new LinkLoop(cause -> {
+            new StoreFolder(node.data().path()).noteIfDamage(cause);
+            Halt.because(cause);
+        });
         var reserve = DiskReserve.of(node.data().path());
         Hub hub = recover(node, loop, reserve);
         warmUp.await();

@@ -23,7 +23,6 @@ import skycube.wire.Definition;
 record QueryHandlers(Desk desk, Schema schema) {
     private static final long MAX_WINDOW_MILLIS = Times.duration("24h");
     private static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since"};
-    private static final long MAX_SLIDES = 60;
     static final String UNCONFIRMED =
             "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
 
@@ -129,7 +128,7 @@ record QueryHandlers(Desk desk, Schema schema) {
         long slide = body.get("slide").as(Times::duration, window);
         body.get("slide")
                 .require(
-                        isSlices(slide) && window % slide == 0 && window / slide <= MAX_SLIDES,
+                        isSlices(slide) && window % slide == 0 && window / slide <= Definition.MAX_SLIDES,
                         "expected a multiple of 5s that divides the window at most 60 times");
         long refresh = body.get("refresh").as(Times::duration, 5_000L);
         body.get("refresh").require(refresh >= 1_000 && refresh <= 10_000, "expected 1s to 10s");

@@ -48,6 +48,16 @@ record StoreFolder(Path data) {
         }
     }
 
+    /** A stored item can have the right checksum and still be undecodable. It would stop the hub again after each start. */
+    void noteIfDamage(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CorruptException) {
+                noteDamage(String.valueOf(cause.getMessage()));
+                return;
+            }
+        }
+    }
+
     /**
      * Gives a new store its version, and checks that of an existing one.
      *

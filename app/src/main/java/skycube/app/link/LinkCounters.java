@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import skycube.app.Clock;
 import skycube.app.http.Metrics;
 import skycube.cube.Now;
+import skycube.wire.LogThrottle;
 
 /** What happened on a node's links, for its metrics and its log. Safe for any thread. */
 final class LinkCounters {
@@ -19,6 +20,8 @@ final class LinkCounters {
     final LongAdder bytesReceived = new LongAdder();
     final LongAdder writes = new LongAdder();
     private final LongAdder failures = new LongAdder();
+    private final LongAdder survivedFailures = new LongAdder();
+    private final LogThrottle survivals = new LogThrottle();
     private final LongAdder busyMillis = new LongAdder();
     private final AtomicLong slowestTurnMillis = new AtomicLong();
     private final Map<String, Long> lastLogged = new HashMap<>();
@@ -37,6 +40,14 @@ final class LinkCounters {
         }
     }
 
+    /** The node failed on what a peer sent, and has hung up. That is a bug at one end, so the log has the stack. */
+    synchronized void survived(String peer, RuntimeException cause) {
+        survivedFailures.increment();
+        if (survivals.admits(peer, Clock.now())) {
+            LOG.error("Hanging up, since this node failed on a message from {}. Please report this", peer, cause);
+        }
+    }
+
     void report(Metrics metrics, int connections) {
         metrics.gauge("skycube_link_connections", "Wide-area connections, open or opening.", connections);
         metrics.counter("skycube_link_sent_bytes_total", "Bytes sent on links, before TLS.", bytesSent.sum());
@@ -44,6 +55,10 @@ final class LinkCounters {
                 "skycube_link_received_bytes_total", "Bytes received on links, after TLS.", bytesReceived.sum());
         metrics.counter("skycube_link_writes_total", "Writes to links, each at least one TLS record.", writes.sum());
         metrics.counter("skycube_link_failures_total", "Connections that broke or were refused.", failures.sum());
+        metrics.counter(
+                "skycube_link_message_failures_total",
+                "Times that the node failed on a peer's message, and hung up.",
+                survivedFailures.sum());
         metrics.counter(
                 "skycube_loop_busy_seconds_total",
                 "Time that the protocol's thread has worked.",

@@ -14,6 +14,7 @@ import skycube.app.Halt;
 import skycube.app.http.Metrics;
 import skycube.cube.Now;
 import skycube.wire.Endpoint;
+import skycube.wire.GuardedEndpoint;
 
 /**
  * Drives an {@link Endpoint} on one thread. A turn takes what has arrived, polls, and then sends all that was queued.
@@ -36,7 +37,7 @@ public final class LinkLoop implements AutoCloseable {
     private final Consumer<Throwable> onFailure;
     private volatile boolean closed;
 
-    /** An exception on this loop stops the process. */
+    /** An exception on this loop stops the process, unless {@link GuardedEndpoint} confines it. */
     public LinkLoop() {
         this(Halt::because);
     }
@@ -47,10 +48,11 @@ public final class LinkLoop implements AutoCloseable {
 
     /** From here on, only the loop's thread may touch the endpoint. */
     public void start(Endpoint endpoint) {
+        var guarded = new GuardedEndpoint(endpoint, counters::survived);
         Thread.ofPlatform().name("link-loop").daemon().start(() -> {
             try {
                 while (!closed) {
-                    turn(endpoint);
+                    turn(guarded);
                 }
             } catch (Throwable cause) {
                 onFailure.accept(cause);

@@ -63,9 +63,8 @@ final class TlsConnection implements Connection {
     @Override
     public void send(byte[] message) {
         if (message.length > MAX_MESSAGE_BYTES) {
-            throw new IllegalArgumentException("a message of " + message.length + " bytes is over the link's limit");
-        }
-        if (!closed) {
+            fail(new IOException("a message of " + message.length + " bytes is over the link's limit"));
+        } else if (!closed) {
             thisTurn.bytes(message);
             loop.flushAfterTurn(this);
         }

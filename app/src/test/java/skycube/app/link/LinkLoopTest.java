@@ -140,6 +140,30 @@ class LinkLoopTest {
     }
 
     @Test
+    void sendingAMessageOverTheLimitEndsItsConnectionAlone() throws Exception {
+        Connection dialed = site.dial("east");
+        site.loop.submit(_ -> {
+            dialed.send(new byte[TlsConnection.MAX_MESSAGE_BYTES + 1]);
+            return true;
+        });
+
+        assertThat(site.heard.take()).isEqualTo(new Peer.Heard(dialed, null));
+        site.dial("east", HELLO);
+        assertThat(hub.heard.take().message()).isEqualTo(HELLO);
+    }
+
+    @Test
+    void aFailureOnAMessageEndsItsConnectionAlone() throws Exception {
+        Connection dialed = site.dial("east", Peer.FATAL, HELLO);
+
+        assertThat(site.heard.take()).isEqualTo(new Peer.Heard(dialed, null));
+        assertThat(hub.failure).isNotDone();
+        assertThat(hub.heard.take().message()).isNull();
+        site.dial("east", HELLO);
+        assertThat(hub.heard.take().message()).isEqualTo(HELLO);
+    }
+
+    @Test
     void theBytesOfAnUnfinishedMessageCountAsHearing() throws Exception {
         try (SSLSocket slow = connectByHand()) {
             slow.getOutputStream().write(new byte[] {1, 42});

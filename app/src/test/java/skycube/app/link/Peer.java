@@ -1,6 +1,7 @@
 package skycube.app.link;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -17,6 +18,9 @@ import skycube.wire.Fleet;
 final class Peer implements Endpoint, AutoCloseable {
     /** @param message null for a close */
     record Heard(Connection connection, byte[] message) {}
+
+    /** The endpoint fails on this message. */
+    static final byte[] FATAL = {6, 6, 6, 6};
 
     final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -56,6 +60,9 @@ final class Peer implements Endpoint, AutoCloseable {
 
     @Override
     public void onMessage(Connection from, byte[] message, Now now) {
+        if (Arrays.equals(message, FATAL)) {
+            throw new IllegalStateException("a bug in a handler");
+        }
         heard.add(new Heard(from, message));
     }
 

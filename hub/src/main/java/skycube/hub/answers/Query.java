@@ -21,6 +21,10 @@ final class Query {
     private static final long RECENT_MILLIS = 600_000;
 
     private static final int OLD_AT_ONCE = 64;
+
+    /** It bounds the work of one turn, however far the time has leapt ahead. */
+    private static final int COMING_AT_ONCE = 500;
+
     private static final int REPLAYED_AT_ONCE = 16;
     private static final int LOOK_BACK_WINDOWS = 1_000;
 
@@ -141,8 +145,9 @@ final class Query {
             oldBefore = recentFrom;
             startedAt = time;
         }
-        for (; coming.first() <= time; coming = next(coming)) {
+        for (int opened = 0; coming.first() <= time && opened < COMING_AT_ONCE; opened++) {
             open(coming.window(coming.first()));
+            coming = next(coming);
         }
         old = definition.isLookBack() ? old : old.endingAfter(keptFrom);
         for (int tried = 0; old.first() < recentFrom && tried < OLD_AT_ONCE && oldQuestions() < OLD_AT_ONCE; tried++) {

@@ -103,7 +103,10 @@ final class SheetCopier {
                 .filter(one -> !one.isOver)
                 .forEach(one -> one.heardAt = now.elapsed());
         if (part.isLast()) {
-            copy.whole = copy.parts.toArray();
+            byte[] whole = copy.parts.toArray();
+            // A failure here closes the connection. In a later poll it would stop the hub.
+            Ledger.checkCopy(boardOf(part.sheet()), whole);
+            copy.whole = whole;
             copy.parts = new ByteWriter();
             copy.isOver = true;
         }

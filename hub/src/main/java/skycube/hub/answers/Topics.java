@@ -24,7 +24,6 @@ import skycube.hub.Hub;
 import skycube.hub.Store;
 import skycube.hub.ledger.BoardId;
 import skycube.sql.Plan;
-import skycube.sql.SqlException;
 import skycube.wire.Definition;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
@@ -172,9 +171,10 @@ final class Topics {
         Plan plan;
         try {
             plan = Plan.compile(fleet.schema(), definition.sql());
-        } catch (SqlException e) {
+        } catch (RuntimeException | StackOverflowError e) {
+            // Compiling changes nothing, so even a bug in it need cost only this query, and not every start of the hub.
             LOG.warn(
-                    "The query {} does not fit this hub's schema, and is not answered: {}",
+                    "The query {} cannot be compiled for this hub's schema, and is not answered: {}",
                     definition.name(),
                     e.getMessage());
             unfit.add(definition.id());

@@ -77,7 +77,7 @@ public final class OrderBook {
         if (steers.isEmpty() && asks.isEmpty()) {
             return Optional.empty();
         }
-        var orders = new Orders(chain, seen, steers, List.copyOf(asks));
+        var orders = OrderLimit.applyTo(new Orders(chain, seen, steers, asks));
         asks.clear();
         asked.values().removeIf(old -> now.since(old.at) > MEMORY_MILLIS);
         return Optional.of(orders);

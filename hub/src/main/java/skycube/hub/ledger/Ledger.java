@@ -181,6 +181,11 @@ public final class Ledger {
         return Optional.ofNullable(shelf.find(id)).flatMap(board -> board.copyOf(site, mostBytes));
     }
 
+    /** Throws if the bytes cannot be read as a copy of a sheet. */
+    public static void checkCopy(BoardId id, byte[] copy) {
+        Lesson.check(copy, id.window());
+    }
+
     /** Syncs what it has learned. Empty if the copy is ahead of this hub's sheet, and must be offered again later. */
     public Optional<News> learnFrom(BoardId id, String site, byte[] copy) {
         return Optional.ofNullable(shelf.find(id))

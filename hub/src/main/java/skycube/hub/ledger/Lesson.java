@@ -6,6 +6,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Keys;
 import skycube.cube.Shape;
+import skycube.cube.Span;
 import skycube.wire.Plain;
 
 /**
@@ -33,6 +34,17 @@ final class Lesson {
         }
         sheet.write(out);
         return Optional.of(out.toArray());
+    }
+
+    /** Reads the whole copy without using it, so that a flaw shows before any board is changed. */
+    static void check(byte[] copy, Span window) {
+        var in = new ByteReader(copy);
+        in.varint();
+        Shape shape = Plain.readShape(in);
+        for (int left = in.count(); left > 0; left--) {
+            in.skip(in.count());
+        }
+        new Sheet(shape, window).read(in);
     }
 
     /** Writes a copy's lesson and adds its keys, unless it is about records that have yet to come to that sheet. */

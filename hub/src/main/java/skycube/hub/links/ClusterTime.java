@@ -14,7 +14,13 @@ public final class ClusterTime {
     private static final long SEAL_LAG_MILLIS = 10_000;
 
     /** What one site holds to be true now. Its seal rests on three clocks, and so is the surer, but it may be held. */
-    private record Opinion(long sealed, long clock) {
+    private record Opinion(long sealed, long clock, long earlier) {
+        /** A leap ahead counts only once a second frame repeats it, since it opens and expires windows for good. */
+        long time() {
+            long latest = Math.max(sealed, clock);
+            return latest - TOLERANCE_MILLIS > earlier ? earlier : latest;
+        }
+
         boolean bearsOut(long time) {
             return Math.abs(time - clock) <= TOLERANCE_MILLIS || (time >= sealed && time <= sealed + SEAL_LAG_MILLIS);
         }
@@ -27,15 +33,13 @@ public final class ClusterTime {
                 .filter(line -> line.isSpeaking(now))
                 .map(line -> new Opinion(
                         line.progress().sealedBefore() + line.progressAge(now),
-                        line.progress().clock() + line.progressAge(now)))
+                        line.progress().clock() + line.progressAge(now),
+                        line.earlierOpinionOfTime(now)))
                 .toList();
         if (opinions.isEmpty() || opinions.stream().anyMatch(opinion -> opinion.bearsOut(now.wall()))) {
             return now.wall();
         }
-        long[] times = opinions.stream()
-                .mapToLong(opinion -> Math.max(opinion.sealed, opinion.clock))
-                .sorted()
-                .toArray();
+        long[] times = opinions.stream().mapToLong(Opinion::time).sorted().toArray();
         return times[(times.length - 1) / 2];
     }
 }

@@ -494,9 +494,9 @@ public final class Links {
                         && sessions().allMatch(session -> session.unstored().isEmpty()));
     }
 
-    private void onLogsHeard(List<Message.LogHeard> heard) {
-        logsHeardOn = peer.session();
-        heard.forEach(logs::onHeard);
+    private void onLogsHeard(Message.LogsHeard heard) {
+        logsHeardOn = heard.isLast() ? peer.session() : logsHeardOn;
+        heard.logs().forEach(logs::onHeard);
     }
 
     /**
@@ -555,7 +555,7 @@ public final class Links {
                 var _ = onFacts(site, facts, true, arrivedAt, now);
             }
             case Message.AboutFleet about -> fleetMessages.add(about);
-            case Message.LogsHeard(var heard) -> onLogsHeard(heard);
+            case Message.LogsHeard heard -> onLogsHeard(heard);
             case Message.PositionsHeard(var positions) -> positions.forEach(logs::onHeard);
             case Taken taken -> peer.onTaken(taken, now);
             default -> {

@@ -37,6 +37,9 @@ final class LogExchange {
     private static final char LOGS = 'o';
     private static final char POSITIONS = 'O';
 
+    /** A history of the most epochs takes some 25 kB, so those of a full fleet would not fit in one message. */
+    private static final int LOGS_PER_MESSAGE = 100;
+
     private final Store store;
     private final Ledger ledger;
     /** The maps are by site, and hold only sites of either hub's fleet. */
@@ -80,11 +83,21 @@ final class LogExchange {
             }
         }
         if (isNewSession || !logs.isEmpty()) {
-            session.send(new LogsHeard(logs), now);
+            inMessages(logs).forEach(message -> session.send(message, now));
         }
         if (!positions.isEmpty()) {
             session.send(new PositionsHeard(positions), now);
         }
+    }
+
+    /** There is always at least one message, and only the last says that it is. */
+    static List<LogsHeard> inMessages(List<LogHeard> logs) {
+        var messages = new ArrayList<LogsHeard>();
+        for (int from = 0; from == 0 || from < logs.size(); from += LOGS_PER_MESSAGE) {
+            int to = Math.min(logs.size(), from + LOGS_PER_MESSAGE);
+            messages.add(new LogsHeard(logs.subList(from, to), to == logs.size()));
+        }
+        return messages;
     }
 
     /** The new version may have a loss, or a site of which the other hub has already spoken. */

@@ -63,6 +63,8 @@ public final class SiteLine {
     private final Backlog backlog = new Backlog();
     private final Map<Long, Meter> viewMeters = new HashMap<>();
 
+    private long metersPrunedAt;
+    private long timeBeforeLastFrame = Long.MAX_VALUE;
     private FleetSite site;
     private @Nullable Refusal refusal;
     private PeerLog peerLog;
@@ -327,6 +329,11 @@ public final class SiteLine {
         }
     }
 
+    /** The time by the site's last frame but one, or {@link Long#MAX_VALUE} if there was none. */
+    long earlierOpinionOfTime(Now now) {
+        return timeBeforeLastFrame == Long.MAX_VALUE ? Long.MAX_VALUE : timeBeforeLastFrame + progressAge(now);
+    }
+
     /** Whether the site has lately had more to say than it could. */
     boolean isBehind(Now now) {
         return now.since(behindAt) < QUIET_MILLIS;
@@ -356,6 +363,9 @@ public final class SiteLine {
                             && !facts.progress().isJustCut()
                     ? cutAt
                     : facts.progress().clock() + leastLag;
+            timeBeforeLastFrame = progress.sealedBefore() == Long.MIN_VALUE
+                    ? Long.MAX_VALUE
+                    : Math.max(progress.sealedBefore(), progress.clock()) + progressAge(now);
             progress = facts.progress();
             backlog.onFrame(progress, facts.frame().length, now);
             appliedAt = now.elapsed();
@@ -419,6 +429,10 @@ public final class SiteLine {
 
     private void account(Frame frame, int bytes, Now now) {
         meter.add(bytes, now);
+        if (now.since(metersPrunedAt) >= Meter.MEMORY_MILLIS) {
+            metersPrunedAt = now.elapsed();
+            viewMeters.values().removeIf(viewMeter -> viewMeter.isIdle(now));
+        }
         double weight = frame.reports().stream().mapToLong(SiteLine::weightOf).sum();
         for (Report report : frame.reports()) {
             long share = Math.round(bytes * weightOf(report) / weight);

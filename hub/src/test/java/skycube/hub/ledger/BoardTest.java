@@ -1,13 +1,16 @@
 package skycube.hub.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Column;
+import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.Partial;
@@ -141,6 +144,18 @@ final class BoardTest {
         assertThat(board.learnFrom("fra", theirs.copyOf("fra", 10_000).orElseThrow()))
                 .isEmpty();
         assertThat(known(board, "a")).isEqualTo(100);
+    }
+
+    @Test
+    void aCopyThatIsCutShortIsRefusedBeforeItIsUsed() {
+        beginAtTheOtherHub(0, 0, Map.of("a", 101L));
+        byte[] copy = theirs.copyOf("fra", 10_000).orElseThrow();
+
+        Ledger.checkCopy(ID, copy);
+        for (int length = 0; length < copy.length; length++) {
+            byte[] cut = Arrays.copyOf(copy, length);
+            assertThatThrownBy(() -> Ledger.checkCopy(ID, cut)).isInstanceOf(CorruptException.class);
+        }
     }
 
     @Test

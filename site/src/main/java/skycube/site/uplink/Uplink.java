@@ -27,6 +27,7 @@ import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkControl;
 import skycube.wire.LogHistory;
+import skycube.wire.LogThrottle;
 import skycube.wire.Message;
 import skycube.wire.Message.Ack;
 import skycube.wire.Message.Lost;
@@ -80,12 +81,14 @@ public final class Uplink implements Endpoint {
     private final Parts parts;
     private final LinkControl budget;
     private final List<HubLine> lines;
+    private final LogThrottle hangUps = new LogThrottle();
 
     private OptionalLong term = OptionalLong.empty();
     /** It ends with this node's own epoch while the node leads, and holds every position that is reported. */
     private LogHistory history = LogHistory.EMPTY;
 
     private @Nullable Broadcast broadcast;
+    private boolean chainHasOrders;
     private Catalog lastCatalog = Catalog.EMPTY;
     private long catalogChangedAt;
     private long rememberedAt = Now.LONG_AGO;
@@ -121,7 +124,9 @@ public final class Uplink implements Endpoint {
                     handle(line, message, now);
                 }
             } catch (CorruptException e) {
-                LOG.warn("Hanging up on hub {}: {}", line.hub(), e.getMessage());
+                if (hangUps.admits(line.hub() + ": " + e.getMessage(), now)) {
+                    LOG.warn("Hanging up on hub {}: {}", line.hub(), e.getMessage());
+                }
                 line.dialing().hangUp(now);
             }
         }
@@ -164,6 +169,15 @@ public final class Uplink implements Endpoint {
         if (broadcast != null) {
             send(broadcast.feed(), broadcast.delivery(), now);
         }
+    }
+
+    /** A new chain is made from the cube alone. A failure in one that has had no orders is this node's own. */
+    @Override
+    public boolean discardOrders(Now now) {
+        boolean hadOrders = chainHasOrders;
+        endChain();
+        lines.forEach(line -> line.dialing().hangUpFor(CHAIN_GAP_MILLIS, now));
+        return hadOrders;
     }
 
     public Stats stats() {
@@ -238,7 +252,10 @@ public final class Uplink implements Endpoint {
                 inChain(chain).ifPresent(current -> current.delivery().onLost());
             }
             case Orders orders ->
-                inChain(orders.chain()).ifPresent(current -> current.feed().onOrders(orders, now));
+                inChain(orders.chain()).ifPresent(current -> {
+                    chainHasOrders = true;
+                    current.feed().onOrders(orders, now);
+                });
         }
     }
 
@@ -304,6 +321,7 @@ public final class Uplink implements Endpoint {
     }
 
     private void endChain() {
+        chainHasOrders = false;
         if (broadcast != null) {
             broadcast.feed().close();
             broadcast = null;

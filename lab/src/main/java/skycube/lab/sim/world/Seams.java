@@ -6,6 +6,7 @@ import skycube.hub.Hub;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.uplink.Uplink;
+import skycube.wire.Endpoint;
 
 /** The places at which a test can come between the product's parts, to plant a bug or to watch. Each does nothing. */
 public interface Seams extends Network.Tap {
@@ -17,6 +18,11 @@ public interface Seams extends Network.Tap {
 
     default Uplink.Parts uplink(Uplink.Parts parts) {
         return parts;
+    }
+
+    /** What a machine runs, given its hub or uplink. */
+    default Endpoint endpoint(Endpoint real) {
+        return real;
     }
 
     /** A new leader's policy. */

@@ -80,7 +80,8 @@ public final class SimulatedHub {
                 Hub.Capacity.USUAL,
                 finals.toMillis());
         try {
-            machine.boot(() -> new Process(hub = new Hub(world.seams().hub(parts), machine.now())));
+            machine.boot(() -> world.seams()
+                    .endpoint(new Process(hub = new Hub(world.seams().hub(parts), machine.now()))));
         } catch (TopologyRefusedException refusal) {
             exit(refusal);
         }

@@ -103,7 +103,8 @@ public final class SimulatedNode implements CatalogKeeper {
                 new LinkBudget(),
                 random.split(),
                 memoryBytes);
-        machine.boot(() -> uplink = new Uplink(world.seams().uplink(parts)));
+        machine.boot(
+                () -> world.seams().endpoint(uplink = new Uplink(world.seams().uplink(parts))));
         cube.retainTotalsWhile(() -> uplink != null && uplink.knowsAllQueries());
         world.network().wake();
     }

@@ -1,0 +1,39 @@
+package skycube.hub.asks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Name;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.wire.Chain;
+import skycube.wire.Message.Ask;
+import skycube.wire.Message.Orders;
+import skycube.wire.Messages;
+
+final class OrderBookTest {
+    @Test
+    void anAskForThousandsOfLongNamesCrossesInSeveralRoundsOfBoundedMessages() {
+        var random = new SplittableRandom(1);
+        var lacking = new ArrayList<Name>();
+        for (int i = 0; i < 2_500; i++) {
+            var name = new byte[16_000];
+            random.nextBytes(name);
+            lacking.add(new Name(name));
+        }
+        var book = new OrderBook();
+
+        for (int round = 0; round < 3; round++) {
+            var now = new Now(round * (OrderBook.MEMORY_MILLIS + 1), 0);
+            book.ask(new Ask(1, new Span(0, 5_000), false, List.of(), lacking, List.of()), now);
+            Orders orders = book.take(new Chain(1, 0), 0, now).orElseThrow();
+            assertThat(Messages.encode(orders).length).isLessThan(OrderLimit.MAX_NAME_BYTES);
+            lacking.removeAll(orders.asks().getFirst().groups());
+        }
+
+        assertThat(lacking).isEmpty();
+    }
+}

@@ -1,0 +1,62 @@
+# A catalog of bounded size, and messages that stopped nodes
+
+**The problem.** A check added 740 queries with 64 KB of SQL each. At the next reconnection the whole catalog went in one
+message, sending it threw, and the hub stopped, at every start. Reading the code showed more. One changed query made a
+reconnection resend everything both ways. Tombstones stayed for ever. Only the newest 1,000 look backs were kept, so each
+question still cost a place in 1,000 entries that crossed again whenever catalogs differed.
+
+## Finding the difference
+
+Apart from the chosen one, these were judged and not measured.
+
+| option | why not |
+| --- | --- |
+| All of it, in pieces | 8 MiB takes 34 s at 2 Mbit/s, for one changed query |
+| A list of all ids | 32 KB each way for 4,000 queries |
+| A version for each peer | A disk that is rolled back makes it false, and hubs and sites are replaced |
+| A hash tree | A round trip for each level, while a starting hub waits |
+
+**Chosen:** one round trip. Each end sends a sum for each of √n buckets, and the other lists its digests in those that differ
+(`CatalogDiff`). With 4,000 queries and one change, both directions together take under 2,500 bytes (`SessionTest`). The fleet
+does not wait for that round trip, because frames and proposals are judged by it. The rest goes in pieces of 32 KiB, with
+about 64 KiB unconfirmed. In that test no message waits half a second behind 12 MB at 2 Mbit/s. The same window bounds what a
+site puts in one Raft command. A checkpoint holds the catalog whole, and already crossed in chunks.
+
+## Forgetting deletions
+
+Dropping tombstones after a time brings a query back from any disk that is older. Dropping them once every node has confirmed
+does so too, since a backup confirms nothing. So a deletion is never forgotten, but made small: a hub numbers its definitions
+consecutively from a random start, and `DeletedIds` is a range of ids. Ranges merge in any order and need no clock. After 1,500
+deletions there are 1,000 tombstones and one range; 1,000 questions leave one range (`CatalogBoundsTest`). A stored counter
+would have saved the range that each start of a hub costs, but an old disk would then give out a deleted id.
+
+Tombstones also decide [names](query-names.md). Dropping just the oldest would hand `q` to a live `q~ID`, so `NameIndex` keeps
+those on which a live name depends. The catalog's digest was a sum of ids, which consecutive ids would make collide.
+
+The bound, 20,000 queries and 8 MiB, applies only where a query is added. A merge that could refuse would never converge.
+
+## Failing on a peer's message
+
+`GuardedEndpoint` closes the connection on which a handler threw. A site also survives a failure in a chain that has had
+orders, since a new chain needs only the cube. The simulator runs without the guard, which would hide bugs from it.
+A hub's ledger cannot be thrown away like a chain, so a failure in a hub's poll still stops it. If the cause is an item that
+cannot be decoded, the next start sets the store aside. We do not set it aside for other failures: a bug that struck both
+hubs would then cost both their finals.
+
+`MutatedInputTest` changes one message in twelve, or one stored item, in a simulated cluster. Its first 150 seeds found two defects:
+
+- A definition with a refresh of 0 divided by zero at a site, which keeps it in its log. Definitions are now checked when read.
+- A hub hung while opening windows. I limited them to 500 a turn, and 1,500 seeds passed. But a test that dated one frame
+  centuries ahead still hung, because the hub believed that frame for seconds. A leap now needs a second frame.
+
+| message | its largest size | now |
+| --- | --- | --- |
+| asks and watch lists | 4,000 names of 16 KB for each window | cut at 16 MiB; the rest is ordered again |
+| `LogsHeard` | 2,000 histories of 1,000 epochs | 100 sites to a message |
+| copies of sheets and finals, frames | already in parts | a sheet is checked when its last part arrives |
+| the fleet | 2,000 sites, with 16 losses each | one message; not measured |
+| any, over 32 MiB | | breaks its connection |
+
+**What remains.** A hub on an empty disk is sent the catalog by every site that connects before it has it. If the only site in
+reach keeps dating its frames years ahead, a hub opens windows until its memory is full. A site node stops if it cannot apply
+a Raft entry with a good checksum, since skipping one would fork the log.
