@@ -59,6 +59,7 @@ final class Compiler {
             throw select.items().getFirst().value().at().refuse("a query needs an aggregate or GROUP BY");
         }
         View view = slots.view(withoutPlaces(where), CompiledPlan.viewKeys(groupBy));
+        ConditionLimits.check(view, having);
         // A WHERE that no record can pass rules out no site by its name, so answers still say how far each has come.
         Filter coverage = where.equals(Filter.NONE) ? written : where;
         return new CompiledPlan(sql, view, coverage, groupBy, slots.percentiles(), outputs, having, orderBy, limit());

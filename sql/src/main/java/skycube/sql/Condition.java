@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.stream.Collectors;
 import skycube.cube.Filter;
+import skycube.cube.aggregate.TextMatcher;
 
 /** HAVING. NOT has been pushed into the comparisons, so there is no need to tell false from null. */
 sealed interface Condition {
@@ -58,11 +59,21 @@ sealed interface Condition {
         }
     }
 
-    /** A test of a text column of GROUP BY. */
-    record OnKey(Filter filter) implements Condition {
+    /** A test of a text column of GROUP BY. It is compiled once, and not for each group. */
+    record OnKey(Filter filter, TextMatcher matcher, boolean negated) implements Condition {
+        /** @param filter one test, under any number of negations */
+        static OnKey of(Filter filter) {
+            if (filter instanceof Filter.Not(var term)) {
+                OnKey inner = of(term);
+                return new OnKey(filter, inner.matcher, !inner.negated);
+            }
+            return new OnKey(filter, TextMatcher.of(filter), false);
+        }
+
         @Override
         public Verdict holds(Cursor group) {
-            return group.passes(filter);
+            Verdict verdict = group.passes(matcher);
+            return negated ? verdict.not() : verdict;
         }
 
         @Override

@@ -71,7 +71,7 @@ final class GroupBinder {
                 number(left).compare(negated ? comparison.negated() : comparison, number(right));
             case Syntax.Compare _, Syntax.Like _ -> {
                 Filter filter = new FilterBinder(this::keyColumn).bind(syntax);
-                yield new Condition.OnKey(negated ? new Filter.Not(filter) : filter);
+                yield Condition.OnKey.of(negated ? new Filter.Not(filter) : filter);
             }
             default -> throw syntax.at().refuse("expected a condition, such as count(*) > 100");
         };

@@ -22,9 +22,13 @@ interface PartialRecord {
             case Filter.Not(var term) -> passes(term).not();
             case Filter.Between _ -> Verdict.MAYBE;
             case Filter.In(var column, var values) -> test(column, values::contains);
-            case Filter.Like like -> test(like.column(), text -> matches(text, like));
-            case Filter.Before before -> test(before.column(), text -> matches(text, before));
+            case Filter.Like like -> test(like.column(), text -> matches(text, TextMatcher.of(like)));
+            case Filter.Before before -> test(before.column(), text -> matches(text, TextMatcher.of(before)));
         };
+    }
+
+    default Verdict passes(TextMatcher matcher) {
+        return test(matcher.column(), text -> matches(text, matcher));
     }
 
     private Verdict test(Column column, Predicate<String> test) {
@@ -32,8 +36,8 @@ interface PartialRecord {
         return text == null ? Verdict.MAYBE : Verdict.of(test.test(text));
     }
 
-    private static boolean matches(String text, Filter filter) {
+    private static boolean matches(String text, TextMatcher matcher) {
         byte[] utf8 = text.getBytes(UTF_8);
-        return TextMatcher.of(filter).passes(utf8, 0, utf8.length);
+        return matcher.passes(utf8, 0, utf8.length);
     }
 }

@@ -22,7 +22,7 @@ public final class Problem extends RuntimeException {
     }
 
     public static Problem of(SqlException cause) {
-        return new Problem(400, String.valueOf(cause.getMessage()))
+        return new Problem(cause.isOverLimit() ? 422 : 400, String.valueOf(cause.getMessage()))
                 .with("line", cause.line())
                 .with("column", cause.column());
     }

@@ -1,5 +1,6 @@
 package skycube.app.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,8 @@ import skycube.app.SmallCluster;
 import skycube.app.Web;
 import skycube.app.security.Secrets;
 import skycube.app.security.Tokens;
+import skycube.cube.Schema;
+import skycube.sql.Plan;
 
 @Timeout(60)
 class HttpServerTest {
@@ -56,6 +59,11 @@ class HttpServerTest {
                         "/json",
                         Routes.Access.OPERATOR,
                         call -> call.reply(200, call.json("a").value()))
+                .add(
+                        "POST",
+                        "/sql",
+                        Routes.Access.OPERATOR,
+                        call -> Plan.compile(Schema.CDN, new String(call.body(1 << 20), UTF_8)))
                 .add("GET", "/broken", Routes.Access.OPERATOR, call -> {
                     call.stream("text/plain").write(new byte[100_000]);
                     throw new Problem(503, "midway");
@@ -120,6 +128,14 @@ class HttpServerTest {
         assertProblem(operator.send("POST", "/json", "{\"a\":"), 400, "not JSON");
         assertProblem(operator.send("POST", "/json", "[1]"), 400, "expected keys");
         assertProblem(operator.send("POST", "/json", "{\"b\":1}"), 400, "b: unknown key");
+    }
+
+    @Test
+    void aQueryThatIsValidButTooCostlyIs422() {
+        String costly = "SELECT count(*) FROM requests WHERE path LIKE '%" + "a_".repeat(8_000) + "%'";
+
+        assertProblem(operator.send("POST", "/sql", costly), 422, "251 passes");
+        assertProblem(operator.send("POST", "/sql", "SELECT"), 400, "line 1");
     }
 
     @Test

@@ -1,7 +1,12 @@
 package skycube.cube.aggregate;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import skycube.cube.Column;
@@ -16,6 +21,8 @@ final class Conditions {
 
     private final Columns columns;
     private final Map<Filter, Condition> compiled = new HashMap<>();
+    /** Negations borrow these, so their memory follows the depth of a filter and not the number of its terms. */
+    private final Deque<Selection> spare = new ArrayDeque<>();
 
     Conditions(Columns columns) {
         this.columns = columns;
@@ -33,7 +40,7 @@ final class Conditions {
     private Condition compile(Filter filter) {
         return switch (filter) {
             case Filter.And(var terms) -> all(terms.stream().map(this::of));
-            case Filter.Or(var terms) -> not(all(terms.stream().map(term -> of(new Filter.Not(term)))));
+            case Filter.Or(var terms) -> not(all(failuresOf(terms).stream()));
             case Filter.Not(Filter.Not(var term)) -> of(term);
             case Filter.Not(var term) -> not(of(term));
             case Filter.Between(var column, long low, long high) -> between(columns.integer(column), low, high);
@@ -50,11 +57,30 @@ final class Conditions {
         };
     }
 
-    private static Condition not(Condition term) {
-        var passing = new Selection();
+    /** A record fails all of the terms just when it meets all of these. The ranges of one column are tested together. */
+    private List<Condition> failuresOf(List<Filter> terms) {
+        var rangesByColumn = new LinkedHashMap<Column, List<Filter.Between>>();
+        var failures = new ArrayList<Condition>();
+        for (Filter term : terms) {
+            if (term instanceof Filter.Between range) {
+                rangesByColumn
+                        .computeIfAbsent(range.column(), _ -> new ArrayList<>())
+                        .add(range);
+            } else {
+                failures.add(of(new Filter.Not(term)));
+            }
+        }
+        rangesByColumn.forEach(
+                (column, ranges) -> failures.addFirst(not(new InRanges(columns.integer(column), ranges))));
+        return failures;
+    }
+
+    private Condition not(Condition term) {
         return selection -> {
+            Selection passing = spare.isEmpty() ? new Selection() : spare.pop();
             term.narrow(passing.copyOf(selection));
             selection.remove(passing);
+            spare.push(passing);
         };
     }
 
