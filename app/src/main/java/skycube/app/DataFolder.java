@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -18,16 +19,19 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.cube.Disk;
 
 /**
- * A node's folder, locked against a second process and labelled with its owner.
+ * A node's folder, locked against a second process, closed to other users and labelled with its owner.
  *
  * <p>The {@link OwnerLabel} is kept twice: as the content of the file {@code identity}, and as the name of an empty file.
  * Either restores the other, because a damaged disk must not need an operator. If one folder is copied over another,
  * both names remain, which reveals the mix.
  */
 public final class DataFolder implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
     private static final int VERSION = 4;
     private static final String LABEL_FILE = "identity";
     private static final int MAX_LABEL_BYTES = 512;
@@ -65,6 +69,7 @@ public final class DataFolder implements AutoCloseable {
                 data.close();
                 throw e;
             }
+            closeToOthers(folder);
             return data;
         } catch (IOException e) {
             // A full disk is no mistake in the setup, so a supervisor should try again.
@@ -103,6 +108,18 @@ public final class DataFolder implements AutoCloseable {
             byte[] line = label.line().getBytes(UTF_8);
             file.truncate(line.length).write(ByteBuffer.wrap(line), 0);
             file.force(true);
+        }
+    }
+
+    /** The folder holds records and answers. Closing it also hides files that were written or restored with wide modes. */
+    private static void closeToOthers(Path folder) {
+        try {
+            Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+        } catch (IOException e) {
+            LOG.warn(
+                    "Other users may be able to read {}. Make this user its owner, or run chmod 700 on it: {}",
+                    folder,
+                    e.toString());
         }
     }
 

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,19 @@ class DataFolderTest {
             assertThatThrownBy(() -> DataFolder.lock(folder, "hub east")).hasMessageContaining("another process");
         }
         DataFolder.lock(folder, "hub east").close();
+    }
+
+    @Test
+    void itIsClosedToOtherUsersOnceItIsKnownToBeTheOwners() throws IOException {
+        var wide = PosixFilePermissions.fromString("rwxr-xr-x");
+        DataFolder.lock(folder, "hub east").close();
+        Files.setPosixFilePermissions(folder, wide);
+
+        assertRefusedUnchanged("hub west", "belongs to hub east");
+        assertThat(Files.getPosixFilePermissions(folder)).isEqualTo(wide);
+
+        DataFolder.lock(folder, "hub east").close();
+        assertThat(Files.getPosixFilePermissions(folder)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
     }
 
     @Test

@@ -61,6 +61,15 @@ class LauncherTest {
     }
 
     @Test
+    void nodesAndShippersWriteFilesForTheirOwnUserAlone() throws Exception {
+        write(folder.resolve("jdk/bin/java"), "#!/bin/sh\numask");
+
+        for (String command : List.of("site", "hub", "ship")) {
+            assertThat(finish(start(checkout, "", command))).contains("0077");
+        }
+    }
+
+    @Test
     void itBecomesTheJvmAndTheOperatorsFlagsWin() throws Exception {
         Process process = start(checkout, "-Xss9m -XX:+UseZGC", "site");
 
