@@ -19,11 +19,13 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [operator-slips](operator-slips.md): forks that are kept, outdated files, and a restore that one hub missed.
 - [full-disks](full-disks.md): why one full node steps aside, and why a site that refuses records seals nothing.
 - [node-faults](node-faults.md): reads after a lost leader, a backup over a running node, a slow start, and a wrong first schema.
+- [port-limits](port-limits.md): whom to drop when a port is full, and a buffer that two connections shared.
 - [jvm](jvm.md): the collector and compiler flags of a site node.
 - [site-cpu](site-cpu.md): where a site's CPU went, and what took a fifth off it.
 
 **A site's cube**
 - [aggregation](aggregation.md): totalling 400 views in the time of a few.
+- [like](like.md): LIKE in linear time, and a bound on the work of one query's conditions.
 - [panes](panes.md): what a sealed slice leaves on disk, and when records are scanned again instead.
 - [followers](followers.md): why followers copy the leader's panes, rather than aggregate or replay.
 - [standing-roll-up](standing-roll-up.md): the view that outlives the records, and what it costs.

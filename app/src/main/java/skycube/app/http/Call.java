@@ -126,6 +126,7 @@ public final class Call {
     }
 
     public void reply(int status, String contentType, byte[] body) throws IOException {
+        LimitedConnection.of(request).chargeForReply(body.length);
         response.setStatus(status);
         replyHeader("Content-Type", contentType);
         Content.Sink.write(response, true, ByteBuffer.wrap(body));
@@ -147,6 +148,15 @@ public final class Call {
     /** Breaks the connection, and so wakes a blocked write. Any thread may call it. */
     public void disconnect() {
         request.getConnectionMetaData().getConnection().getEndPoint().close();
+    }
+
+    boolean isConnected() {
+        return LimitedConnection.of(request).isConnected();
+    }
+
+    /** How much of the body {@link #json} may hold. A handler that reads more has a budget of its own. */
+    long bufferedBodyBytes() {
+        return header("Transfer-Encoding") != null ? MAX_JSON_BYTES : Math.clamp(bodyLength(), 0, MAX_JSON_BYTES);
     }
 
     private byte[] readExactly(int length) throws IOException {

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -33,7 +35,7 @@ final class Dispatcher extends Handler.Abstract {
     public boolean handle(Request request, Response response, Callback done) {
         request.addIdleTimeoutListener(_ -> false); // a handler may wait long; a stalled read or write still fails
         try {
-            dispatch(request, response);
+            dispatchWithinLimits(request, response);
             done.succeeded();
         } catch (Problem problem) {
             refuse(problem, response, done);
@@ -63,6 +65,16 @@ final class Dispatcher extends Handler.Abstract {
         response.write(true, ByteBuffer.wrap(problem.body().toString().getBytes(UTF_8)), done);
     }
 
+    /** Only a request with a valid token keeps its connection, so a stranger can neither idle nor pipeline. */
+    private void dispatchWithinLimits(Request request, Response response) throws IOException, InterruptedException {
+        response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
+        try {
+            dispatch(request, response);
+        } finally {
+            LimitedConnection.of(request).endRequest();
+        }
+    }
+
     private void dispatch(Request request, Response response) throws IOException, InterruptedException {
         String path = request.getHttpURI().getDecodedPath();
         var matches = routes.matching(path);
@@ -73,7 +85,12 @@ final class Dispatcher extends Handler.Abstract {
                         response,
                         match.segments(),
                         () -> authorize(request, match.route().access()));
-                call.bearer();
+                if (match.route().access() == Routes.Access.PUBLIC) {
+                    LimitedConnection.of(request).chargeForUnread();
+                } else {
+                    LimitedConnection.of(request).beginRequest(call.bearer(), call.bufferedBodyBytes());
+                    response.getHeaders().remove(HttpHeader.CONNECTION);
+                }
                 match.route().handler().handle(call);
                 return;
             }

@@ -3,17 +3,16 @@ package skycube.app.http;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.io.ByteBufferPool;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.server.handler.ErrorHandler;
-import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Failure;
+import skycube.app.ProcessLimits;
 import skycube.app.security.Tokens;
 import skycube.app.topology.Address;
 
@@ -21,8 +20,6 @@ import skycube.app.topology.Address;
 public final class HttpServer implements AutoCloseable {
     /** A client that neither sends nor takes a byte for this long is disconnected. */
     private static final long IDLE_MILLIS = 60_000;
-    /** The most that Jetty's pool keeps. Bodies of megabytes then take few reads. */
-    private static final int READ_BYTES = 64 << 10;
 
     private static final int ACCEPT_QUEUE = 2_048;
 
@@ -30,12 +27,17 @@ public final class HttpServer implements AutoCloseable {
 
     /** @param tls null for plain HTTP */
     public HttpServer(Address address, @Nullable SSLContext tls, Tokens tokens, Routes routes) {
+        this(address, tls, tokens, routes, HttpLimits.of(ProcessLimits.current()));
+    }
+
+    HttpServer(Address address, @Nullable SSLContext tls, Tokens tokens, Routes routes, HttpLimits limits) {
         var selectors = new QueuedThreadPool(8, 2);
         selectors.setName("http");
         selectors.setReservedThreads(0);
         selectors.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        server = new Server(selectors);
-        server.addConnector(connector(server, address, tls));
+        // With pooled buffers, the bytes of a request that Jetty had refused turned up in other connections' requests.
+        server = new Server(selectors, null, ByteBufferPool.NON_POOLING);
+        server.addConnector(connector(server, address, tls, limits));
         server.setHandler(new Dispatcher(tokens, routes));
         server.setErrorHandler((request, response, done) -> {
             String detail = "the request is not valid HTTP: " + request.getAttribute(ErrorHandler.ERROR_MESSAGE);
@@ -65,27 +67,22 @@ public final class HttpServer implements AutoCloseable {
         }
     }
 
-    private static ServerConnector connector(Server server, Address address, @Nullable SSLContext tls) {
+    private static ServerConnector connector(
+            Server server, Address address, @Nullable SSLContext tls, HttpLimits limits) {
         var settings = new HttpConfiguration();
         settings.setSendServerVersion(false);
-        settings.setInputBufferSize(READ_BYTES);
+        settings.setInputBufferSize(HttpLimits.READ_BYTES);
+        settings.setUseInputDirectByteBuffers(false);
+        settings.setUseOutputDirectByteBuffers(false);
         settings.setHeaderCacheCaseSensitive(true);
-        settings.setRequestHeaderSize(64 << 10); // a revision names every site, and travels in the URL
+        settings.setHeaderCacheSize(0); // Jetty would keep a large table of header fields for each connection.
+        settings.setRequestHeaderSize(HttpLimits.MAX_HEADER_BYTES);
         settings.addCustomizer(new SecureRequestCustomizer(false));
-        var http = new HttpConnectionFactory(settings);
-        var connector = tls == null
-                ? new ServerConnector(server, 0, 1, http)
-                : new ServerConnector(server, 0, 1, secured(tls, http), http);
+        var connector = new LimitedConnector(server, settings, tls, limits);
         connector.setHost(address.host());
         connector.setPort(address.port());
         connector.setIdleTimeout(IDLE_MILLIS);
         connector.setAcceptQueueSize(ACCEPT_QUEUE);
         return connector;
-    }
-
-    private static SslConnectionFactory secured(SSLContext tls, HttpConnectionFactory http) {
-        var factory = new SslContextFactory.Server();
-        factory.setSslContext(tls);
-        return new SslConnectionFactory(factory, http.getProtocol());
     }
 }

@@ -1,6 +1,7 @@
 package skycube.app.http;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,9 @@ public final class Routes {
 
     record Match(Route route, Map<String, String> segments) {}
 
+    /** However many ask, a node collects its metrics at most ten times a second. */
+    private static final Duration SCRAPE_PAUSE = Duration.ofMillis(100);
+
     private final List<Route> routes = new ArrayList<>();
 
     public Routes add(String method, String template, Access access, Handler handler) {
@@ -40,21 +44,25 @@ public final class Routes {
 
     /** @param role gives {@code leader}, {@code follower} or {@code hub}, or throws a 503 that says why not */
     public Routes health(Supplier<String> role) {
+        var shared = new SharedResult<>(role, Duration.ZERO);
         return add(
                 "GET",
                 "/health",
                 Access.PUBLIC,
-                call -> call.reply(200, Json.object().put("role", role.get())));
+                call -> call.reply(200, Json.object().put("role", shared.await(call))));
     }
 
     /** @param source adds the role's metrics to those of every process */
     public Routes metrics(Node node, Consumer<Metrics> source) {
-        return add("GET", "/metrics", Access.PUBLIC, call -> {
-            var metrics = new Metrics();
-            ProcessMetrics.report(node, metrics);
-            source.accept(metrics);
-            call.reply(200, Metrics.CONTENT_TYPE, metrics.toBytes());
-        });
+        var shared = new SharedResult<>(() -> scrape(node, source), SCRAPE_PAUSE);
+        return add("GET", "/metrics", Access.PUBLIC, call -> call.reply(200, Metrics.CONTENT_TYPE, shared.await(call)));
+    }
+
+    private static byte[] scrape(Node node, Consumer<Metrics> source) {
+        var metrics = new Metrics();
+        ProcessMetrics.report(node, metrics);
+        source.accept(metrics);
+        return metrics.toBytes();
     }
 
     public List<Route> all() {

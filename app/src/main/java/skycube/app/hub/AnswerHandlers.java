@@ -9,9 +9,11 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
+import skycube.app.ProcessLimits;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.LookBack;
 import skycube.app.http.Call;
+import skycube.app.http.HttpLimits;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.cube.Schema;
@@ -23,8 +25,9 @@ import skycube.wire.Definition;
 
 /** Reading answers: one window, a stream of revisions, the latest as metrics, or a look back. */
 final class AnswerHandlers {
-    /** Each holds a virtual thread and a buffer of 16 KB. */
-    private static final int MAX_STREAMS = 16_000;
+    /** Streams get half of the room for requests, so a token that has them all can still ask for something else. */
+    private static final int MAX_STREAMS =
+            Math.min(16_000, HttpLimits.of(ProcessLimits.current()).requests() / 2);
     /** Each makes every site read its cube and spend its link. */
     private static final int MAX_LOOKS_BACK = 16;
 

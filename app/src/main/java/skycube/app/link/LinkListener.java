@@ -5,28 +5,36 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import skycube.app.Failure;
+import skycube.app.ProcessLimits;
 import skycube.app.security.Identity;
 import skycube.app.security.Tls;
 import skycube.app.topology.Address;
+import skycube.wire.ConnectionLimit;
 
 /** A hub's link port. The endpoint hears of a connection only once its peer has proved its name and sent a message. */
 public final class LinkListener implements AutoCloseable {
     /** Beyond this the oldest handshake is dropped, so strangers who hold sockets open cannot keep sites out. */
-    private static final int MAX_HANDSHAKES = 1_024;
+    private static final int MAX_HANDSHAKES =
+            Math.min(1_024, ProcessLimits.current().connections(64 << 10, 16, 16));
+    /** A node needs few links at once. Those that it has abandoned are the oldest, and are dropped first. */
+    static final int MAX_LINKS_OF_A_NODE = 16;
 
+    private static final int ACCEPT_QUEUE = 1_024;
     private static final long ACCEPT_PAUSE_MILLIS = 100;
     private static final String STRANGER = "a peer that proved no name";
 
     private final LinkLoop loop;
     private final SSLContext tls;
     private final ServerSocket server;
-    private final LinkedHashSet<Socket> handshaking = new LinkedHashSet<>();
+    private final ConnectionLimit<Socket> handshaking = new ConnectionLimit<>(MAX_HANDSHAKES, Handshake::drop);
+    private final Map<Identity, ConnectionLimit<Socket>> linksByNode = new ConcurrentHashMap<>();
 
     public LinkListener(LinkLoop loop, Address address, Tls tls) {
         this.loop = loop;
@@ -34,7 +42,7 @@ public final class LinkListener implements AutoCloseable {
         try {
             this.server = new ServerSocket();
             server.setReuseAddress(true);
-            server.bind(address.resolve(), MAX_HANDSHAKES);
+            server.bind(address.resolve(), ACCEPT_QUEUE);
         } catch (IOException e) {
             throw new Failure(Failure.UNAVAILABLE, "cannot listen for links on " + address + ": " + e.getMessage());
         }
@@ -50,7 +58,7 @@ public final class LinkListener implements AutoCloseable {
         while (!server.isClosed()) {
             try {
                 Socket socket = server.accept();
-                admit(socket);
+                handshaking.add(socket, socket.getInetAddress().getHostAddress(), 1);
                 Thread.startVirtualThread(() -> serve(socket));
             } catch (IOException e) {
                 if (!server.isClosed()) {
@@ -61,22 +69,25 @@ public final class LinkListener implements AutoCloseable {
         }
     }
 
-    private synchronized void admit(Socket socket) {
-        if (handshaking.size() == MAX_HANDSHAKES) {
-            Handshake.drop(handshaking.removeFirst());
-        }
-        handshaking.add(socket);
-    }
-
     private void serve(Socket socket) {
         try {
             SSLSocket secured = shakeHands(socket);
             var peer = Identity.of((X509Certificate) secured.getSession().getPeerCertificates()[0]);
             secured.getSession().invalidate();
-            new TlsConnection(loop, peer.member(), socket, false).run(secured);
+            runLink(peer, socket, secured);
         } catch (IOException | CertificateException e) {
             loop.counters().failed(STRANGER, "from " + socket.getRemoteSocketAddress() + ": " + e);
             Handshake.drop(socket);
+        }
+    }
+
+    private void runLink(Identity peer, Socket socket, SSLSocket secured) {
+        var links = linksByNode.computeIfAbsent(peer, _ -> new ConnectionLimit<>(MAX_LINKS_OF_A_NODE, Handshake::drop));
+        links.add(socket, peer.node(), 1);
+        try {
+            new TlsConnection(loop, peer.member(), socket, false).run(secured);
+        } finally {
+            links.remove(socket);
         }
     }
 
@@ -84,9 +95,7 @@ public final class LinkListener implements AutoCloseable {
         try {
             return Handshake.perform(tls, socket, false);
         } finally {
-            synchronized (this) {
-                handshaking.remove(socket);
-            }
+            handshaking.remove(socket);
         }
     }
 }

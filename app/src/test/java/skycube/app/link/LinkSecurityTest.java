@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -184,6 +185,21 @@ class LinkSecurityTest {
         } finally {
             strangers.forEach(Handshake::drop);
         }
+    }
+
+    @Test
+    void aNodeThatOpensTooManyLinksLosesItsOldest() throws Exception {
+        SSLContext node = new Tls(cluster.secrets(), cluster.secrets().credential("fra-1"), _ -> true).context();
+        var links = new ArrayList<SSLSocket>();
+        for (int i = 0; i <= LinkListener.MAX_LINKS_OF_A_NODE; i++) {
+            links.add(Handshake.perform(node, connect(), true));
+            links.getLast().getOutputStream().write(new byte[] {1, 42});
+            hub.heard.take();
+        }
+
+        links.getFirst().setSoTimeout(10_000);
+        assertThatThrownBy(() -> links.getFirst().getInputStream().read()).isInstanceOf(SocketException.class);
+        links.forEach(Handshake::drop);
     }
 
     private void assertRefused(SSLContext client) {

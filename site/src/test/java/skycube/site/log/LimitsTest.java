@@ -3,6 +3,7 @@ package skycube.site.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.junit.jupiter.api.Test;
@@ -214,6 +216,31 @@ class LimitsTest {
                             .usePlaintext()
                             .build()))
                     .isFalse();
+        }
+    }
+
+    @Test
+    void strangersAtTheLogPortDisplaceEachOtherButNoNode() throws Exception {
+        var strangers = new ArrayList<Socket>();
+        try (var site = new TestSite(folder)) {
+            TestKeys own = TestKeys.load(folder.resolve("keys.p12"));
+            var friend = new NodeTls(own.keys(), own.trust());
+            site.awaitAllServing();
+            ManagedChannel proven = friend.channel("127.0.0.1", site.ports[0]);
+            site.await("a connection", () -> proven.getState(true) == ConnectivityState.READY);
+            for (int i = 0; i < 300; i++) {
+                strangers.add(new Socket("127.0.0.1", site.ports[0]));
+            }
+
+            strangers.getFirst().setSoTimeout(5_000); // A handshake's own time would end only later.
+            strangers.getFirst().getInputStream().readAllBytes();
+            assertThat(proven.getState(false)).isEqualTo(ConnectivityState.READY);
+            assertThat(answers(proven)).isTrue();
+            site.await("a status", () -> answers(friend.channel("127.0.0.1", site.ports[0])));
+        } finally {
+            for (Socket stranger : strangers) {
+                stranger.close();
+            }
         }
     }
 

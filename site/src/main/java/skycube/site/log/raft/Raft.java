@@ -195,7 +195,9 @@ public final class Raft implements Closeable {
         GrpcConfigKeys.TLS.setConf(parameters, parts.tls().forRatis());
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (builder, _) -> builder.addService(parts.service())
+                (builder, _) -> builder.protocolNegotiator(
+                                new HandshakeLimit(parts.tls().forRatis()))
+                        .addService(parts.service())
                         .intercept(new Doorman(envelope, this::recordMark))
                         .intercept(new RecipientCheck(parts.self().name()))
                         .directExecutor()
