@@ -136,8 +136,8 @@ A revision that is not final, at a node that restarts without its disk, is the o
 | answer 503 until the 30 s have passed | the check would pass, since it looks for an early 410. But the rows would never come, and the reader would only learn that up to 30 s later |
 
 So the reply is 410 at once, which is true, and the reader begins again. The contract makes no exception for a lost disk, so
-this is a breach. `lab/check` used to print it and pass. It now fails. `browsers` meets the case only by timing: one run with
-seed 25 judged no such cursor, and passed. With `hold_cursors` added before the rollback, 5 of 5 were 410 and the run failed.
+this is a breach. `lab/check` used to print it and pass. It now fails. `browsers` used to meet the case only by timing: one run with
+seed 25 judged no such cursor, and passed. It now holds cursors over the rollback on purpose. Then 5 of 5 were 410, and the run failed.
 
 ## What is weak
 

@@ -502,6 +502,7 @@ def browsers(world):
     sleep(15)
     faults.back_up(one)
     sleep(35)
+    world.readers.hold_cursors(one)
     with faults.killed(one, disk=faults.roll_back):
         world.register_over(95, 95, "bottom", hub=other)
         sleep(6)
