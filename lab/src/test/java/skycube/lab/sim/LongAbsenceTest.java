@@ -185,15 +185,21 @@ class LongAbsenceTest implements Seams {
         putTopList(hub, name, "bytes", Hit::bytes);
     }
 
+    /** It tests the path, so that the long-term roll-up cannot answer it. */
     private void putTopList(SimulatedHub hub, String name, String column, Function<Hit, Long> measure) {
-        String sql = "SELECT domain, sum(%s) AS total FROM requests GROUP BY domain ORDER BY total DESC LIMIT 10";
+        String sql = "SELECT domain, sum(%s) AS total FROM requests WHERE path <> '/img/0'"
+                + " GROUP BY domain ORDER BY total DESC LIMIT 10";
         put(
                 hub,
                 name,
                 sql.formatted(column),
                 MINUTE,
                 MINUTE,
-                hits -> hits.stream().collect(Collectors.toMap(Hit::domain, measure, Long::sum)).entrySet().stream()
+                hits -> hits.stream()
+                        .filter(hit -> !hit.path().equals("/img/0"))
+                        .collect(Collectors.toMap(Hit::domain, measure, Long::sum))
+                        .entrySet()
+                        .stream()
                         .sorted(Map.Entry.<String, Long>comparingByValue(Comparator.reverseOrder())
                                 .thenComparing(Map.Entry::getKey))
                         .limit(10)
