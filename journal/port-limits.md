@@ -16,7 +16,8 @@ end by one deadline. The price is a handshake for each scrape and health check.
 
 **Token holders are refused, never dropped,** while a request is under way, since they understand a 429. One token may take
 three quarters of what the others leave, and streams half of all. So a hub of 1 GB now takes 4,096 streams, and 16,000 only
-with 4 GB. The old figure did not fit it: 1,000 stalled streams took 26 MB over HTTP.
+with 4 GB. The old figure did not fit it: 1,000 stalled streams took 25 MB over HTTP, and 50 MB over HTTPS.
+The limits count 32 KB for either, so with HTTPS a full port takes about half as much again as its shares of the heap.
 
 **`/health` and `/metrics` are computed once for all who wait.** Both put work on a hub's loop, and need no token. A cache
 would have served stale values, so a request shares the next computation instead.
@@ -32,7 +33,9 @@ would have served stale values, so a request shares the next computation instead
 **Measured** on loopback, with heaps of 1 GB and 768 MB, 20,000 open files, and a busy machine. One hub held 1,000 stalled
 streams throughout. Each flood ran for 8 s, from the same address as the good client: silent sockets, half a TLS greeting,
 one long header, 12,000 short ones, pipelined scrapes, and a body without a token. The slowest reply to `/health`,
-`/metrics` or a request with a token took 0.53 s, and no node had over 3,623 files open.
+`/metrics` or a request with a token took 0.68 s, none failed, and no node had over 3,635 files open. That is one run over
+HTTP and two over HTTPS, without the pool. Over HTTPS the floods that finish a handshake opened only 1,000 to 1,800
+connections each, so they say little about a fast attacker.
 
 **Left open.** Handshakes still cost processor time. A site's nodes are not limited at each other's `log` ports. Counting header
 fields needs a subclass of an internal class of Jetty's, and the `log` port an internal interface of gRPC's, so an upgrade

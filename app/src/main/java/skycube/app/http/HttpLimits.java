@@ -16,7 +16,7 @@ import skycube.app.ProcessLimits;
  */
 public record HttpLimits(
         int strangers, int waiting, int requests, Duration strangerTime, Duration headerTime, Duration bodyTime) {
-    /** The heap that an ordinary connection is taken to need, with TLS and a handler's stack. */
+    /** An ordinary connection counts as this much heap. A stream was measured at 25 KB, and at 50 KB with TLS. */
     static final int CONNECTION_BYTES = 32 << 10;
     /** Bodies of megabytes take few reads of this size. A connection holds the buffer only while bytes wait in it. */
     static final int READ_BYTES = 64 << 10;
