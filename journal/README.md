@@ -37,6 +37,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [top-k](top-k.md): asking for the contenders, against sending the view whole.
 - [narrow-bounds](narrow-bounds.md): keeping a top 100 within 2% through floods and elections.
 - [relay](relay.md): one hub passes frames on, so each fact crosses a thin link once.
+- [tunnels](tunnels.md): a leader that cannot reach a hub sends through a follower, and keeps leading.
 - [link-controller](link-controller.md): a measured rate, against a ladder of levels.
 - [scaling](scaling.md): how bytes grow, what a failover costs, and foretelling a backlog's end.
 - [link-transport](link-transport.md): what TLS costs, and threads against a selector.

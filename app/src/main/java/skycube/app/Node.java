@@ -17,7 +17,6 @@ import skycube.app.security.Tls;
 import skycube.app.security.Tokens;
 import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
-import skycube.wire.Connection;
 import skycube.wire.Fleet;
 
 /**
@@ -89,7 +88,7 @@ public record Node(
     }
 
     /** Dials hubs, by way of this node's {@code via} if it has one, and checks that the right hub answers. */
-    public Connection.Dialer dialer(LinkLoop loop) {
+    public TlsDialer dialer(LinkLoop loop) {
         var via = identity.role() == Identity.Role.HUB ? topology.hub(name()).via() : site().via();
         var routes = new HashMap<String, TlsDialer.Route>();
         for (Topology.Hub hub : topology.hubs()) {

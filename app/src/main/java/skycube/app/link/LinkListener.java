@@ -81,7 +81,7 @@ public final class LinkListener implements AutoCloseable {
         }
     }
 
-    private void runLink(Identity peer, Socket socket, SSLSocket secured) {
+    private void runLink(Identity peer, Socket socket, SSLSocket secured) throws IOException {
         var links = linksByNode.computeIfAbsent(peer, _ -> new ConnectionLimit<>(MAX_LINKS_OF_A_NODE, Handshake::drop));
         links.add(socket, peer.node(), 1);
         try {

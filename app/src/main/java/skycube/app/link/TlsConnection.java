@@ -4,6 +4,7 @@ import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
@@ -34,7 +35,8 @@ final class TlsConnection implements Connection {
 
     private final LinkLoop loop;
     private final String peer;
-    private final Socket socket;
+    private final String description;
+    private final Runnable dropTransport;
     private final Semaphore room = new Semaphore(MAX_WAITING_BYTES);
     private final BlockingQueue<byte[]> unsent = new LinkedBlockingQueue<>();
     private final AtomicLong unsentBytes = new AtomicLong();
@@ -48,9 +50,18 @@ final class TlsConnection implements Connection {
 
     /** @param socket the one below TLS: closing it never blocks, and wakes both threads */
     TlsConnection(LinkLoop loop, String peer, Socket socket, boolean dialed) {
+        this(loop, peer, peer, () -> Handshake.drop(socket), dialed);
+    }
+
+    /**
+     * @param description how the log names the other end
+     * @param dropTransport it never blocks, and wakes both threads
+     */
+    TlsConnection(LinkLoop loop, String peer, String description, Runnable dropTransport, boolean dialed) {
         this.loop = loop;
         this.peer = peer;
-        this.socket = socket;
+        this.description = description;
+        this.dropTransport = dropTransport;
         this.knownToEndpoint = dialed;
         loop.open().add(this);
     }
@@ -91,11 +102,15 @@ final class TlsConnection implements Connection {
         }
     }
 
+    void run(SSLSocket tls) throws IOException {
+        run(tls.getInputStream(), tls.getOutputStream());
+    }
+
     /** Reads until the connection ends, on the calling thread, and writes on another. */
-    void run(SSLSocket tls) {
-        Thread.startVirtualThread(() -> writeAll(tls));
+    void run(InputStream input, OutputStream output) {
+        Thread.startVirtualThread(() -> writeAll(output));
         try {
-            var in = new BufferedInputStream(tls.getInputStream(), READ_BYTES);
+            var in = new BufferedInputStream(input, READ_BYTES);
             while (!aborted) {
                 deliver(readMessage(in));
             }
@@ -106,7 +121,7 @@ final class TlsConnection implements Connection {
 
     void fail(Exception cause) {
         if (!aborted) {
-            loop.counters().failed(peer, cause.toString());
+            loop.counters().failed(description, cause.toString());
         }
         abort();
         loop.post((endpoint, now) -> {
@@ -123,7 +138,7 @@ final class TlsConnection implements Connection {
         loop.open().remove(this);
         unsent.clear();
         unsent.add(END);
-        Handshake.drop(socket);
+        dropTransport.run();
     }
 
     private void deliver(byte[] message) throws InterruptedException {
@@ -176,10 +191,10 @@ final class TlsConnection implements Connection {
         return result;
     }
 
-    private void writeAll(SSLSocket tls) {
+    private void writeAll(OutputStream output) {
         try {
             for (byte[] bytes = unsent.take(); !aborted; bytes = unsent.take()) {
-                tls.getOutputStream().write(bytes);
+                output.write(bytes);
                 unsentBytes.addAndGet(-bytes.length);
                 loop.counters().bytesSent.add(bytes.length);
                 loop.counters().writes.increment();

@@ -1,12 +1,11 @@
 package skycube.app.link;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.net.Proxy;
 import java.net.Socket;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import skycube.app.topology.Address;
 import skycube.wire.Connection;
 
@@ -17,17 +16,29 @@ public record TlsDialer(LinkLoop loop, Map<String, Route> routes) implements Con
 
     @Override
     public Connection dial(String hub) {
-        Route route = requireNonNull(routes.get(hub), hub);
         var socket = new Socket(Proxy.NO_PROXY);
         var connection = new TlsConnection(loop, hub, socket, true);
         Thread.startVirtualThread(() -> {
             try {
-                socket.connect(route.address().resolve(), Handshake.TIMEOUT_MILLIS);
-                connection.run(Handshake.perform(route.tls(), socket, true));
+                connection.run(connect(hub, socket));
             } catch (IOException e) {
-                connection.fail(new IOException("at " + route.address() + ": " + e));
+                connection.fail(e);
             }
         });
         return connection;
+    }
+
+    /** Connects the socket and shakes hands, on the calling thread. */
+    SSLSocket connect(String hub, Socket socket) throws IOException {
+        Route route = routes.get(hub);
+        if (route == null) {
+            throw new IOException("the topology has no hub named " + hub);
+        }
+        try {
+            socket.connect(route.address().resolve(), Handshake.TIMEOUT_MILLIS);
+            return Handshake.perform(route.tls(), socket, true);
+        } catch (IOException e) {
+            throw new IOException("at " + route.address() + ": " + e, e);
+        }
     }
 }

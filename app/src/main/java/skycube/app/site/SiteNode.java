@@ -5,6 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -17,6 +19,9 @@ import skycube.app.http.Problem;
 import skycube.app.http.Routes;
 import skycube.app.http.Routes.Access;
 import skycube.app.link.LinkLoop;
+import skycube.app.link.TlsDialer;
+import skycube.app.link.TunnelDialer;
+import skycube.app.link.TunnelServer;
 import skycube.app.security.Tls;
 import skycube.app.topology.Topology;
 import skycube.cube.Place;
@@ -33,6 +38,7 @@ import skycube.site.uplink.Uplink;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.FolderPaneStore;
 import skycube.site.views.SiteCube;
+import skycube.wire.Connection;
 import skycube.wire.FrameCodec;
 import skycube.wire.LinkBudget;
 
@@ -72,7 +78,9 @@ final class SiteNode {
         log = ReplicatedLog.open(logConfig());
         opened.complete(log);
         catalog = new CompiledCatalog(log, schema, place(), cube::keepFor);
-        uplink = new Uplink(uplinkParts());
+        TlsDialer dialer = node.dialer(loop);
+        log.serveTunnelsWith(new TunnelServer(dialer)::serve);
+        uplink = new Uplink(uplinkParts(dialer));
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
         log.refuseRecordsWhile(uplink::schemaConflict);
@@ -178,7 +186,7 @@ final class SiteNode {
         return new LogConfig.Member(peer.name(), peer.log().host(), peer.log().port());
     }
 
-    private Uplink.Parts uplinkParts() {
+    private Uplink.Parts uplinkParts(TlsDialer dialer) {
         return new Uplink.Parts(
                 node.topology().layout(),
                 node.site().layout(),
@@ -187,11 +195,18 @@ final class SiteNode {
                 catalog::demands,
                 catalog::leadingTerm,
                 log::history,
-                node.dialer(loop),
+                dialer,
+                tunnelDialers(),
                 FrameCodec.STANDARD,
                 new LinkBudget(),
                 new SecureRandom(),
                 HEAP_BYTES / 8);
+    }
+
+    private SortedMap<String, Connection.Dialer> tunnelDialers() {
+        var dialers = new TreeMap<String, Connection.Dialer>();
+        log.tunnelsToPeers().forEach((peer, tunnels) -> dialers.put(peer, new TunnelDialer(loop, peer, tunnels)));
+        return dialers;
     }
 
     private Place place() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -575,13 +576,18 @@ public final class Links {
         sessionOf(site).ifPresent(session -> session.send(message, now));
     }
 
-    /** That of the newest leader, and of its newest connection. */
+    /**
+     * That of the newest leader. A leader may try several routes at once, so of its connections this takes the one that
+     * brought the last frame, or else the newest.
+     */
     private Optional<Session> sessionOf(String site) {
+        Comparator<Caller> rank = Comparator.<Caller>comparingLong(caller -> caller.session.peerTerm())
+                .thenComparingLong(caller -> caller.sentFactsAt);
         return callers.values().stream()
-                .map(caller -> caller.session)
-                .filter(session ->
-                        session.isGreeted() && session.connection().peer().equals(site))
-                .reduce((older, newer) -> newer.peerTerm() >= older.peerTerm() ? newer : older);
+                .filter(caller -> caller.session.isGreeted()
+                        && caller.session.connection().peer().equals(site))
+                .reduce((older, newer) -> rank.compare(newer, older) >= 0 ? newer : older)
+                .map(caller -> caller.session);
     }
 
     private Stream<Session> sessions() {

@@ -107,10 +107,15 @@ public final class Cluster implements AutoCloseable {
 
     /** A hub or a site node, started or not. */
     public NodeProcess node(String name) {
+        return node(name, topologyFile);
+    }
+
+    /** The same for a node that has a topology file of its own. The first call for a name decides the file. */
+    public NodeProcess node(String name, Path topology) {
         return nodes.computeIfAbsent(name, _ -> {
             boolean isHub = clients().hubNames().contains(name);
             var command = new ArrayList<>(launcher.command());
-            command.addAll(List.of(isHub ? "hub" : "site", "--topology", topologyFile.toString(), "--node", name));
+            command.addAll(List.of(isHub ? "hub" : "site", "--topology", topology.toString(), "--node", name));
             return new NodeProcess(
                     command,
                     isHub ? launcher.hubOptions() : launcher.siteOptions(),

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,7 @@ public final class LightSites implements AutoCloseable {
                 () -> history,
                 Node.open(topology, Identity.Role.SITE, name, data.resolve(name), null)
                         .dialer(loop),
+                Collections.emptySortedMap(),
                 FrameCodec.STANDARD,
                 new LinkBudget(),
                 new SecureRandom(),

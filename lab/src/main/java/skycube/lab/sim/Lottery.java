@@ -78,6 +78,12 @@ final class Lottery {
     private static final List<Action.Kind> FLEET_ACTIONS =
             List.copyOf(EnumSet.range(Action.Kind.ADD_SITE, Action.Kind.START_ON_WRONG_FOLDERS));
 
+    /** Kinds that were added later are left to {@link #withNodesCutOff}, so that other seeds keep what they drew. */
+    private static final List<Kind> USUAL_FAULTS = List.copyOf(EnumSet.range(Kind.SQUEEZE, Kind.CUT_HUB_LINK));
+
+    private static final List<Kind> NODE_CUTS =
+            List.copyOf(EnumSet.range(Kind.CUT_LEADER_FROM_HUBS, Kind.CUT_LEADER_FROM_ONE_HUB));
+
     private final long seed;
     private final SplittableRandom random;
     private final int sites;
@@ -110,6 +116,20 @@ final class Lottery {
                 ? List.of()
                 : List.of(question(plain()), queries.getFirst().question());
         return new Scenario(seed, sites, load, memoryBytes, queries, lookBacks, faults);
+    }
+
+    /** As {@link #scenario}, and besides single nodes lose their way to the hubs. */
+    Scenario withNodesCutOff() {
+        Scenario base = scenario();
+        var faults = new ArrayList<Fault>();
+        for (int left = random.nextInt(1, 5); left > 0; left--) {
+            Kind kind = one(NODE_CUTS);
+            add(fault(kind, target(kind), start(), 200 + random.nextInt(one(10_000, 60_000))), faults);
+        }
+        base.faults().stream()
+                .filter(fault -> faults.stream().noneMatch(fault::clashesWith))
+                .forEachOrdered(faults::add);
+        return new Scenario(seed, sites, base.load(), base.memoryBytes(), base.queries(), base.lookBacks(), faults);
     }
 
     /**
@@ -147,7 +167,7 @@ final class Lottery {
         }
         var faults = new ArrayList<Fault>();
         for (int left = random.nextInt(one(3, 8, 14)); left > 0; left--) {
-            Kind kind = random.nextInt(3) == 0 ? one(Kind.values()) : one(AROUND_HUBS);
+            Kind kind = random.nextInt(3) == 0 ? one(USUAL_FAULTS) : one(AROUND_HUBS);
             add(fault(kind, target(kind), start(), 200 + random.nextInt(one(3_000, 15_000, 40_000))), faults);
         }
         var actions = new ArrayList<Action>();
@@ -267,7 +287,7 @@ final class Lottery {
         if (longOutage) {
             faults.add(fault(Kind.OUTAGE, random.nextInt(sites), start(), LONG_OUTAGE_MILLIS));
         }
-        List<Kind> kinds = Stream.generate(() -> random.nextInt(5) == 0 ? Kind.STARVE : one(Kind.values()))
+        List<Kind> kinds = Stream.generate(() -> random.nextInt(5) == 0 ? Kind.STARVE : one(USUAL_FAULTS))
                 .limit(random.nextInt(1, 7))
                 .toList();
         for (int left = random.nextInt(11); left > 0; left--) {
@@ -313,6 +333,7 @@ final class Lottery {
             case FLOOD -> one(20, 50, 200);
             case NODE_CLOCK, HUB_CLOCK -> one(-1, 1) * one(3_000, 40_000, 300_000);
             case ROLL_BACK_HUB -> random.nextInt(1_000, 40_000);
+            case CUT_LEADER_FROM_ONE_HUB -> random.nextInt(2);
             default -> 0;
         };
         return new Fault(kind, target, from, from + millis, amount);

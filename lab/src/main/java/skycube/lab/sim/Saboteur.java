@@ -73,7 +73,38 @@ final class Saboteur {
             case STARVE_HUB_LINK -> slow(hubs.getFirst(), hubs.getLast(), fault.amount());
             case CUT_HUB_LINK_ONE_WAY -> cutOneWay(hubs.get(fault.target()), hubs.get(1 - fault.target()));
             case CUT_HUB_LINK -> cut(hubs.getFirst(), List.of(hubs.getLast()));
+            case CUT_LEADER_FROM_HUBS -> cutMachines(List.of(leader(fault).machine()), hubMachines());
+            case CUT_LEADERS_WAY_TO_HUBS ->
+                cutMachinesOneWay(List.of(leader(fault).machine()), hubMachines());
+            case CUT_HUBS_WAY_TO_LEADER ->
+                cutMachinesOneWay(hubMachines(), List.of(leader(fault).machine()));
+            case CUT_TWO_NODES_FROM_HUBS -> cutMachines(leaderAndOneFollower(fault), hubMachines());
+            case CUT_LEADER_FROM_ONE_HUB ->
+                cutMachines(
+                        List.of(leader(fault).machine()), List.of(hubMachines().get(fault.amount())));
         };
+    }
+
+    private List<Machine> hubMachines() {
+        return world.hubs().stream().map(SimulatedHub::machine).toList();
+    }
+
+    private List<Machine> leaderAndOneFollower(Fault fault) {
+        return Stream.concat(Stream.of(leader(fault)), site(fault).nodes().stream())
+                .distinct()
+                .limit(2)
+                .map(SimulatedNode::machine)
+                .toList();
+    }
+
+    private Runnable cutMachines(List<Machine> some, List<Machine> others) {
+        List<Runnable> mends = List.of(cutMachinesOneWay(some, others), cutMachinesOneWay(others, some));
+        return () -> mends.forEach(Runnable::run);
+    }
+
+    private Runnable cutMachinesOneWay(List<Machine> senders, List<Machine> receivers) {
+        senders.forEach(from -> receivers.forEach(to -> network.cut(from, to)));
+        return () -> senders.forEach(from -> receivers.forEach(to -> network.mend(from, to)));
     }
 
     private Runnable slow(String one, String other, long bytesPerSecond) {

@@ -26,6 +26,9 @@ public record Scenario(
         List<Question> lookBacks,
         List<Fault> faults,
         List<Action> actions) {
+    /** In the seeds above this, single nodes also lose their way to the hubs. */
+    static final long SEEDS_WITHOUT_NODE_CUTS = 1_000_000;
+
     /** One in which no operator changes the fleet. */
     public Scenario(
             long seed,
@@ -40,6 +43,9 @@ public record Scenario(
 
     /** The scenario that a seed stands for. */
     public static Scenario of(long seed) {
+        if (seed > SEEDS_WITHOUT_NODE_CUTS) {
+            return new Lottery(seed).withNodesCutOff();
+        }
         return seed % 4 == 0 ? new Lottery(seed).storm() : new Lottery(seed).scenario();
     }
 

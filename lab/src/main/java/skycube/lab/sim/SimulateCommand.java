@@ -71,6 +71,7 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
         // Thousands of nodes would each log their chains and refusals, under the real time. It works since none has a
         // logger yet.
         System.setProperty("org.slf4j.simpleLogger.log.skycube", trace ? "info" : operators || slips ? "off" : "warn");
+        System.setProperty("org.slf4j.simpleLogger.log.skycube.wire.Dialing", trace ? "info" : "off");
         List<Outcome> outcomes = LongStream.rangeClosed(first, last)
                 .parallel()
                 .mapToObj(this::run)

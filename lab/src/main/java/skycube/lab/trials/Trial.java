@@ -75,6 +75,7 @@ final class Trial implements Seams {
                 parts.leadingTerm(),
                 parts.history(),
                 parts.dialer(),
+                parts.tunnels(),
                 parts.codec(),
                 setup.design().control(timeline::now),
                 parts.random(),

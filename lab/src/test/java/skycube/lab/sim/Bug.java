@@ -18,6 +18,8 @@ import static skycube.lab.sim.judge.Promise.WINDOWS_ARE_FINAL_SOON;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import skycube.cube.Now;
@@ -121,10 +123,17 @@ enum Bug implements Seams {
     A_SITE_DIALS_ONLY_ITS_HOME(ANSWERS_ARE_FRESH, Kind.CUT_FROM_HOME) {
         @Override
         public Uplink.Parts uplink(Uplink.Parts parts) {
-            Connection.Dialer dialer = hub -> hub.equals(parts.site().home())
-                    ? parts.dialer().dial(hub)
-                    : around(Connection.class, parts.dialer().dial(hub), "send", (_, _) -> null);
-            return replace(parts, Connection.Dialer.class, dialer);
+            String home = parts.site().home();
+            var tunnels = new TreeMap<>(parts.tunnels());
+            tunnels.replaceAll((_, tunnel) -> onlyTo(home, tunnel));
+            return replace(
+                    replace(parts, SortedMap.class, tunnels), Connection.Dialer.class, onlyTo(home, parts.dialer()));
+        }
+
+        private static Connection.Dialer onlyTo(String home, Connection.Dialer real) {
+            return hub -> hub.equals(home)
+                    ? real.dial(hub)
+                    : around(Connection.class, real.dial(hub), "send", (_, _) -> null);
         }
     },
     A_BUCKET_IS_NEVER_SPLIT(WINDOWS_ARE_FINAL_SOON) {

@@ -28,6 +28,7 @@ enum FleetBug implements Seams {
                     parts.leadingTerm(),
                     () -> always,
                     parts.dialer(),
+                    parts.tunnels(),
                     parts.codec(),
                     parts.budget(),
                     parts.random(),

@@ -28,6 +28,7 @@ final class Engine implements Raft.User {
     private final CheckpointFile checkpoints;
     private final Surroundings surroundings;
     private final Function<Raft.User, Raft.Parts> parts;
+    private final TunnelPort tunnelPort;
     private final Consumer<Throwable> onFatal;
     private final AtomicBoolean isDead = new AtomicBoolean();
     private volatile @Nullable Raft raft;
@@ -40,7 +41,9 @@ final class Engine implements Raft.User {
             CheckpointFile checkpoints,
             Surroundings surroundings,
             Function<Raft.User, Raft.Parts> parts,
+            TunnelPort tunnelPort,
             Consumer<Throwable> onFatal) {
+        this.tunnelPort = tunnelPort;
         this.replica = replica;
         this.checkpoints = checkpoints;
         this.surroundings = surroundings;
@@ -63,9 +66,13 @@ final class Engine implements Raft.User {
         if (running != null && (ranOutOfRoom || isDead.get())) {
             stop();
         }
-        if (raft == null
-                && !isDead.get()
-                && !(ranOutOfRoom && surroundings.isDiskFull().getAsBoolean())) {
+        if (raft != null || isDead.get()) {
+            return;
+        }
+        if (ranOutOfRoom && surroundings.isDiskFull().getAsBoolean()) {
+            tunnelPort.open();
+        } else {
+            tunnelPort.close();
             start();
         }
     }
@@ -122,6 +129,7 @@ final class Engine implements Raft.User {
     void close() throws IOException {
         isDead.set(true);
         stop();
+        tunnelPort.close();
     }
 
     private synchronized void start() throws IOException {

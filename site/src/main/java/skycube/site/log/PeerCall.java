@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
@@ -49,19 +50,29 @@ enum PeerCall {
 
     PeerCall(Function<byte[], Duration> deadline) {
         this.deadline = deadline;
-        this.method = MethodDescriptor.newBuilder(new Bytes(), new Bytes())
-                .setType(MethodDescriptor.MethodType.UNARY)
-                .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name()))
+        this.method = describe(name(), MethodDescriptor.MethodType.UNARY);
+    }
+
+    static MethodDescriptor<byte[], byte[]> describe(String name, MethodDescriptor.MethodType type) {
+        return MethodDescriptor.newBuilder(new Bytes(), new Bytes())
+                .setType(type)
+                .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name))
                 .build();
     }
 
-    static ServerServiceDefinition service(Handler handler) {
-        var service = ServerServiceDefinition.builder(SERVICE);
+    static ServerServiceDefinition service(Handler handler, Consumer<Tunnel> tunnelServer) {
+        var service = ServerServiceDefinition.builder(SERVICE).addMethod(Tunnel.METHOD, Tunnel.handler(tunnelServer));
         for (PeerCall call : values()) {
             service.addMethod(
                     call.method, ServerCalls.asyncUnaryCall((request, out) -> call.serve(handler, request, out)));
         }
         return service.build();
+    }
+
+    static ServerServiceDefinition tunnelsOnly(Consumer<Tunnel> tunnelServer) {
+        return ServerServiceDefinition.builder(SERVICE)
+                .addMethod(Tunnel.METHOD, Tunnel.handler(tunnelServer))
+                .build();
     }
 
     CompletableFuture<byte[]> make(Channel channel, byte[] request) {

@@ -200,6 +200,10 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
         return PeerCall.READ_INDEX.make(channel, new byte[0]).thenApply(ReadIndex.Report::decode);
     }
 
+    Tunnel openTunnel() {
+        return Tunnel.open(channel);
+    }
+
     void close() {
         channel.shutdownNow();
     }

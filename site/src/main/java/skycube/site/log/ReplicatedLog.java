@@ -8,7 +8,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -87,6 +90,7 @@ public final class ReplicatedLog implements SiteLog {
     private final Mender mender;
     private final Loops loops;
     private volatile Supplier<Optional<String>> reasonToRefuse = Optional::empty;
+    private volatile Consumer<Tunnel> tunnelServer = tunnel -> tunnel.close("that node is starting");
     private volatile boolean isDiskFull;
     private volatile CompletableFuture<?> remembering = CompletableFuture.completedFuture(null);
 
@@ -124,9 +128,10 @@ public final class ReplicatedLog implements SiteLog {
                         tls,
                         gate,
                         incarnations,
-                        PeerCall.service(this::serve),
+                        PeerCall.service(this::serve, this::serveTunnel),
                         PeerCall.FORWARD.method,
                         user),
+                new TunnelPort(config.self(), tls, this::serveTunnel),
                 config.onFatal());
         recovery = new Recovery(config, engine, replica, gate, membership, segments, peers);
         loops = new Loops(engine::onFailure);
@@ -258,6 +263,18 @@ public final class ReplicatedLog implements SiteLog {
     /** The other two nodes' copies of the long-term roll-up. */
     public List<RollUpSource> peersRollUps() {
         return List.copyOf(peers);
+    }
+
+    /** By the name of each other node, what opens a tunnel to it. */
+    public SortedMap<String, Supplier<Tunnel>> tunnelsToPeers() {
+        var tunnels = new TreeMap<String, Supplier<Tunnel>>();
+        peers.forEach(peer -> tunnels.put(peer.name(), peer::openTunnel));
+        return tunnels;
+    }
+
+    /** @param server it gets each tunnel that another node opens to this one, and must not block */
+    public void serveTunnelsWith(Consumer<Tunnel> server) {
+        tunnelServer = server;
     }
 
     /** The settings in force, as far as this node has applied the log. */
@@ -461,6 +478,10 @@ public final class ReplicatedLog implements SiteLog {
             case CONFIGURE -> proposeSettings(SiteSettings.read(in));
             case READ_INDEX -> readIndexReport().thenApply(ReadIndex.Report::encode);
         };
+    }
+
+    private void serveTunnel(Tunnel tunnel) {
+        tunnelServer.accept(tunnel);
     }
 
     /** A node that has not joined may be on an old disk, and so may have forgotten a vote. */

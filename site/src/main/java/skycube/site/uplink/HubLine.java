@@ -1,7 +1,10 @@
 package skycube.site.uplink;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -9,7 +12,6 @@ import skycube.cube.Now;
 import skycube.wire.Catalog;
 import skycube.wire.Chain;
 import skycube.wire.Connection;
-import skycube.wire.Dialing;
 import skycube.wire.LinkControl;
 import skycube.wire.LogThrottle;
 import skycube.wire.Message;
@@ -24,6 +26,8 @@ final class HubLine {
     private static final long PULSE_MILLIS = 5_500;
     private static final long SETTLING_MILLIS = 25_000;
     private static final long TOGETHER_MILLIS = 5_000;
+    /** If a session ends while a frame has waited this long, its route may be one that opens and carries nothing. */
+    private static final long STALL_MILLIS = 3_000;
 
     /** A turn of the site's own loop that takes longer keeps acknowledgements unread. */
     private static final long LONG_TURN_MILLIS = 200;
@@ -44,25 +48,33 @@ final class HubLine {
     private record Repeat(LinkControl.Flight flight, long crossedAt) {}
 
     private final String hub;
-    private final Dialing dialing;
+    private final RouteSelector dialing;
     private final LinkControl budget;
     private final LogThrottle refusals = new LogThrottle();
     private final List<Sent> inFlight = new ArrayList<>();
     private final List<Repeat> repeats = new ArrayList<>();
+    /** Those on which the hub last said that it knows all queries. It may say so before a session is chosen. */
+    private final Set<Session> knowingSessions = new HashSet<>();
 
     /** The frames of that chain before that number have been sent in this session, or acknowledged. */
     private Chain knownChain = Chain.NONE;
 
     private long knownBefore;
     private @Nullable Session session;
-    private @Nullable Session outlookCameOn;
+    /** When the hub came back. A session that only takes another route does not count. */
     private long changedAt;
+
     private long polledAt;
     private Outlook outlook = new Outlook(false, Long.MIN_VALUE, false, Long.MAX_VALUE, List.of());
 
-    HubLine(String site, String hub, Connection.Dialer dialer, LinkControl budget) {
+    HubLine(
+            String site,
+            String hub,
+            Connection.Dialer dialer,
+            SortedMap<String, Connection.Dialer> tunnels,
+            LinkControl budget) {
         this.hub = hub;
-        this.dialing = new Dialing(dialer, site, hub);
+        this.dialing = new RouteSelector(site, hub, dialer, tunnels);
         this.budget = budget;
     }
 
@@ -70,7 +82,7 @@ final class HubLine {
         return hub;
     }
 
-    Dialing dialing() {
+    RouteSelector dialing() {
         return dialing;
     }
 
@@ -101,14 +113,17 @@ final class HubLine {
         return outlook;
     }
 
-    void onOutlook(Outlook news) {
+    void onOutlook(Session from, Outlook news) {
         outlook = news;
-        outlookCameOn = dialing.session();
+        knowingSessions.removeIf(known -> known == from || dialing.sessionOn(known.connection()) == null);
+        if (news.knowsAllQueries()) {
+            knowingSessions.add(from);
+        }
     }
 
     /** See {@link Outlook#knowsAllQueries}. The hub's word holds only for the session on which it came. */
     boolean knowsAllQueries() {
-        return isUp() && session == outlookCameOn && outlook.knowsAllQueries();
+        return isUp() && knowingSessions.contains(session);
     }
 
     /** Whether the fleet lists this hub. One that it does not list gets the catalog, which tells it so, and no frames. */
@@ -121,12 +136,24 @@ final class HubLine {
         if (refusals.admits(reason, now)) {
             LOG.error("The hub {} refuses this site's reports: {}", hub, reason);
         }
-        dialing.hangUpFor(REFUSED_MILLIS, now);
+        dialing.restart(REFUSED_MILLIS, now);
+    }
+
+    /**
+     * This node's own way to the other hub has failed, so frames that wait on the direct route to this one are probably
+     * stuck too. A hub that still sends may take 15 s to hang up for that.
+     */
+    void onOtherLineFailedOver(Now now) {
+        if (dialing.isDirect() && !inFlight.isEmpty()) {
+            dialing.giveUpDirect(", frames wait for it, and this node's way to the other hub has failed", now);
+        }
     }
 
     /** Returns whether a session has ended. */
     boolean poll(long term, Catalog catalog, boolean reachesOtherHub, Now now) {
-        dialing.poll(term, catalog, reachesOtherHub, now);
+        boolean isStalled =
+                !inFlight.isEmpty() && now.since(inFlight.getFirst().flight().sentAt()) >= STALL_MILLIS;
+        dialing.poll(term, catalog, reachesOtherHub, isStalled, now);
         Session next = isIn(catalog) ? dialing.session() : null;
         // What the last turn sent left only when that turn was over.
         inFlight.replaceAll(sent ->
@@ -137,8 +164,10 @@ final class HubLine {
             inFlight.forEach(sent -> budget.onAbandoned(sent.flight()));
             inFlight.clear();
             knownChain = Chain.NONE;
+            if (session == null && !dialing.hasFailedOver()) {
+                changedAt = now.elapsed();
+            }
             session = next;
-            changedAt = now.elapsed();
         }
         while (!repeats.isEmpty() && now.elapsed() >= repeats.getFirst().crossedAt()) {
             budget.onAbandoned(repeats.removeFirst().flight());

@@ -57,6 +57,7 @@ public final class Uplink implements Endpoint {
      * @param demands what the catalog asks of this site; it is never older than the catalog that was read before it
      * @param leadingTerm see {@link SiteLog#leadingTerm}
      * @param history see {@link SiteLog#history}
+     * @param tunnels by the name of each other node of the site, what dials a hub through that node
      * @param memoryBytes how much the uplink may hold for sealed windows that it could load again
      */
     public record Parts(
@@ -68,6 +69,7 @@ public final class Uplink implements Endpoint {
             Supplier<OptionalLong> leadingTerm,
             Supplier<LogHistory> history,
             Connection.Dialer dialer,
+            SortedMap<String, Connection.Dialer> tunnels,
             FrameCodec codec,
             LinkControl budget,
             RandomGenerator random,
@@ -107,7 +109,7 @@ public final class Uplink implements Endpoint {
 
         lines = parts.layout().hubs().stream()
                 .sorted(Comparator.comparing(hub -> !hub.equals(parts.site().home())))
-                .map(hub -> new HubLine(parts.site().name(), hub, parts.dialer(), budget))
+                .map(hub -> new HubLine(parts.site().name(), hub, parts.dialer(), parts.tunnels(), budget))
                 .toList();
     }
 
@@ -121,22 +123,20 @@ public final class Uplink implements Endpoint {
                     entries.forEach(this::noteSchema);
                 }
                 if (session != null && message != null && !session.handle(message)) {
-                    handle(line, message, now);
+                    handle(line, session, message, now);
                 }
             } catch (CorruptException e) {
                 if (hangUps.admits(line.hub() + ": " + e.getMessage(), now)) {
                     LOG.warn("Hanging up on hub {}: {}", line.hub(), e.getMessage());
                 }
-                line.dialing().hangUp(now);
+                line.dialing().hangUp(from, now);
             }
         }
     }
 
     @Override
     public void onClose(Connection connection, Now now) {
-        lines.stream()
-                .filter(line -> line.dialing().sessionOn(connection) != null)
-                .forEach(line -> line.dialing().hangUp(now));
+        lines.forEach(line -> line.dialing().hangUp(connection, now));
     }
 
     @Override
@@ -151,7 +151,7 @@ public final class Uplink implements Endpoint {
             knowsAllQueries = false;
             history = written;
             endChain();
-            lines.forEach(line -> line.dialing().hangUp(now));
+            lines.forEach(line -> line.dialing().restart(0, now));
         }
         if (leading.isEmpty()) {
             return;
@@ -161,6 +161,9 @@ public final class Uplink implements Endpoint {
             // That hub's last orders may be lost, and only a frame tells the other that it must give its own.
             if (line.poll(leading.getAsLong(), catalog, reachesAnother(line), now) && broadcast != null) {
                 broadcast.feed().breakSilence();
+            }
+            if (line.dialing().hasFailedOver()) {
+                lines.stream().filter(other -> other != line).forEach(other -> other.onOtherLineFailedOver(now));
             }
         }
         knowsAllQueries = lines.stream().anyMatch(HubLine::knowsAllQueries);
@@ -176,7 +179,7 @@ public final class Uplink implements Endpoint {
     public boolean discardOrders(Now now) {
         boolean hadOrders = chainHasOrders;
         endChain();
-        lines.forEach(line -> line.dialing().hangUpFor(CHAIN_GAP_MILLIS, now));
+        lines.forEach(line -> line.dialing().restart(CHAIN_GAP_MILLIS, now));
         return hadOrders;
     }
 
@@ -216,10 +219,10 @@ public final class Uplink implements Endpoint {
         }
     }
 
-    private void handle(HubLine line, Message message, Now now) {
+    private void handle(HubLine line, Session session, Message message, Now now) {
         switch (message) {
             case Outlook outlook -> {
-                line.onOutlook(outlook);
+                line.onOutlook(session, outlook);
                 Catalog catalog = parts.catalog().catalog();
                 needs = HubNeeds.of(
                         lines.stream().filter(each -> each.isIn(catalog)).toList(), catalog);

@@ -93,6 +93,32 @@ class FullDiskTest {
     }
 
     @Test
+    void aNodeWithAFullDiskStillServesTunnels() throws Exception {
+        try (var site = new TestSite(folder)) {
+            NodeProcess leader = site.leader();
+            NodeProcess full = site.others(leader).getFirst();
+            String name = "n" + full.number;
+            site.saveMegabytes(1);
+            full.setDiskFull(true);
+            site.awaitHealth(full, "stepped aside");
+            assertThat(leader.ask("tunnel " + name)).endsWith("served by " + name);
+
+            site.saveMegabytes(1);
+            full.limitFileSize("500000");
+            leader.setDiskFull(true);
+            site.awaitHealth(full, "the log is not running");
+            leader.setDiskFull(false);
+            Thread.sleep(2_000); // Ratis has closed its port by now.
+            site.await("a tunnel", () -> leader.ask("tunnel " + name).endsWith("served by " + name));
+            assertThat(full.ask("health")).contains("the log is not running");
+
+            full.limitFileSize("unlimited");
+            full.setDiskFull(false);
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    @Test
     void recordsGoOnExpiringWhileTheSiteRefusesMoreAndSealsNothing() throws Exception {
         try (var site = new TestSite(folder, "-Dretention=20", "-DcheckpointBytes=1")) {
             NodeProcess leader = site.leader();

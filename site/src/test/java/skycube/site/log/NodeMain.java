@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -82,6 +83,7 @@ final class NodeMain implements SiteLog.Listener {
                         site.resolve("hints" + number),
                         Long.getLong("checkpointBytes", 32 << 20),
                         4 << 20));
+        log.serveTunnelsWith(tunnel -> tunnel.close("served by n" + number));
     }
 
     public static void main(String[] arguments) throws Throwable {
@@ -141,6 +143,16 @@ final class NodeMain implements SiteLog.Listener {
         heard = position;
     }
 
+    /** Returns why the tunnel ended. */
+    private String openTunnel(String peer) {
+        try (Tunnel tunnel =
+                Objects.requireNonNull(log.tunnelsToPeers().get(peer)).get()) {
+            return "read " + tunnel.input().read();
+        } catch (IOException e) {
+            return String.valueOf(e.getMessage());
+        }
+    }
+
     private String answer(String[] words) {
         try (var _ = words[0].equals("append") ? log.expect() : null) {
             return switch (words[0]) {
@@ -164,6 +176,7 @@ final class NodeMain implements SiteLog.Listener {
                 case "rolledUp" -> String.valueOf(rolledUpBefore = Long.parseLong(words[1]));
                 case "retention" -> String.valueOf(log.settings().retention().recordsMillis() / 1_000);
                 case "stick" -> String.valueOf(isListenerStuck = Boolean.parseBoolean(words[1]));
+                case "tunnel" -> openTunnel(words[1]);
                 case "slowly" -> appendSlowly(Long.parseLong(words[1]));
                 case "remember" -> remember(Long.parseLong(words[1]));
                 default -> throw new IllegalArgumentException(words[0]);

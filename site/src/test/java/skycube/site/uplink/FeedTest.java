@@ -100,6 +100,7 @@ final class FeedTest {
                 _ -> {
                     throw new AssertionError("a feed does not dial");
                 },
+                new TreeMap<>(),
                 FrameCodec.STANDARD,
                 new LinkBudget(),
                 random,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
@@ -21,7 +22,7 @@ final class HubLineTest implements Connection {
 
     private final LinkBudget budget = new LinkBudget();
     private final long firstRate = budget.bytesPerSecond();
-    private final HubLine line = new HubLine("fra", "east", _ -> this, budget);
+    private final HubLine line = new HubLine("fra", "east", _ -> this, new TreeMap<>(), budget);
     private long time;
     private long waitAtHub;
 
@@ -137,7 +138,7 @@ final class HubLineTest implements Connection {
 
     private HubLine upAfter(long millis) {
         turn(millis);
-        var other = new HubLine("fra", "west", _ -> this, budget);
+        var other = new HubLine("fra", "west", _ -> this, new TreeMap<>(), budget);
         other.poll(1, Catalog.EMPTY, false, now());
         requireNonNull(other.dialing().sessionOn(this)).handle(new Message.Hello("west", 0, 0, 0, false));
         other.poll(1, Catalog.EMPTY, false, now());

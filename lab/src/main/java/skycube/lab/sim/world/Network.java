@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import skycube.wire.Connection;
 import skycube.wire.Layout;
 
@@ -22,6 +23,15 @@ public final class Network {
         void onSend(String from, String to, byte[] message, long now);
     }
 
+    /**
+     * @param exit the machine from which a connection leaves its site: the one that dialed, or the end of its tunnel
+     * @param isTunnelUp always true if there is no tunnel
+     */
+    record Route(Machine exit, BooleanSupplier isTunnelUp) {}
+
+    private record MachineCut(Machine from, Machine to) {}
+
+    private final List<MachineCut> machineCuts = new ArrayList<>();
     private final Timeline timeline;
     private final Map<String, Machine> hubs = new TreeMap<>();
     private final Map<String, Bottleneck> outward = new TreeMap<>();
@@ -67,6 +77,16 @@ public final class Network {
         wake();
     }
 
+    /** The same between two machines, while the other nodes of the site keep their way. */
+    public void cut(Machine from, Machine to) {
+        machineCuts.add(new MachineCut(from, to));
+    }
+
+    public void mend(Machine from, Machine to) {
+        machineCuts.remove(new MachineCut(from, to));
+        wake();
+    }
+
     /** Breaks the connections of a site or hub, with whatever is on its way. */
     public void reset(String name) {
         sockets.stream()
@@ -106,8 +126,12 @@ public final class Network {
     }
 
     Connection.Dialer dialer(Machine owner) {
+        return dialer(owner, new Route(owner, () -> true));
+    }
+
+    Connection.Dialer dialer(Machine owner, Route route) {
         return hub -> {
-            var socket = new Socket(this, owner, hub, way(owner.name(), hub), true);
+            var socket = new Socket(this, owner, hub, way(owner.name(), hub), route, true);
             sockets.add(socket);
             timeline.after(0, () -> shakeHands(socket, requireNonNull(hubs.get(hub)), 0));
             return socket;
@@ -118,6 +142,9 @@ public final class Network {
     void kill(Machine machine, boolean byPowerLoss) {
         machine.kill(byPowerLoss);
         sockets.stream().filter(socket -> socket.owner() == machine).forEach(Socket::close);
+        sockets.stream()
+                .filter(socket -> socket.route().exit() == machine && socket.isOpen() && !byPowerLoss)
+                .forEach(socket -> socket.breakAfter(0));
     }
 
     void wake() {
@@ -125,8 +152,11 @@ public final class Network {
         sockets.forEach(Socket::wake);
     }
 
-    boolean hasPath(Machine one, Machine other) {
-        return !one.isDark()
+    boolean hasPath(Machine one, Machine other, Route route) {
+        return route.isTunnelUp().getAsBoolean()
+                && !machineCuts.contains(new MachineCut(route.exit(), other))
+                && !machineCuts.contains(new MachineCut(one, route.exit()))
+                && !one.isDark()
                 && !other.isDark()
                 && (cuts.isEmpty() || !cuts.contains(List.of(one.name(), other.name())));
     }
@@ -141,13 +171,13 @@ public final class Network {
             return;
         }
         long roundTripMillis = 2 * way(socket.owner().name(), hub.name()).delayMillis();
-        boolean answers = hasPath(socket.owner(), hub) && hasPath(hub, socket.owner());
+        boolean answers = hasPath(socket.owner(), hub, socket.route()) && hasPath(hub, socket.owner(), socket.route());
         if (!hub.name().equals(socket.peer())) {
             socket.breakAfter(roundTripMillis);
         } else if (answers && hub.isRunning()) {
             Machine caller = socket.owner();
             String certified = certificates.getOrDefault(caller, caller.name());
-            var accepted = new Socket(this, hub, certified, way(hub.name(), caller.name()), false);
+            var accepted = new Socket(this, hub, certified, way(hub.name(), caller.name()), socket.route(), false);
             sockets.add(accepted);
             timeline.after(2 * roundTripMillis, () -> socket.join(accepted));
         } else if ((answers && !hub.isUp()) || waitedMillis >= DIAL_TIMEOUT_MILLIS) {

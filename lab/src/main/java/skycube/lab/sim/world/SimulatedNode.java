@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Booked;
 import skycube.cube.Demand;
@@ -29,6 +31,7 @@ import skycube.site.views.MemoryPaneStore;
 import skycube.site.views.SiteCube;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
+import skycube.wire.Connection;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
@@ -99,6 +102,7 @@ public final class SimulatedNode implements CatalogKeeper {
                 this::leadingTerm,
                 state::history,
                 world.network().dialer(machine),
+                tunnels(),
                 FrameCodec.STANDARD,
                 new LinkBudget(),
                 random.split(),
@@ -147,6 +151,7 @@ public final class SimulatedNode implements CatalogKeeper {
     /** Cuts it off from the other nodes, but not from the hubs. */
     public void setIsolated(boolean isolated) {
         this.isolated = isolated;
+        world.network().wake();
     }
 
     @Override
@@ -248,6 +253,21 @@ public final class SimulatedNode implements CatalogKeeper {
 
     Now siteTime() {
         return new Now(machine.now().elapsed(), clock.millis(machine.now()));
+    }
+
+    private SortedMap<String, Connection.Dialer> tunnels() {
+        var tunnels = new TreeMap<String, Connection.Dialer>();
+        for (SimulatedNode other : site.nodes()) {
+            if (other != this) {
+                tunnels.put("node " + site.nodes().indexOf(other), hub -> {
+                    int life = other.machine.life();
+                    var route = new Network.Route(
+                            other.machine, () -> !isolated && other.isInTouch() && other.machine.life() == life);
+                    return world.network().dialer(machine, route).dial(hub);
+                });
+            }
+        }
+        return tunnels;
     }
 
     private byte[] readPane(long slice, int file, long offset) throws IOException {

@@ -18,6 +18,7 @@ final class Socket implements Connection {
     private final String peer;
     private final Bottleneck way;
     private final ArrayDeque<byte[]> queue = new ArrayDeque<>();
+    private final Network.Route route;
     private @Nullable Socket other;
     private long queuedBytes;
     private int sentOfMessage;
@@ -27,7 +28,8 @@ final class Socket implements Connection {
 
     private boolean closed;
 
-    Socket(Network network, Machine owner, String peer, Bottleneck way, boolean dialed) {
+    Socket(Network network, Machine owner, String peer, Bottleneck way, Network.Route route, boolean dialed) {
+        this.route = route;
         this.network = network;
         this.owner = owner;
         this.life = owner.life();
@@ -68,6 +70,10 @@ final class Socket implements Connection {
 
     Machine owner() {
         return owner;
+    }
+
+    Network.Route route() {
+        return route;
     }
 
     long queuedBytes() {
@@ -117,7 +123,7 @@ final class Socket implements Connection {
         return () -> {
             if (receiver.isOpen()) {
                 receiver.receive(finished);
-            } else if (network.hasPath(receiver.owner, owner)) {
+            } else if (network.hasPath(receiver.owner, owner, route)) {
                 breakAfter(way.delayMillis());
             }
         };
@@ -136,6 +142,6 @@ final class Socket implements Connection {
     }
 
     private boolean hasPath() {
-        return other != null && network.hasPath(owner, other.owner);
+        return other != null && network.hasPath(owner, other.owner, route);
     }
 }

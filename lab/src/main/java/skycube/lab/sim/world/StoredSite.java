@@ -2,6 +2,7 @@ package skycube.lab.sim.world;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -167,6 +168,7 @@ public final class StoredSite implements CatalogKeeper {
                         () -> OptionalLong.of(term),
                         state::history,
                         world.network().dialer(machine),
+                        Collections.emptySortedMap(),
                         FrameCodec.STANDARD,
                         new LinkBudget(),
                         random.split(),

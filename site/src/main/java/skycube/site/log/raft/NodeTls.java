@@ -1,6 +1,7 @@
 package skycube.site.log.raft;
 
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -14,8 +15,12 @@ import javax.net.ssl.X509TrustManager;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.thirdparty.io.grpc.ClientInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.Server;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.ClientAuth;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSsl;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
@@ -60,6 +65,19 @@ public final class NodeTls {
         } catch (SSLException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** It listens once it is started. The service must never block. */
+    public Server server(String host, int port, ServerServiceDefinition service) throws SSLException {
+        var context = GrpcSslContexts.configure(SslContextBuilder.forServer(keys), PROVIDER)
+                .protocols(PROTOCOL)
+                .trustManager(trust)
+                .clientAuth(ClientAuth.REQUIRE);
+        return NettyServerBuilder.forAddress(new InetSocketAddress(host, port))
+                .sslContext(context.build())
+                .addService(service)
+                .directExecutor()
+                .build();
     }
 
     GrpcTlsConfig forRatis() {
