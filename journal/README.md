@@ -67,5 +67,6 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [ageing](ageing.md): what questions and departed sites left behind, old questions, and the work that grew with the files kept.
 - [retained-totals](retained-totals.md): what a site keeps while another site or a hub is away.
 - [lab](lab.md): auditing a run that no one machine can hold.
+- [aged-bench](aged-bench.md): making three days of a cluster's past in two minutes, with no clock to set in a node.
 - [baseline](baseline.md): the first commit that kept every promise, and its figures.
 - [sixty-sites](sixty-sites.md): what broke at six, twenty and sixty sites, and the collapse that fed itself.

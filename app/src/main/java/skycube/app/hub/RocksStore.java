@@ -2,6 +2,7 @@ package skycube.app.hub;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +34,7 @@ import skycube.hub.Store;
  * A hub's store on RocksDB, in about 100 MB of memory. Damage shows as a {@link CorruptException}, and so does a gap,
  * which the {@link WriteChain} reveals. The hub's keys are stored behind the byte 1, to keep them apart from the chain's.
  */
-final class RocksStore implements Store, AutoCloseable {
+public final class RocksStore implements Store, AutoCloseable {
     private static final byte HUB_TABLE = 1;
     private static final long WRITE_BUFFER_BYTES = 16 << 20;
     private static final long CACHE_BYTES = 32 << 20;
@@ -66,6 +67,11 @@ final class RocksStore implements Store, AutoCloseable {
         if (isKnownCurrent) {
             hint.begin();
         }
+    }
+
+    /** Opens the store in a hub's data folder, for a program other than that hub. */
+    public static RocksStore open(Path data) throws IOException {
+        return open(new StoreFolder(data), DiskReserve.of(data));
     }
 
     /** Like each write, this waits while the disk is full. */

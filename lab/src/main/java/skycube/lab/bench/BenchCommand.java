@@ -15,6 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skycube.app.Failure;
 import skycube.app.Subcommand;
+import skycube.app.topology.Times;
 import skycube.app.topology.Topology;
 import skycube.cube.Place;
 import skycube.cube.Span;
@@ -50,6 +51,12 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
             description = "Afterwards run this, such as lab/flink/run, on a file of the first site's records.")
     private @Nullable Path peer;
 
+    @Option(
+            names = "--age",
+            paramLabel = "DURATION",
+            description = "Start from a cluster that has already run for this long, such as 3d.")
+    private @Nullable String age;
+
     @Mixin
     private Workload workload = new Workload();
 
@@ -58,12 +65,18 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         Path out = Folders.fresh(named, "skycube-bench");
-        Topology topology = Blueprint.local(sites).write(out.resolve(Cluster.TOPOLOGY));
+        Blueprint blueprint = Blueprint.local(sites);
+        Topology topology = blueprint.write(out.resolve(Cluster.TOPOLOGY));
         workload.faults(topology);
         Launcher launcher = workload.sized(project == null ? Launcher.ofThisBuild() : Launcher.of(project));
         try (var cluster =
                 new Cluster(out.resolve(Cluster.TOPOLOGY), launcher, out.resolve("data"), out.resolve("logs"))) {
-            long startMillis = run(cluster, out);
+            AgedStart aged = age == null ? null : new AgedStart(blueprint, workload, parseAge(age), out);
+            long startMillis = run(cluster, aged, out);
+            if (aged != null) {
+                aged.check(cluster.clients(), workload.span(startMillis), findings);
+                aged.print(System.out, workload.span(startMillis));
+            }
             var figures = new Figures(topology, workload, startMillis, out, findings);
             figures.print(System.out);
             figures.writeSeconds(out);
@@ -76,12 +89,24 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
         return findings.print(System.out);
     }
 
+    private Duration parseAge(String text) {
+        if (workload.isLight() || project != null) {
+            throw new Failure(
+                    "--age writes this version's data folders, so it goes with neither --light nor --project");
+        }
+        try {
+            return Duration.ofMillis(Times.duration(text));
+        } catch (IllegalArgumentException e) {
+            throw new Failure("--age: " + e.getMessage());
+        }
+    }
+
     /** Returns when the traffic started. */
-    private long run(Cluster cluster, Path out) throws IOException, InterruptedException {
+    private long run(Cluster cluster, @Nullable AgedStart aged, Path out) throws IOException, InterruptedException {
         try (var share = new Share(cluster, workload, out)) {
             share.start(_ -> true);
             try (var observer = new Observer(cluster.clients(), workload, out)) {
-                long startMillis = Workload.nextStartMillis();
+                long startMillis = aged == null ? Workload.nextStartMillis() : aged.startMillis();
                 System.err.printf("Traffic starts at %s. Files go to %s.%n", Instant.ofEpochMilli(startMillis), out);
                 share.run(startMillis);
                 observer.awaitEnd(startMillis, findings);

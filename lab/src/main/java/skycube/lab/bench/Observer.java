@@ -34,7 +34,10 @@ public final class Observer implements AutoCloseable {
                     Duration.ofMinutes(3),
                     () -> hub.role().isPresent());
         }
-        followed = workload.followed(clients, Standing.register(clients.hubs(), workload.queries(clients)));
+        // An aged cluster would otherwise stream all the finals of its past.
+        followed = workload.followed(clients, Standing.register(clients.hubs(), workload.queries(clients))).stream()
+                .map(query -> query.startingAt(System.currentTimeMillis()))
+                .toList();
         recorder = new Recorder(
                 clients, followed, Duration.ofMillis(workload.span(0).length() / MAX_SAMPLES), out);
     }

@@ -67,6 +67,16 @@ public record Standing(String name, String sql, long windowMillis, long slideMil
                 .toList();
     }
 
+    /** The same query without the windows that began before the slide of that time. */
+    public Standing startingAt(long millis) {
+        return new Standing(
+                name,
+                sql,
+                windowMillis,
+                slideMillis,
+                Math.max(fromMillis, Math.floorDiv(millis, slideMillis) * slideMillis));
+    }
+
     public Span window(long startMillis) {
         return new Span(startMillis, startMillis + windowMillis);
     }

@@ -1,0 +1,101 @@
+package skycube.lab.history;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import skycube.app.Node;
+import skycube.app.hub.RocksStore;
+import skycube.app.security.Identity;
+import skycube.app.security.Tokens;
+import skycube.app.topology.Topology;
+import skycube.cube.Now;
+import skycube.hub.Hub;
+import skycube.hub.Store;
+import skycube.lab.traffic.Query;
+import skycube.wire.FrameCodec;
+
+/** A hub that runs through the past on the store in its data folder. */
+final class PastHub implements AutoCloseable {
+    private static final long MEMORY_BYTES = 1 << 30;
+
+    private final LocalEndpoint endpoint;
+    private final RocksStore store;
+    private final Hub hub;
+
+    PastHub(Topology topology, String name, Path data, Map<String, LocalEndpoint> hubs, Now start) throws IOException {
+        Node.open(topology, Identity.Role.HUB, name, data.resolve(name), null)
+                .data()
+                .close();
+        endpoint = requireNonNull(hubs.get(name));
+        store = RocksStore.open(data.resolve(name));
+        hub = new Hub(
+                new Hub.Parts(
+                        topology.layout(),
+                        name,
+                        new UnsyncedStore(store),
+                        endpoint.dialer(hubs),
+                        FrameCodec.STANDARD,
+                        Runnable::run,
+                        new SplittableRandom(name.hashCode()),
+                        MEMORY_BYTES,
+                        Hub.Capacity.USUAL,
+                        topology.retention().finalsMillis()),
+                start);
+    }
+
+    void turn(Now now) {
+        endpoint.turn(hub, now);
+    }
+
+    boolean serves() {
+        return hub.waitingFor().isEmpty();
+    }
+
+    void register(Query query, Now now) {
+        var _ = hub.register(
+                new Hub.Request(
+                        query.name(),
+                        query.sql(),
+                        1_000L * query.windowSeconds(),
+                        1_000L * query.slideSeconds(),
+                        1_000L * query.refreshSeconds(),
+                        query.isBounded(),
+                        OptionalLong.empty(),
+                        Tokens.ADMINISTRATOR),
+                now);
+    }
+
+    @Override
+    public void close() {
+        store.sync();
+        store.close();
+    }
+
+    /** Days of syncs would take far longer than all the rest, and one at the end leaves the same files. */
+    private record UnsyncedStore(Store store) implements Store {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return store.get(key);
+        }
+
+        @Override
+        public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+            store.scan(prefix, visitor);
+        }
+
+        @Override
+        public void write(List<Change> changes) {
+            store.write(changes);
+        }
+
+        @Override
+        public void sync() {}
+    }
+}

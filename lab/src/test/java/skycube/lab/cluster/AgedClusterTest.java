@@ -1,0 +1,74 @@
+package skycube.lab.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpRequest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.app.topology.Times;
+import skycube.lab.client.Api;
+import skycube.lab.client.Wait;
+import skycube.lab.history.History;
+import skycube.lab.load.TrafficOptions;
+import skycube.lab.traffic.Query;
+
+/** Real nodes start on the folders that {@code bench --age} writes. */
+class AgedClusterTest {
+    private static final String SQL = "SELECT count(*) AS n FROM requests";
+    private static final long MINUTE = 60_000;
+    private static final int LIGHT_PER_MINUTE = 12;
+    private static final int RATE = 400;
+
+    @TempDir
+    Path folder;
+
+    @Test
+    @Timeout(180)
+    void hubsHaveEveryFinalAndSitesAnswerForExpiredRecordsFromTheRollUp() throws Exception {
+        Blueprint blueprint = Blueprint.local(1);
+        History history = History.write(
+                blueprint.write(folder.resolve(Cluster.TOPOLOGY)),
+                folder.resolve("data"),
+                Duration.ofHours(4),
+                Duration.ofMinutes(1),
+                TrafficOptions.of(RATE, 100, 4),
+                List.of(new Query("all", SQL, 60)));
+        blueprint.root().withObject("retention").put("records", Times.durationText(history.recordsMillis()));
+        long early = history.beganMillis() + 10 * MINUTE;
+
+        try (Cluster cluster = Cluster.start(blueprint, folder)) {
+            for (Api hub : cluster.clients().hubs()) {
+                for (long start = early; start < history.startMillis() - 10 * MINUTE; start += MINUTE) {
+                    boolean isFull = history.expiring().contains(start)
+                            || history.rollingUp().contains(start);
+                    JsonNode answer = hub.read("/v1/queries/all/windows/" + start);
+                    assertThat(answer.get("final").asBoolean()).isTrue();
+                    assertThat(answer.at("/rows/0/n").asInt()).isEqualTo(isFull ? 60 * RATE : LIGHT_PER_MINUTE);
+                }
+            }
+            String lookBack = Api.JSON.writeValueAsString(Map.of("sql", SQL, "from", early, "to", early + 60 * MINUTE));
+            for (Api node : cluster.clients().nodesOf("s0")) {
+                assertThat(node.get("/v1/records?from=" + early + "&to=" + (early + MINUTE))
+                                .status())
+                        .isEqualTo(410);
+                Api.Reply reply = node.send(node.request("/v1/sql")
+                        .header("Content-Type", "application/json")
+                        .POST(HttpRequest.BodyPublishers.ofString(lookBack)));
+                assertThat(reply.body().at("/rows/0/n").asInt()).isEqualTo(60 * LIGHT_PER_MINUTE);
+            }
+            for (Api hub : cluster.clients().hubs()) {
+                Wait.until(
+                        hub + " to hear the site",
+                        Duration.ofSeconds(30),
+                        () -> hub.read("/v1/status").at("/sites/0/reachable").asBoolean());
+            }
+            assertThat(cluster.crashes()).isEmpty();
+        }
+    }
+}
