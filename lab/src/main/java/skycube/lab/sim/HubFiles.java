@@ -24,6 +24,8 @@ final class HubFiles {
     private final SplittableRandom random;
     private final Set<SimulatedHub> taken = new HashSet<>();
     private final Map<SimulatedHub, Integer> exits = new HashMap<>();
+    /** What edits have asked for whose outcome is not known yet, once for each edit. */
+    private final List<Setting> unsettled = new ArrayList<>();
     /** The files that were right at some time. */
     private final List<Layout> past = new ArrayList<>();
 
@@ -88,14 +90,18 @@ final class HubFiles {
         int disksBefore = hub.disksLost();
         steps.note("asks %s for %s", hub.name(), asked);
         judge.onAsked(asked);
+        unsettled.addAll(asked);
         restart(hub, edited);
         steps.when(
                 hub.name() + " to settle " + asked,
                 () -> exits.getOrDefault(hub, 0) > exitsBefore || hasSettled(hub),
                 () -> {
+                    asked.forEach(unsettled::remove);
                     boolean hasExited = exits.getOrDefault(hub, 0) > exitsBefore;
                     if (hasExited || warning(hub).contains("was refused")) {
                         judge.onRefused(asked, hub.disksLost() == disksBefore);
+                        // A refusal at this hub does not withdraw the same edit at the other.
+                        judge.onAsked(asked.stream().filter(unsettled::contains).toList());
                     }
                     boolean isMade = judge.areInForce(asked);
                     steps.note("%s %s", isMade ? "made" : "not made", asked);
