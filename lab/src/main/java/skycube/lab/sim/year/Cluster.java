@@ -20,8 +20,8 @@ import skycube.lab.sim.world.World;
 import skycube.wire.Layout;
 
 /**
- * The nodes of a long run, and their clocks. The hub east and the site s0 never restart, so that nothing which they leak
- * is ever released. The hub west and the site s1 do.
+ * The nodes of a long run, and their clocks. The hub east and the site s0 never restart, so that what they leak adds up.
+ * The hub west and the site s1 do, and each restart of west makes every site begin a new chain.
  */
 final class Cluster {
     /** Small enough for the caches that it bounds to fill in the first month. */
@@ -89,7 +89,7 @@ final class Cluster {
         Folders.delete(site.folder());
     }
 
-    /** Sets all wall clocks forward. Elapsed time stands still, so connections and chains last. */
+    /** Sets all wall clocks forward. Elapsed time stands still, so no connection times out. */
     void jumpTo(long wall) {
         if (wall < wall()) {
             throw new CheckFailedException("a round took longer than the time until the next");

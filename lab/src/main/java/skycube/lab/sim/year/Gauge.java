@@ -46,7 +46,8 @@ enum Gauge {
 
     /** Compares the last third of the months with the third before it. The first third is for the bounds to fill. */
     static boolean keepsGrowing(List<Long> byMonth, double percent, long slack) {
-        int third = byMonth.size() / 3;
+        // An even number, because the months alternate between a retirement and a write-off.
+        int third = Math.max(1, byMonth.size() / 6 * 2);
         int last = byMonth.size() - third;
         double before = mean(byMonth.subList(last - third, last));
         return mean(byMonth.subList(last, byMonth.size())) > before * (1 + percent / 100) + slack;
