@@ -97,10 +97,7 @@ final class Assembler {
         if (lot.rows == ROWS_AT_ONCE) {
             goOn(job, done + ROWS_AT_ONCE);
         } else {
-            finals.putLastingHeading(
-                    plan,
-                    window,
-                    Finals.heading(done + lot.rows, job.roll.fleetVersion(), job.sites, job.roll.writtenOff()));
+            finals.putLastingHeading(plan, window, Finals.heading(done + lot.rows, job.roll.fleetVersion(), job.sites));
             onFinal.accept(job.question);
             end();
         }

@@ -27,7 +27,7 @@ import skycube.wire.Plain;
  *
  * <pre>
  * key     'f', the hour of the window's end, plan, start, end, part
- * part 0  the number of rows; the fleet's version; the sites (name, through, late, data loss); the sites written off
+ * part 0  the number of rows; the fleet's version; the sites (name, through, late, data loss)
  * part n  {@value #ROWS_IN_PART} rows, column after column, each value a tag and its bytes, under zstd
  * part -1 what {@link LossGate} has noted of the window, which thereby expires with the answer
  * </pre>
@@ -97,7 +97,7 @@ final class Finals {
                     key(plan.fingerprint(), answer.window(), 1 + first / ROWS_IN_PART),
                     partFrom(answer.rows(), first)));
         }
-        byte[] heading = heading(answer.rows().count(), fleetVersion, answer.sites(), answer.writtenOff());
+        byte[] heading = heading(answer.rows().count(), fleetVersion, answer.sites());
         parts.add(new Store.Put(key(plan.fingerprint(), answer.window(), 0), heading));
         return parts;
     }
@@ -111,7 +111,7 @@ final class Finals {
         store.sync();
     }
 
-    static byte[] heading(int rows, long fleetVersion, List<Coverage> sites, List<String> writtenOff) {
+    static byte[] heading(int rows, long fleetVersion, List<Coverage> sites) {
         var out = new ByteWriter().varint(rows).varint(fleetVersion);
         out.list(
                 sites,
@@ -119,15 +119,20 @@ final class Finals {
                         .varint(site.through())
                         .varint(site.late())
                         .flag(site.dataLoss()));
-        return out.list(writtenOff, out::text).toArray();
+        return out.toArray();
     }
 
     static byte[] partFrom(Rows rows, int first) {
         return encode(rows.page(first, ROWS_IN_PART));
     }
 
-    /** Its rows are read when they are asked for. */
-    Optional<Answer> get(Plan plan, Span window) {
+    /**
+     * Its rows are read when they are asked for.
+     *
+     * @param writtenOff the window's sites that are written off by now. The answer names those that it does not cover.
+     *     They are not stored, or each write-off would enlarge all later answers.
+     */
+    Optional<Answer> get(Plan plan, Span window, List<String> writtenOff) {
         return Optional.ofNullable(part(plan.fingerprint(), window, 0))
                 .map(ByteReader::new)
                 .map(in -> {
@@ -142,7 +147,10 @@ final class Finals {
                             true,
                             sites,
                             List.of(),
-                            in.list(in::text),
+                            writtenOff.stream()
+                                    .filter(name -> sites.stream()
+                                            .noneMatch(site -> site.site().equals(name)))
+                                    .toList(),
                             plan.outputs(),
                             rows,
                             null,

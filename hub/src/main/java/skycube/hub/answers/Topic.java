@@ -111,6 +111,13 @@ final class Topic {
                 .toList();
     }
 
+    private List<String> writtenOffIn(Span window) {
+        return sitesIn(window).stream()
+                .filter(site -> site.existsIn(window) && site.isWrittenOffIn(window))
+                .map(FleetSite::name)
+                .toList();
+    }
+
     boolean wasChangedAfter(Span window) {
         return sitesIn(window).stream().anyMatch(site -> site.wasChangedAfter(window));
     }
@@ -158,7 +165,8 @@ final class Topic {
     }
 
     Optional<Answer> finalAnswer(Span window, Finals finals) {
-        Optional<Answer> answer = Optional.ofNullable(recentFinals.get(window)).or(() -> finals.get(plan, window));
+        Optional<Answer> answer =
+                Optional.ofNullable(recentFinals.get(window)).or(() -> finals.get(plan, window, writtenOffIn(window)));
         answer.ifPresent(found -> recentFinals.put(window, found));
         if (recentFinals.size() > RECENT_FINALS) {
             recentFinals.pollFirstEntry();

@@ -103,7 +103,7 @@ final class AssemblerTest {
 
         assemble("fra", "gru");
 
-        assertThat(finals.get(PLAN, WINDOW)
+        assertThat(finals.get(PLAN, WINDOW, List.of())
                         .orElseThrow()
                         .rows()
                         .page(0, 1)
@@ -120,7 +120,7 @@ final class AssemblerTest {
 
         assemble("fra");
 
-        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
     }
 
     @Test
@@ -156,7 +156,7 @@ final class AssemblerTest {
         send("fra", OLD, head, tail);
         consider("fra");
         crew.step();
-        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
 
         store.losePower();
         start();
@@ -206,7 +206,7 @@ final class AssemblerTest {
         crew.finish();
 
         assertThat(finished).isEmpty();
-        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
     }
 
     /** Its boards are full from their first group on. */
@@ -280,8 +280,8 @@ final class AssemblerTest {
         Map<String, LongSummaryStatistics> truth = hits.stream()
                 .flatMap(List::stream)
                 .collect(groupingBy(Hit::domain, TreeMap::new, summarizingLong(Hit::bytes)));
-        assertThat(finals.get(PLAN, WINDOW)).isPresent();
-        Rows rows = finals.get(PLAN, WINDOW).orElseThrow().rows();
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isPresent();
+        Rows rows = finals.get(PLAN, WINDOW, List.of()).orElseThrow().rows();
         assertThat(rows.count()).isEqualTo(truth.size());
         Iterator<Row> found = rows.page(0, rows.count()).iterator();
         truth.forEach((domain, bytes) -> assertThat(found.next().values())

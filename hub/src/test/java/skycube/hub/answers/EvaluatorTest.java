@@ -71,7 +71,8 @@ final class EvaluatorTest {
     void itIsStoredIfNothingHasChanged() {
         finishEvaluation();
 
-        assertThat(finals.get(PLAN, WINDOW).orElseThrow().rows().count()).isEqualTo(GROUPS);
+        assertThat(finals.get(PLAN, WINDOW, List.of()).orElseThrow().rows().count())
+                .isEqualTo(GROUPS);
     }
 
     @Test
@@ -80,7 +81,7 @@ final class EvaluatorTest {
         finals.deleteAll();
         finishEvaluation();
 
-        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
     }
 
     @Test
@@ -89,7 +90,7 @@ final class EvaluatorTest {
         evaluator.onFleet(fleet.with(writtenOff).succeeding(fleet, fleet.version() + 1));
         finishEvaluation();
 
-        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
         assertThat(question.isDue(NOW)).isTrue();
     }
 
@@ -98,7 +99,7 @@ final class EvaluatorTest {
         evaluator.holdFinalsAfter(WINDOW.start());
         finishEvaluation();
 
-        assertThat(finals.get(PLAN, WINDOW)).isEmpty();
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
         assertThat(question.isDue(NOW)).isTrue();
     }
 
