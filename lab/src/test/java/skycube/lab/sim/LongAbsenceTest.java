@@ -185,26 +185,43 @@ class LongAbsenceTest implements Seams {
         putTopList(hub, name, "bytes", Hit::bytes);
     }
 
-    /** It tests the path, so that the long-term roll-up cannot answer it. */
+    /** Adds two lists. The long-term roll-up can answer the first, but not the second, which tests the path. */
     private void putTopList(SimulatedHub hub, String name, String column, Function<Hit, Long> measure) {
-        String sql = "SELECT domain, sum(%s) AS total FROM requests WHERE path <> '/img/0'"
-                + " GROUP BY domain ORDER BY total DESC LIMIT 10";
+        putTopList(hub, name, column, measure, "", _ -> true);
+        putTopList(
+                hub,
+                name + "-filtered",
+                column,
+                measure,
+                "WHERE path <> '/img/0'",
+                hit -> !hit.path().equals("/img/0"));
+    }
+
+    private void putTopList(
+            SimulatedHub hub,
+            String name,
+            String column,
+            Function<Hit, Long> measure,
+            String where,
+            Predicate<Hit> filter) {
+        String sql = "SELECT domain, sum(%s) AS total FROM requests %s GROUP BY domain ORDER BY total DESC LIMIT 10";
         put(
                 hub,
                 name,
-                sql.formatted(column),
+                sql.formatted(column, where),
                 MINUTE,
                 MINUTE,
-                hits -> hits.stream()
-                        .filter(hit -> !hit.path().equals("/img/0"))
-                        .collect(Collectors.toMap(Hit::domain, measure, Long::sum))
-                        .entrySet()
-                        .stream()
-                        .sorted(Map.Entry.<String, Long>comparingByValue(Comparator.reverseOrder())
-                                .thenComparing(Map.Entry::getKey))
-                        .limit(10)
-                        .map(entry -> List.<Object>of(entry.getKey(), entry.getValue()))
-                        .toList());
+                hits ->
+                        hits.stream()
+                                .filter(filter)
+                                .collect(Collectors.toMap(Hit::domain, measure, Long::sum))
+                                .entrySet()
+                                .stream()
+                                .sorted(Map.Entry.<String, Long>comparingByValue(Comparator.reverseOrder())
+                                        .thenComparing(Map.Entry::getKey))
+                                .limit(10)
+                                .map(entry -> List.<Object>of(entry.getKey(), entry.getValue()))
+                                .toList());
     }
 
     /** Its windows do not end on minutes, so it is retained by slices. */
