@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +61,29 @@ class LongRunTest {
 
         assertThat(LongRun.run(schedule(3, 0), folder, seams, report::add))
                 .anyMatch(failure -> failure.startsWith("finals' keys keeps growing"));
+    }
+
+    /** A sound site has no file open when it is measured, so only a leak shows that this gauge counts anything. */
+    @Test
+    void aFileThatIsLeftOpenEachMonthIsFound() throws IOException {
+        var leaked = new ArrayList<FileChannel>();
+        try {
+            List<String> failures = LongRun.run(schedule(3, 0), folder, Seams.UNTOUCHED, _ -> leaked.add(openFile()));
+
+            assertThat(failures).contains("open files, all sites keeps growing: [0, 1, 2]");
+        } finally {
+            for (FileChannel file : leaked) {
+                file.close();
+            }
+        }
+    }
+
+    private FileChannel openFile() {
+        try {
+            return FileChannel.open(Files.createTempFile(folder, "leaked", null));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static Schedule schedule(int months, int queriesPerRound) {
