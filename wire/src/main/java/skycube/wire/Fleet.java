@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
 
@@ -233,7 +234,7 @@ public record Fleet(
     }
 
     public static Fleet read(ByteReader in) {
-        return new Fleet(
+        var fleet = new Fleet(
                 in.varint(),
                 in.signed(),
                 SchemaFormat.read(in),
@@ -241,6 +242,13 @@ public record Fleet(
                 in.list(() -> FleetSite.read(in)),
                 in.varint(),
                 SettingHistory.read(in));
+        for (SettingHistory.Entry entry : fleet.history.entries()) {
+            if (entry.setting().equals(HUBS)
+                    && !(entry.value().startsWith("[") && entry.value().endsWith("]"))) {
+                throw new CorruptException("expected a list of hubs in a fleet's history, found " + entry.value());
+            }
+        }
+        return fleet;
     }
 
     /** Reads the list of names that {@link #settings} wrote. */

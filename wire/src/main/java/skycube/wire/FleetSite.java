@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Place;
 import skycube.cube.Span;
 
@@ -192,7 +193,15 @@ public record FleetSite(
                 in.signed(),
                 in.signed(),
                 in.flag() ? Optional.of(new WriteOff(in.signed(), in.signed())) : Optional.empty(),
-                in.list(() -> new DataLoss(in.signed(), in.signed(), LogHistory.read(in))));
+                in.list(() -> readLoss(in)));
+    }
+
+    private static DataLoss readLoss(ByteReader in) {
+        var loss = new DataLoss(in.signed(), in.signed(), LogHistory.read(in));
+        if (loss.log.epochs().isEmpty()) {
+            throw new CorruptException("expected an epoch in a site's loss of data, found none");
+        }
+        return loss;
     }
 
     private Stream<WriteOff> newWriteOff(FleetSite earlier) {

@@ -3,11 +3,13 @@ package skycube.site.log;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
+import skycube.cube.CorruptException;
 import skycube.cube.Schema;
 import skycube.site.SiteLog;
 import skycube.site.log.raft.EntryId;
@@ -90,8 +92,7 @@ final class Replica {
         LogState applying = requireNonNull(state);
         state = null;
         var outcomes = new ArrayList<byte[]>();
-        for (byte[] bytes : entries.add(entry)) {
-            Command command = Commands.decode(schema, bytes);
+        for (Command command : decode(id, entry)) {
             // Only the leader that began an epoch may write in it, or two forks of the log could share the epoch.
             long commandTerm = command instanceof Command.BeginEpoch epoch ? epoch.term() : applying.epochTerm();
             Optional<SiteLog.Outcome> outcome =
@@ -125,6 +126,21 @@ final class Replica {
         return state == null || !entries.isBetweenParcels()
                 ? Optional.empty()
                 : Optional.of(new Capture(entry, file.draft(entry.term(), entry.index(), state)));
+    }
+
+    /** The leader could read whatever it proposed, and the entry has passed its checksum. */
+    private List<Command> decode(EntryId id, byte[] entry) {
+        try {
+            return entries.add(entry).stream()
+                    .map(bytes -> Commands.decode(schema, bytes))
+                    .toList();
+        } catch (CorruptException e) {
+            throw new CorruptException(
+                    ("entry %d of the site's log cannot be read (%s). A newer release of Skycube has probably written it."
+                                    + " It may hold records, so it is not skipped: start this node with the release that the leader runs")
+                            .formatted(id.index(), e.getMessage()),
+                    e);
+        }
     }
 
     private void publish(EntryId applied, LogState from, int bytes) {

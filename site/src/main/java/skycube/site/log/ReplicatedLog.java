@@ -444,6 +444,12 @@ public final class ReplicatedLog implements SiteLog {
                 .orElseGet(() -> propose(command));
     }
 
+    private CompletableFuture<byte[]> proposeForwarded(byte[] command) {
+        return ForwardedCommands.refusal(config.schema(), command)
+                .map(reason -> Admission.refuse(Trouble.UNAVAILABLE, reason))
+                .orElseGet(() -> admit(command, this::propose));
+    }
+
     private CompletableFuture<byte[]> propose(byte[] command) {
         beginEpochIfLeading();
         return proposer.propose(command);
@@ -460,7 +466,7 @@ public final class ReplicatedLog implements SiteLog {
         return switch (call) {
             case STATUS ->
                 CompletableFuture.completedFuture(status(StatusRequest.read(in)).encode());
-            case FORWARD -> admit(request, this::propose);
+            case FORWARD -> proposeForwarded(request);
             case CHECKPOINT ->
                 CompletableFuture.completedFuture(Disk.read(checkpointFile(), in.varint(), Mender.CHUNK_BYTES));
             case SEGMENT ->

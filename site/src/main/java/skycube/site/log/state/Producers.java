@@ -113,7 +113,10 @@ final class Producers {
 
     void read(ByteReader in) {
         for (int left = in.count(); left > 0; left--) {
-            byName.put(in.fixed(), in.bytes());
+            long name = in.fixed();
+            byte[] newest = in.bytes();
+            var _ = Newest.decode(newest); // Damage must show now, and not when a later entry is applied.
+            byName.put(name, newest);
         }
         rejections.read(in);
     }

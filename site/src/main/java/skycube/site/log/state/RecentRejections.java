@@ -53,7 +53,10 @@ final class RecentRejections {
 
     void read(ByteReader in) {
         for (int left = in.count(); left > 0; left--) {
-            add(in.fixed(), in.bytes());
+            long name = in.fixed();
+            byte[] list = in.bytes();
+            var _ = Outcomes.readRejections(new ByteReader(list)); // Damage must show now, and not at a retry.
+            add(name, list);
         }
     }
 
