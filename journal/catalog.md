@@ -39,7 +39,7 @@ The bound, 20,000 queries and 8 MiB, applies only where a query is added. A merg
 
 `GuardedEndpoint` closes the connection on which a handler threw. A site also survives a failure in a chain that has had
 orders, since a new chain needs only the cube. The simulator runs without the guard, which would hide bugs from it.
-A hub's ledger cannot be thrown away like a chain, so a failure in a hub's poll still stops it. If the cause is an item that
+A hub's ledger cannot be thrown away like a chain, so a failure in a hub's poll stops it, unless it [concerns one window](#failing-on-one-window). If the cause is an item that
 cannot be decoded, the next start sets the store aside. We do not set it aside for other failures: a bug that struck both
 hubs would then cost both their finals.
 
@@ -54,9 +54,45 @@ hubs would then cost both their finals.
 | asks and watch lists | 4,000 names of 16 KB for each window | cut at 16 MiB; the rest is ordered again |
 | `LogsHeard` | 2,000 histories of 1,000 epochs | 100 sites to a message |
 | copies of sheets and finals, frames | already in parts | a sheet is checked when its last part arrives |
-| the fleet | 2,000 sites, with 16 losses each | one message; not measured |
+| the fleet | 2,000 sites, with 16 losses each | one message of 2.1 MB before compression, with the longest names and all else at its bound (`LargestFleetTest`) |
 | any, over 32 MiB | | breaks its connection |
 
-**What remains.** A hub on an empty disk is sent the catalog by every site that connects before it has it. If the only site in
-reach keeps dating its frames years ahead, a hub opens windows until its memory is full. A site node stops if it cannot apply
-a Raft entry with a good checksum, since skipping one would fork the log.
+## Entries and checkpoints at a site
+
+A committed entry that cannot be applied stops all three nodes at every start. To skip it would be deterministic only among
+nodes of one release, and an older node would drop a batch that a newer one gave a receipt for. So the check comes before the log.
+The leader used to propose forwarded bytes unread. Now it decodes them, with every column, and takes only batches and catalog
+entries (`ForwardedCommands`). That costs it one more decoding of each forwarded batch, which I did not measure. A hub's entries
+and a peer's settings were already decoded and encoded again. Reading the code showed two fleets that decoded and then failed
+their readers: one with a loss without an epoch, and one with a malformed list of hubs in its history. Both are refused when read.
+
+`MutatedLogTest` changes 3,000 commands and 3,000 checkpoints, mends their checksums, and runs what is accepted through the real
+replica and files. A checkpoint kept each producer's receipt as unread bytes, so damage there showed only at a later entry, at
+each start. They are now read when it loads, and such a checkpoint counts as damaged.
+
+## Failing on one window
+
+| what fails | what the hub does |
+| --- | --- |
+| decoding a frame, for any reason | the site begins a new chain |
+| applying totals to a window | clears the window, as it does an unused one. Its sites are missing until they have sent it again |
+| evaluating a window | answers 503, tries again every 2.5 s, and copies the other hub's final answer |
+| replaying a stored window | stops once, and sets the store aside |
+
+I first let every `CorruptException` stop the hub. `WindowFailureTest` then showed that applying a peer's totals can throw one,
+which would have cost the whole store. I found no real frame that makes an evaluation throw: 75 variants with extreme numbers did
+not, so the test plants a histogram that the codec cannot produce. The simulator still stops at a failure to apply or evaluate.
+
+## One site that is years ahead
+
+A hub cannot tell whether that site's clock is wrong or its own. If it went by its own, a hub with a slow clock would show nothing
+new. So it still opens windows by the site's time, but beyond its own clock only while fewer than 256 are open for each query. A
+right site's windows become final and make room. The same leap also expired every final answer, so expiry now goes by the earlier
+of the two clocks until a second site speaks (`SiteFarAheadTest`).
+
+**What remains.**
+
+- A hub on an empty disk is sent the catalog by every site that connects before it has it.
+- A failure in a hub's poll outside the table above, as in steering the sites or adopting a fleet, still stops it, and may repeat.
+- Well-formed lies are believed: a record's time, a number in a checkpoint, or a date on which all sites in reach agree, if they are two or more.
+- A query that is added while the only site in reach is years ahead begins years ahead, and must be added again.

@@ -1,6 +1,8 @@
 package skycube.hub;
 
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -11,7 +13,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.CorruptException;
 import skycube.cube.Now;
+import skycube.cube.Span;
 
 /** Lends the hub's one thread more hands. Results come back to that thread, in an order that timing does not change. */
 public final class Crew {
@@ -22,6 +27,9 @@ public final class Crew {
 
     private final Executor workers;
     private final Queue<Consumer<Now>> finished = new ConcurrentLinkedQueue<>();
+    private volatile BiConsumer<Span, RuntimeException> onWindowFailure = (_, failure) -> {
+        throw failure;
+    };
 
     public Crew(Executor workers) {
         this.workers = workers;
@@ -69,9 +77,40 @@ public final class Crew {
         });
     }
 
+    /**
+     * Does work on one window in the calling thread. If it fails, the result is empty and the failure is reported. A failing
+     * disk or a damaged store is not that window's trouble, and still stops the hub.
+     */
+    public <R> Optional<R> attempt(Span window, Supplier<R> work) {
+        try {
+            return Optional.of(work.get());
+        } catch (RuntimeException failure) {
+            if (isAboutStore(failure)) {
+                throw failure;
+            }
+            report(window, failure);
+            return Optional.empty();
+        }
+    }
+
+    /** Any thread may report a failure that costs only that window. */
+    public void report(Span window, RuntimeException failure) {
+        onWindowFailure.accept(window, failure);
+    }
+
+    void onWindowFailure(BiConsumer<Span, RuntimeException> listener) {
+        onWindowFailure = listener;
+    }
+
     void collect(Now now) {
         for (Consumer<Now> next = finished.poll(); next != null; next = finished.poll()) {
             next.accept(now);
         }
+    }
+
+    private static boolean isAboutStore(@Nullable Throwable failure) {
+        return failure instanceof UncheckedIOException
+                || failure instanceof CorruptException
+                || (failure != null && isAboutStore(failure.getCause()));
     }
 }

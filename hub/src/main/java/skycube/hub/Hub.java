@@ -7,8 +7,11 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.answers.Answers;
@@ -28,6 +31,7 @@ import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
+import skycube.wire.LogThrottle;
 import skycube.wire.TopologyRefusedException;
 
 /**
@@ -207,6 +211,9 @@ public final class Hub implements Endpoint {
     /** A longer gap between turns means that the hub did not run. */
     private static final long PAUSE_MILLIS = 5_000;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Hub.class);
+
+    private final LogThrottle failureLog = new LogThrottle();
     private final Parts parts;
     private final Crew crew;
     private final Registry registry;
@@ -230,6 +237,7 @@ public final class Hub implements Endpoint {
         this.parts = parts;
         now = start;
         crew = new Crew(parts.workers());
+        crew.onWindowFailure(this::logFailure);
         registry = new Registry(parts.store());
         var ledger = new Ledger(parts.store(), crew, parts.capacity().boardKeys(), start);
         links = new Links(parts, ledger, crew, start);
@@ -241,6 +249,11 @@ public final class Hub implements Endpoint {
                 links, keeper, parts.store().isKnownCurrent() && !active.get().isDraft(), start);
         answers.onCatalog(registry.catalog().live());
         shareFleet();
+    }
+
+    /** Replaces the log as the place where failures in the work on one window go. Any thread may call the listener. */
+    public void onWindowFailure(BiConsumer<Span, RuntimeException> listener) {
+        crew.onWindowFailure(listener);
     }
 
     @Override
@@ -423,6 +436,12 @@ public final class Hub implements Endpoint {
             }
         }
         registrar.learn(entries);
+    }
+
+    private synchronized void logFailure(Span window, RuntimeException failure) {
+        if (failureLog.admits(failure.getClass().getName(), now)) {
+            LOG.error("The work on a window failed, and will be tried again. This is a bug: {}", window, failure);
+        }
     }
 
     private void shareFleet() {

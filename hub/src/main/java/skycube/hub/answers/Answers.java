@@ -57,6 +57,8 @@ public final class Answers implements Links.Listener {
 
     private Fleet fleet;
     private long time;
+    /** The time by two clocks or more. One site that is ahead of this hub opens few windows, and expires nothing. */
+    private long confirmedTime;
     /** Whether the last sweep went by this machine's clock alone, which may be far behind. */
     private boolean wasTimeInDoubt = true;
 
@@ -161,6 +163,7 @@ public final class Answers implements Links.Listener {
     /** @param clusterTime what time the sites hold it to be */
     public void poll(long clusterTime, Now now) {
         time = clusterTime;
+        confirmedTime = time <= now.wall() || speakingSites(now) > 1 ? time : now.wall();
         sheets.poll(this::onNews, now);
         copier.poll(now);
         evaluator.act(now);
@@ -190,7 +193,7 @@ public final class Answers implements Links.Listener {
         if (isTimeVouchedFor(now)) {
             topics.all().forEach(topic -> giveUpUnrecoverable(topic, now));
             links.deactivateSilent(site -> time >= site.since() && isRetired(site), now);
-            finals.expire(time, fleet.finalsMillis());
+            finals.expire(confirmedTime, fleet.finalsMillis());
         }
     }
 
@@ -291,7 +294,7 @@ public final class Answers implements Links.Listener {
 
     /** For a window that is no question: empty if it should be one. */
     private Optional<Hub.Lookup> lookUp(Query query, Span window, @Nullable Revision after, long wall) {
-        if (query.expiresAt(window) <= time) {
+        if (query.expiresAt(window) <= confirmedTime) {
             return Optional.of(new Hub.Expired("final answers are kept for " + fleet.finalsMillis() + " ms"));
         }
         query.holdFinal(window);
@@ -316,6 +319,10 @@ public final class Answers implements Links.Listener {
         return links.activeLines().stream().anyMatch(line -> line.isSpeaking(now));
     }
 
+    private long speakingSites(Now now) {
+        return links.activeLines().stream().filter(line -> line.isSpeaking(now)).count();
+    }
+
     private void sweep(Now now) {
         for (SiteLine line : links.activeLines()) {
             List<Object> state = List.of(line.chain(), line.isReachable(now), line.leads());
@@ -323,9 +330,9 @@ public final class Answers implements Links.Listener {
                 topics.all().forEach(topic -> topic.onChangeOf(line.site().name()));
             }
         }
-        long keptFrom = isTimeVouchedFor(now) ? time - fleet.finalsMillis() : 0;
+        long keptFrom = isTimeVouchedFor(now) ? confirmedTime - fleet.finalsMillis() : 0;
         for (Query query : topics.queries()) {
-            query.openWindows(time, keptFrom);
+            query.openWindows(time, confirmedTime, keptFrom);
             if (wasTimeInDoubt) {
                 query.extendReplays(time);
             }
@@ -360,8 +367,9 @@ public final class Answers implements Links.Listener {
      */
     private void giveUpUnrecoverable(Topic topic, Now now) {
         List<Question> unrecoverable = topic.questions().values().stream()
-                .takeWhile(question -> question.window().end() <= time - fleet.finalsMillis())
-                .filter(question -> hasStoppedSite(question, now) && topic.isTooOldToRecover(question.window(), time))
+                .takeWhile(question -> question.window().end() <= confirmedTime - fleet.finalsMillis())
+                .filter(question ->
+                        hasStoppedSite(question, now) && topic.isTooOldToRecover(question.window(), confirmedTime))
                 .toList();
         for (Question question : unrecoverable) {
             topic.giveUp(question.window());

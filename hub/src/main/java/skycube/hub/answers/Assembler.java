@@ -79,13 +79,16 @@ final class Assembler {
 
     /** Only the hub's thread writes, so a job that was overtaken cannot spoil the answer that took its place. */
     private void goOn(Job job, int done) {
-        crew.later(() -> nextLot(job, done), (lot, _) -> {
-            if (lot.isEmpty() || isAbandoned || !job.question.isOpen()) {
-                end();
-            } else {
-                put(job, done, lot.get());
-            }
-        });
+        crew.later(
+                () -> crew.attempt(job.question.window(), () -> nextLot(job, done))
+                        .flatMap(lot -> lot),
+                (lot, _) -> {
+                    if (lot.isEmpty() || isAbandoned || !job.question.isOpen()) {
+                        end();
+                    } else {
+                        put(job, done, lot.get());
+                    }
+                });
     }
 
     private void put(Job job, int done, Lot lot) {

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
@@ -46,6 +46,8 @@ final class Evaluator {
     private static final long FIRST_FRAME_MILLIS = 2_000;
     /** The promise of use begins 15 s into a window, and refreshes are up to 7.5 s apart. */
     private static final long YOUNG_MILLIS = 7_000;
+
+    private record Gathering(Question question, List<FleetSite> leftOut) {}
 
     private record Concluded(Evaluation evaluation, Evaluation.Conclusion conclusion) {}
 
@@ -156,19 +158,15 @@ final class Evaluator {
 
     private void begin(List<Question> questions, Now now) {
         long endedBy = endedBy(now);
-        var gatherings = new ArrayList<Supplier<Evaluation>>();
+        var gatherings = new ArrayList<Gathering>();
         for (Question question : questions) {
             question.onEvaluating();
-            List<FleetSite> leftOut = lossGate.closedTo(question, mayPeerHaveFinal(question));
-            gatherings.add(() -> {
-                Board board = boardOf(question);
-                Evaluation.Roll roll = callRoll(question, board, leftOut, now);
-                return Evaluation.gather(question, fleet.schema(), board, roll, mayBeFinal(question, roll, endedBy));
-            });
+            gatherings.add(new Gathering(question, lossGate.closedTo(question, mayPeerHaveFinal(question))));
         }
         lossGate.sync();
         var cheap = new ArrayList<Evaluation>();
-        for (Evaluation evaluation : crew.map(gatherings, Supplier::get)) {
+        for (Evaluation evaluation :
+                attemptEach(gatherings, Gathering::question, one -> gather(one, endedBy, now), now)) {
             if (evaluation.mayBeFinal() && boardOf(evaluation.question()) instanceof Board board) {
                 assembler.consider(evaluation.question(), board, evaluation.roll());
             }
@@ -179,16 +177,34 @@ final class Evaluator {
             }
         }
         // In the background they would wait for the turn after the next, behind its frames.
-        concluded.addAll(crew.map(cheap, this::conclude));
+        concluded.addAll(attemptEach(cheap, Evaluation::question, this::conclude, now));
+    }
+
+    private Evaluation gather(Gathering gathering, long endedBy, Now now) {
+        Question question = gathering.question;
+        Board board = boardOf(question);
+        Evaluation.Roll roll = callRoll(question, board, gathering.leftOut, now);
+        return Evaluation.gather(question, fleet.schema(), board, roll, mayBeFinal(question, roll, endedBy));
+    }
+
+    /** Returns the results of the work that succeeds. The work only reads the ledger, so a failure concerns one question. */
+    private <T, R> List<R> attemptEach(List<T> items, Function<T, Question> questionOf, Function<T, R> work, Now now) {
+        List<Optional<R>> results =
+                crew.map(items, item -> crew.attempt(questionOf.apply(item).window(), () -> work.apply(item)));
+        for (int i = 0; i < items.size(); i++) {
+            if (results.get(i).isEmpty()) {
+                questionOf.apply(items.get(i)).onEvaluationFailed(now);
+            }
+        }
+        return results.stream().flatMap(Optional::stream).toList();
     }
 
     private void concludeLater(Evaluation evaluation) {
         inBackground++;
-
-        crew.later(() -> conclude(evaluation), (one, _) -> {
+        Question question = evaluation.question();
+        crew.later(() -> crew.attempt(question.window(), () -> conclude(evaluation)), (result, now) -> {
             inBackground--;
-
-            concluded.add(one);
+            result.ifPresentOrElse(concluded::add, () -> question.onEvaluationFailed(now));
         });
     }
 
@@ -225,7 +241,7 @@ final class Evaluator {
         }
         concluded.clear();
         if (!open.isEmpty()) {
-            List<Advice> advice = crew.map(open, one -> advise(one, now));
+            List<Advice> advice = attemptEach(open, one -> one.evaluation.question(), one -> advise(one, now), now);
             crew.forEach(
                     links.activeLines().stream().filter(SiteLine::leads).toList(), line -> steer(line, advice, now));
             advice.forEach(one -> show(one, now));

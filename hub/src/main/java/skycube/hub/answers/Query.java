@@ -25,6 +25,9 @@ final class Query {
     /** It bounds the work of one turn, however far the time has leapt ahead. */
     private static final int COMING_AT_ONCE = 500;
 
+    /** While only one site says that a window has begun, it is opened only if fewer than this are open for each query. */
+    private static final int MAX_UNCONFIRMED = 256;
+
     private static final int REPLAYED_AT_ONCE = 16;
     private static final int LOOK_BACK_WINDOWS = 1_000;
 
@@ -137,15 +140,21 @@ final class Query {
         }
     }
 
-    /** @param keptFrom a standing query's windows that ended by then are opened only if somebody reads them */
-    void openWindows(long time, long keptFrom) {
-        if (coming == null) {
+    /**
+     * @param confirmedTime any later time rests on the word of one site
+     * @param keptFrom a standing query's windows that ended by then are opened only if somebody reads them
+     */
+    void openWindows(long time, long confirmedTime, long keptFrom) {
+        // If the time at the start was far ahead, the present windows would count as old ones, and wait behind those.
+        if (coming == null || time + RECENT_MILLIS < startedAt) {
             coming = old.endingAfter(time - RECENT_MILLIS);
             recentFrom = coming.first();
             oldBefore = recentFrom;
             startedAt = time;
         }
-        for (int opened = 0; coming.first() <= time && opened < COMING_AT_ONCE; opened++) {
+        for (int opened = 0;
+                coming.first() <= (hasRoom() ? time : confirmedTime) && opened < COMING_AT_ONCE;
+                opened++) {
             open(coming.window(coming.first()));
             coming = next(coming);
         }
@@ -247,6 +256,10 @@ final class Query {
                 .filter(window -> !topic.questions().containsKey(window))
                 .flatMap(window -> topic.finalAnswer(window, finals).stream())
                 .findFirst();
+    }
+
+    private boolean hasRoom() {
+        return topic.questions().size() < MAX_UNCONFIRMED * topic.queries().size();
     }
 
     private int oldQuestions() {

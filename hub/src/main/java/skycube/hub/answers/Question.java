@@ -34,6 +34,7 @@ final class Question {
     private static final int DENIALS = 2;
 
     private static final long FORGET_MILLIS = 30_000;
+    private static final long RETRY_MILLIS = 2_500;
 
     /** An ask, and when it was first wanted and last sent. */
     static final class Want {
@@ -184,6 +185,14 @@ final class Question {
     void onEvaluationDiscarded() {
         evaluating = false;
         stale = true;
+    }
+
+    /** The window stays open. It is evaluated again after a pause, and the other hub may supply its final answer. */
+    void onEvaluationFailed(Now now) {
+        onEvaluationDiscarded();
+        restsUntil = now.elapsed() + RETRY_MILLIS;
+        tricklesUntil = restsUntil;
+        close(new Hub.NotYet("this hub failed to evaluate that window, as its log tells; ask the other hub"));
     }
 
     /** @param workMillis about how long it took */

@@ -273,13 +273,23 @@ public final class Ledger {
         List<News> news = reports.stream()
                 .map(filed -> sort(filed.arrival, filed.report, updates, changes))
                 .toList();
-        updates.forEach((board, its) ->
-                changes.addAll(board.apply(its, full.contains(board.id()) && takesTails.test(board.id()), crew)));
+        updates.forEach((board, its) -> applyOrClear(board, its, takesTails, changes));
         Set<BoardId> pressed = idsOf(updates.keySet(), Board::isPressed);
         return new Applied(
                 changes,
                 news.stream().map(one -> inLightOf(pressed, one)).toList(),
                 idsOf(updates.keySet(), board -> board.outgrows(boardKeys)));
+    }
+
+    /** A failure leaves the board half changed. Its sites then count as missing until they have sent the window again. */
+    private void applyOrClear(
+            Board board, List<Update> updates, Predicate<BoardId> takesTails, List<Store.Change> changes) {
+        try {
+            changes.addAll(board.apply(updates, full.contains(board.id()) && takesTails.test(board.id()), crew));
+        } catch (RuntimeException failure) {
+            crew.report(board.id().window(), failure);
+            shelf.discard(board.id(), true, changes);
+        }
     }
 
     private static Set<BoardId> idsOf(Set<Board> boards, Predicate<Board> kind) {

@@ -2,6 +2,7 @@ package skycube.hub.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Shape;
 import skycube.hub.Store;
@@ -61,8 +63,7 @@ final class Shelf {
         }
         synchronized (slot) {
             if (slot.board == null) {
-                slot.board = new Board(id, slot.shape);
-                slot.board.load(store);
+                slot.board = load(id, slot.shape);
             }
             slot.usedAt = now;
             return slot.board;
@@ -141,6 +142,19 @@ final class Shelf {
                 slot.board = null;
             }
         }
+    }
+
+    /** Entries that cannot be replayed would fail again after each start, so they count as damage. */
+    private Board load(BoardId id, Shape shape) {
+        var board = new Board(id, shape);
+        try {
+            board.load(store);
+        } catch (UncheckedIOException | CorruptException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            throw new CorruptException("the stored totals of " + id + " cannot be replayed: " + e, e);
+        }
+        return board;
     }
 
     private static Store.Put index(BoardId id, Slot slot) {

@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.Span;
@@ -375,13 +374,13 @@ public final class SiteLine {
             unacknowledged = next;
             return Optional.of(new Ledger.Arrival(
                     site.name(), chain, facts.number(), progress, facts.origin().map(Origin::log), cutAt, frame));
-        } catch (CorruptException e) {
+        } catch (RuntimeException e) {
             LOG.warn(
                     "Frame {} of {} from {} is damaged, so the site must start over: {}",
                     facts.number(),
                     chain,
                     site.name(),
-                    e.getMessage());
+                    e.toString());
             decoder = null;
             inbox.clear();
             replies.add(new Lost(chain));

@@ -8,15 +8,19 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Now;
+import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
 
 @Execution(CONCURRENT)
 class CatalogBoundsTest {
@@ -41,6 +45,28 @@ class CatalogBoundsTest {
 
         names(WEST).stream().limit(140).forEach(name -> delete(WEST, name));
         assertThat(hubs.put(WEST, "one-more", LONG)).isInstanceOf(Hub.Registered.class);
+    }
+
+    @Test
+    void theQueryAfterTheTwentyThousandthIsRefusedUntilOneIsDeleted() {
+        long time = now(EAST).wall();
+        var tomorrow = new Series(5_000, 5_000, Span.sliceOf(time) + 86_400_000);
+        List<Catalog.Entry> known = LongStream.range(1, 20_000)
+                .<Catalog.Entry>mapToObj(
+                        id -> new Definition(id, "q" + id, COUNT, tomorrow, 5_000, false, "test", time, false))
+                .toList();
+        site(0).nodes().forEach(node -> node.remember(known));
+        for (int second = 0; second < 60 && names(EAST).size() < known.size(); second++) {
+            hubs.run(1);
+        }
+
+        assertThat(hubs.put(EAST, "last", COUNT)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(EAST, "one-more", COUNT))
+                .isInstanceOfSatisfying(
+                        Hub.CatalogFull.class,
+                        full -> assertThat(full.detail()).contains("there are 20000 standing queries"));
+        delete(EAST, "q1");
+        assertThat(hubs.put(EAST, "one-more", COUNT)).isInstanceOf(Hub.Registered.class);
     }
 
     @Test

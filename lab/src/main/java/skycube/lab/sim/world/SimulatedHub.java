@@ -3,9 +3,11 @@ package skycube.lab.sim.world;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
+import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
@@ -30,6 +32,10 @@ public final class SimulatedHub {
 
     private Consumer<TopologyRefusedException> onRefusal = refusal -> {
         throw refusal;
+    };
+
+    private BiConsumer<Span, RuntimeException> onWindowFailure = (_, failure) -> {
+        throw failure;
     };
 
     SimulatedHub(World world, String name, long memoryBytes) {
@@ -61,6 +67,11 @@ public final class SimulatedHub {
     /** The listener hears when the hub has exited over its topology file, and must start it again. */
     public void onRefusal(Consumer<TopologyRefusedException> listener) {
         onRefusal = listener;
+    }
+
+    /** A real hub survives a failure on one window. Without a listener, the simulator shows it as the bug that it is. */
+    public void onWindowFailure(BiConsumer<Span, RuntimeException> listener) {
+        onWindowFailure = listener;
     }
 
     public void start() {
@@ -160,6 +171,7 @@ public final class SimulatedHub {
 
         Process(Hub running) {
             this.running = running;
+            running.onWindowFailure((window, failure) -> onWindowFailure.accept(window, failure));
         }
 
         @Override

@@ -1,0 +1,109 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.lab.sim.TwoHubs.EAST;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.wire.Endpoint;
+import skycube.wire.Message;
+import skycube.wire.Messages;
+
+/** The only site in reach dates every frame three years ahead. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SiteFarAheadTest {
+    private static final long YEARS = Duration.ofDays(3 * 365).toMillis();
+
+    private final Set<Span> shown = new HashSet<>();
+    private long aheadMillis;
+    private long finalStart;
+
+    private final TwoHubs hubs = new TwoHubs(new Seams() {
+        @Override
+        public Endpoint endpoint(Endpoint real) {
+            return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
+                if (Messages.decode((byte[]) arguments[1]) instanceof Message.Facts facts && aheadMillis > 0) {
+                    Message.Progress was = facts.progress();
+                    var ahead = new Message.Progress(
+                            was.position(), true, was.sealedBefore() + aheadMillis, now().wall() + aheadMillis, 250, 0);
+                    arguments[1] = Messages.encode(Tampering.replace(facts, Message.Progress.class, ahead));
+                }
+                return deliver.get();
+            });
+        }
+    });
+
+    @BeforeEach
+    void makeAFinalAnswerAndStopTheOtherSites() {
+        hubs.put(EAST, "all", "SELECT count(*) AS n FROM requests");
+        finalStart = Span.sliceOf(now().wall()) + 5_000;
+        hubs.run(25);
+        hubs.world().sites().stream().skip(1).forEach(site -> site.nodes().forEach(SimulatedNode::kill));
+        hubs.run(20);
+    }
+
+    @Test
+    void fewWindowsAreOpenedAndNoFinalAnswerExpires() {
+        follow();
+        leapAhead();
+        hubs.run(20);
+
+        assertThat(shown).hasSizeBetween(200, 300);
+        assertThat(hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.answer("all", finalStart, null, now)))
+                .isInstanceOfSatisfying(
+                        Hub.Found.class,
+                        found -> assertThat(found.answer().isFinal()).isTrue());
+    }
+
+    @Test
+    void aHubThatStartedMeanwhileOpensThePresentWindowsOnceTheDateIsRight() {
+        leapAhead();
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
+        hubs.run(40);
+        aheadMillis = 0;
+        hubs.run(10);
+        follow();
+        hubs.run(10);
+
+        assertThat(shown).anyMatch(window -> window.contains(now().wall() - 5_000));
+    }
+
+    private void leapAhead() {
+        aheadMillis = YEARS;
+    }
+
+    private void follow() {
+        var follower = new Hub.Follower() {
+            @Override
+            public void onAnswer(Answer answer) {
+                shown.add(answer.window());
+            }
+
+            @Override
+            public void onEnd() {}
+
+            @Override
+            public boolean isOpen() {
+                return true;
+            }
+        };
+        assertThat(hubs.hub(EAST).follow("all", OptionalLong.empty(), null, follower, now()))
+                .isTrue();
+    }
+
+    private Now now() {
+        return hubs.machine(EAST).machine().now();
+    }
+}

@@ -1,0 +1,138 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Cells;
+import skycube.cube.Fold;
+import skycube.cube.Partial;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Seams;
+import skycube.wire.Report;
+
+/** One hub gets totals of one window that pass its checks, and that it then fails on. */
+class WindowFailureTest {
+    private static final String P90 = """
+            SELECT domain, sum(bytes) AS n, min(bytes) AS low, max(bytes) AS high,
+                percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes) AS p,
+                percentile_disc(0.9) WITHIN GROUP (ORDER BY status) AS s
+            FROM requests GROUP BY domain""";
+
+    private final List<Span> failures = new ArrayList<>();
+    private UnaryOperator<Partial> spoil = totals -> totals;
+    private String victim = "";
+    private Span spoilt = new Span(0, 0);
+
+    private final TwoHubs hubs = new TwoHubs(new Seams() {
+        @Override
+        public Hub.Parts hub(Hub.Parts parts) {
+            return Tampering.decoding(parts, report -> change(parts.name(), report));
+        }
+    });
+
+    @Test
+    void aWindowWhoseStoredTotalsCannotBeEvaluatedIsRefusedAcrossARestartUntilTheOtherHubSuppliesIt() {
+        begin(WindowFailureTest::withWideHistogram);
+        hubs.run(28);
+        assertThat(read(EAST, spoilt.start())).isInstanceOf(Hub.NotYet.class);
+        assertSameFinals(spoilt.end());
+
+        failures.clear();
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
+        hubs.run(45);
+
+        assertThat(failures).containsOnly(spoilt);
+        assertSameFinals(spoilt.start());
+    }
+
+    @Test
+    void aWindowWhoseTotalsCannotBeAppliedIsFetchedAgain() {
+        begin(totals -> failures.isEmpty() ? new Partial(totals.groups(), List.of()) : totals);
+        hubs.run(30);
+
+        assertThat(failures).containsOnly(spoilt);
+        assertSameFinals(spoilt.start());
+        assertSameFinals(spoilt.end());
+    }
+
+    @Test
+    void aFrameOnWhichDecodingHasABugIsSentAgain() {
+        var hasFailed = new AtomicBoolean();
+        begin(totals -> {
+            if (!hasFailed.getAndSet(true)) {
+                throw new IllegalStateException("a bug in decoding");
+            }
+            return totals;
+        });
+        hubs.run(30);
+
+        assertThat(hasFailed).isTrue();
+        assertSameFinals(spoilt.start());
+    }
+
+    /** The hub stores the extra columns, and reads them back as a second histogram, of a group that does not exist. */
+    private static Partial withWideHistogram(Partial totals) {
+        Cells real = totals.histograms().getFirst();
+        if (real.size() == 0) {
+            return totals;
+        }
+        var wide = new Cells(Collections.nCopies(4, Fold.COUNT));
+        int row = wide.row(real.keys(), 0);
+        long[] columns = {1, 1, 1L << 30, 1};
+        for (int column = 0; column < columns.length; column++) {
+            wide.set(row, column, columns[column]);
+        }
+        return new Partial(totals.groups(), List.of(wide));
+    }
+
+    private void begin(UnaryOperator<Partial> how) {
+        hubs.put(EAST, "p90", P90);
+        hubs.machine(EAST).onWindowFailure((window, _) -> failures.add(window));
+        long start = Span.sliceOf(hubs.machine(EAST).machine().now().wall()) + 10_000;
+        spoilt = new Span(start, start + 5_000);
+        spoil = how;
+        victim = hubs.machine(EAST).name();
+    }
+
+    private Report change(String hub, Report report) {
+        if (!hub.equals(victim)) {
+            return report;
+        }
+        List<Report.Block> blocks = report.blocks().stream()
+                .map(block -> block.windows().contains(spoilt)
+                        ? new Report.Block(block.windows(), spoil.apply(block.totals()))
+                        : block)
+                .toList();
+        return new Report(
+                report.view(),
+                report.shape(),
+                report.position(),
+                report.series(),
+                report.slowed(),
+                blocks,
+                report.statuses());
+    }
+
+    private void assertSameFinals(long start) {
+        Answer east = ((Hub.Found) read(EAST, start)).answer();
+        Answer west = ((Hub.Found) read(WEST, start)).answer();
+        assertThat(east.isFinal() && west.isFinal()).isTrue();
+        assertThat(east.rows().page(0, 1_000))
+                .isNotEmpty()
+                .isEqualTo(west.rows().page(0, 1_000));
+    }
+
+    private Hub.Lookup read(int at, long start) {
+        return hubs.call(at, (hub, now) -> hub.answer("p90", start, null, now));
+    }
+}
