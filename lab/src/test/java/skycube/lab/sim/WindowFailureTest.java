@@ -1,6 +1,7 @@
 package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 
@@ -11,11 +12,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Cells;
+import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Partial;
 import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.hub.Store;
 import skycube.lab.sim.world.Seams;
 import skycube.wire.Report;
 
@@ -29,13 +32,22 @@ class WindowFailureTest {
 
     private final List<Span> failures = new ArrayList<>();
     private UnaryOperator<Partial> spoil = totals -> totals;
+    private boolean doesReplayFail;
     private String victim = "";
     private Span spoilt = new Span(0, 0);
 
     private final TwoHubs hubs = new TwoHubs(new Seams() {
         @Override
         public Hub.Parts hub(Hub.Parts parts) {
-            return Tampering.decoding(parts, report -> change(parts.name(), report));
+            Store store = Tampering.around(Store.class, parts.store(), "scan", (arguments, scan) -> {
+                boolean isOfOneWindow = ((byte[]) arguments[0]).length > 1;
+                if (doesReplayFail && isOfOneWindow) {
+                    throw new IllegalStateException("a bug in replaying");
+                }
+                return scan.get();
+            });
+            return Tampering.decoding(
+                    Tampering.replace(parts, Store.class, store), report -> change(parts.name(), report));
         }
     });
 
@@ -78,6 +90,19 @@ class WindowFailureTest {
 
         assertThat(hasFailed).isTrue();
         assertSameFinals(spoilt.start());
+    }
+
+    /** A real hub sets its store aside for a {@link CorruptException}, and would meet any other at each start. */
+    @Test
+    void aStoredWindowThatCannotBeReplayedCountsAsDamage() {
+        begin(totals -> totals);
+        hubs.run(20);
+        hubs.machine(EAST).kill();
+        doesReplayFail = true;
+
+        assertThatThrownBy(hubs.machine(EAST)::start)
+                .isInstanceOf(CorruptException.class)
+                .hasRootCauseMessage("a bug in replaying");
     }
 
     /** The hub stores the extra columns, and reads them back as a second histogram, of a group that does not exist. */
