@@ -66,7 +66,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [growth](growth.md): what can grow in the fleet, the log's identity and the roll-up's copies, and a question that copied a file for ever.
 - [ageing](ageing.md): what questions and departed sites left behind, old questions, and the work that grew with the files kept.
 - [retained-totals](retained-totals.md): what a site keeps while another site or a hub is away.
-- [year](year.md): a year on the virtual clock, month by month, what it found, and the one figure that still grows.
+- [year](year.md): a year on the virtual clock, month by month, and what it found.
 - [lab](lab.md): auditing a run that no one machine can hold.
 - [aged-bench](aged-bench.md): making three days of a cluster's past in two minutes, with no clock to set in a node.
 - [baseline](baseline.md): the first commit that kept every promise, and its figures.

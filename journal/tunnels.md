@@ -37,6 +37,9 @@ greeting can overtake a large frame, and the frame would start again for ever.
 On real nodes with round trips of 300 ms (`CutOffLeaderTest`), a record saved just after the cut was covered at both hubs in 4.9 s, and in
 5.1 s when the tunnel's own way was then cut. That run also showed that a connection dropped for the other hub's sake was not logged.
 
+On seven virtual machines (`lab/drill watch`), all traffic between the leader and both hubs was dropped for 150 s. The longest wait
+from a receipt to its coverage was 150.8 s at 5254b35, and 5.8 s at 7e4b93e, at both hubs. The leader stayed, and no record was late or lost.
+
 ## What is left
 
 A route that greets and then drops frames is tried again each minute, and stalls the site for some 8 s each time. A hub

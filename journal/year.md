@@ -5,39 +5,37 @@ The simulator's seeds last minutes, and never expire or retire anything. `simula
 
 ## The result
 
-At commit 7268f11, on six cores of a busy machine, in 10 min 3 s. **It fails on one figure,** which is explained below.
+At commit 7e4b93e, on six cores of a busy machine, in about 11 minutes:
 
 ```
 SKYCUBE_JAVA_OPTS=-Djava.io.tmpdir=/dev/shm bin/skycube simulate --days 420
 
 the oldest hour, 399 days old, is right at both sites and both hubs
 month                           1       2       3       4       5       6       7       8       9      10      11      12      13      14
-hub heap KB                  8987   12991    9261   13225    9412   13277    9424   13287    9424   13286    9440   13318    9445   13314
+hub heap KB                  8987   12990    9260   13225    9411   13275    9423   13286    9422   13284    9438   13316    9442   13312
 hub keys, no finals          1190    1611    2034    2182    2190    2196    2201    2212    2220    2227    2235    2242    2249    2262
 hub store KB, no finals        28      45      61      67      68      69      69      69      69      69      70      70      70      70
-finals' keys                 3570    3668    3565    3671    3663    3672    3677    3577    3579    3663    3687    3645    3673    3639
-finals KB                     393     415     401     421     426     430     434     422     425     443     452     450     461     460
+finals' keys                 3576    3667    3585    3653    3669    3670    3677    3605    3559    3637    3688    3645    3677    3618
+finals KB                     391     409     393     404     409     408     408     396     389     402     411     404     410     401
 hub writes B/s                 51      51      51      51      51      51      51      51      51      51      51      51      51      51
-hub turn, B allocated       13015   12981   12979   12979   12970   12972   12973   12989   12979   12982   12987   12990   13022   12996
-hub turn, CPU us               13       8      10       9       7      10      10      10       8       9      11       9      11      10
-site heap KB, no hours       6740    9028    7052    9209    7132    9232    7099    9183    7059    9170    7029    9154    7015    9137
+hub turn, B allocated       13050   12998   12996   12997   12995   12993   12996   13012   13002   13002   13009   13009   13039   13014
+hub turn, CPU us               14      10       8       7       8       9       6       6       9       9       7       7       5       6
+site heap KB, no hours       6736    9025    7052    9211    7131    9232    7099    9187    7057    9171    7030    9154    7015    9135
 site files, no hours         9372    9372    9372    9372    9372    9372    9372    9372    9372    9372    9372    9372    9372    9372
 site disk KB, no hours        699     712     726     731     731     733     734     733     734     734     735     736     736     736
 hours' files                  709    1429    2149    2869    3589    4309    5029    5749    6469    7189    7909    8629    9349    9588
 hours KB                       66     135     203     271     340     408     476     544     613     681     749     817     885     908
-uplink turn, B allocated     5493    5487    5485    5484    5483    5483    5483    5483    5483    5484    5484    5482    5484    5484
-uplink turn, CPU us             6       4       5       4       3       4       4       4       3       4       4       4       5       4
+uplink turn, B allocated     5405    5397    5397    5395    5395    5395    5395    5395    5396    5394    5394    5394    5394    5394
+uplink turn, CPU us             7       5       4       3       4       4       3       3       4       4       3       3       2       3
 open files, all sites           0       0       0       0       0       0       0       0       0       0       0       0       0       0
-420 days, of which the nodes worked for 294 minutes; 4,200 queries added and deleted; 58,838 finals and 6,724 one-shot answers were right
-FAILED: finals KB keeps growing: [393, 415, 401, 421, 426, 430, 434, 422, 425, 443, 452, 450, 461, 460]
-failures 1
+420 days, of which the nodes worked for 293 minutes; 4,200 queries added and deleted; 58,848 finals and 6,724 one-shot answers were right
+failures 0
 ```
 
-**Finals grow with each write-off, and that is not mended.** Every later answer must name a written-off site, and each final stores those
-names: three or four bytes for each here, so that seven write-offs added about a tenth to these very small finals. In a short run the finals' rows stayed
-near 22 kB while their headings rose from 4.0 to 7.3 kB. The fleet's 2,000 sites bound it. A site is not named in windows from its `until` on.
-The mend would be to store each list once and refer to it, which changes what the hubs copy from each other. The tolerance of 5% was left as it was.
-A run of 365 days stayed inside it, but the growth is the same.
+**The first such run, at 7268f11, failed:** the finals grew from 393 to 460 kB. Every later answer must name a written-off site, and each
+final stored those names. A run of 365 days had stayed inside the tolerance of 5% with the same growth. We first meant to store each
+list once and refer to it. But nothing need be stored: a final names exactly those sites of its window that the fleet has written off
+and that the final does not cover. A hub already refuses to copy a final from a newer version of the fleet than its own.
 
 Each site that ever joined also leaves about seven keys at a hub. The heaps alternate with the months. By reading, that is the frame codec: each restart
 of the other hub begins new chains, and in the odd months that happens later.
