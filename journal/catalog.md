@@ -40,8 +40,9 @@ The bound, 20,000 queries and 8 MiB, applies only where a query is added. A merg
 `GuardedEndpoint` closes the connection on which a handler threw. A site also survives a failure in a chain that has had
 orders, since a new chain needs only the cube. The simulator runs without the guard, which would hide bugs from it.
 A hub's ledger cannot be thrown away like a chain, so a failure in a hub's poll stops it, unless it [concerns one window](#failing-on-one-window). If the cause is an item that
-cannot be decoded, the next start sets the store aside. We do not set it aside for other failures: a bug that struck both
-hubs would then cost both their finals.
+cannot be decoded or replayed, the next start sets the store aside. Every stored entry was replayed once when it was written, so
+such a failure most likely means damage. If it is a bug, it can strike both hubs, and their old finals then lie only in the stores
+that were set aside. For that reason no other failure sets a store aside.
 
 `MutatedInputTest` changes one message in twelve, or one stored item, in a simulated cluster. Its first 150 seeds found two defects:
 
