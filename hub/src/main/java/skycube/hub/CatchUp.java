@@ -59,6 +59,10 @@ final class CatchUp {
                 && (patient || links.peer().isUp())) {
             return Optional.of("the other hub's catalog");
         }
+        // The other hub's disk may be old too, and a large catalog takes longer to cross than the hub is patient.
+        if (!links.hasAnySitesCatalog() && links.isSitesCatalogArriving(now)) {
+            return Optional.of("the rest of a site's catalog");
+        }
         if (patient && !keeper.isRequestSettled()) {
             return Optional.of("agreement on the edit of its topology");
         }

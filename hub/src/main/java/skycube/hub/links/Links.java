@@ -204,6 +204,14 @@ public final class Links {
         return callers.values().stream().anyMatch(caller -> caller.session.hasTheirCatalog());
     }
 
+    /** Whether a site that is in service has greeted, and has yet to send the end of its catalog. */
+    public boolean isSitesCatalogArriving(Now now) {
+        return linesInService(now).stream()
+                .anyMatch(line -> sessionOf(line.site().name())
+                        .filter(session -> !session.hasTheirCatalog())
+                        .isPresent());
+    }
+
     public Peer peer() {
         return peer;
     }

@@ -7,7 +7,9 @@ import static skycube.lab.sim.TwoHubs.WEST;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -118,6 +120,33 @@ class CatalogBoundsTest {
         hubs.run(15);
 
         assertThat(site(0).catalog().withoutFleet()).hasSize(1);
+    }
+
+    @Test
+    void anEmptiedHubWaitsForASitesCatalogThatIsStillCrossingAlthoughTheOtherHubHasSpoken() {
+        Disk old = hubs.machine(WEST).copyOfDisk();
+        var random = new SplittableRandom(1);
+        for (int i = 0; i < 100; i++) {
+            String noise = random.longs(3_000).mapToObj(Long::toHexString).collect(Collectors.joining());
+            hubs.put(EAST, "q" + i, COUNT + " WHERE path = '" + noise + "'");
+        }
+        hubs.run(30);
+        for (int hub : List.of(EAST, WEST)) {
+            hubs.machine(hub).kill();
+            hubs.machine(hub).replaceDisk(hub == EAST ? new Disk() : old);
+            List.of("s0", "s1", "s2")
+                    .forEach(site -> hubs.world()
+                            .network()
+                            .setRate(site, hubs.machine(hub).name(), 50_000));
+        }
+        hubs.machine(EAST).start();
+        hubs.machine(WEST).start();
+
+        for (int second = 0; second < 300 && hubs.machine(EAST).serving().isEmpty(); second++) {
+            hubs.run(1);
+        }
+
+        assertThat(names(EAST)).hasSize(100);
     }
 
     private int fill(int hub, String prefix) {
