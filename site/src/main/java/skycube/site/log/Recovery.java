@@ -293,7 +293,8 @@ final class Recovery {
     }
 
     private String waitForEntries() {
-        return "%s. This node's disk lacks %s, so only a node that has it may lead%s"
+        return ("%s. If this node's address has changed, restart the other two in turn with the new topology. This"
+                        + " node's disk lacks %s, so only a node that has it may lead%s")
                 .formatted(waitForLeader(), gate.floor().orElseThrow().last(), howToOverride());
     }
 
