@@ -32,6 +32,9 @@ final class RouteSelector {
     /** After a failover the direct route is left alone for this long. */
     private static final long DIRECT_REST_MILLIS = 60_000;
 
+    /** A longer gap between polls means that this node did not run, which is enough to make a hub hang up. */
+    private static final long PAUSE_MILLIS = 1_500;
+
     private static final class Route {
         final String description;
         final Dialing dialing;
@@ -51,6 +54,8 @@ final class RouteSelector {
     private final LogThrottle changes = new LogThrottle();
     private @Nullable Route current;
     private long directStalledAt = Now.LONG_AGO;
+    private long polledAt = Now.LONG_AGO;
+    private long pausedAt = Now.LONG_AGO;
     private boolean hasFailedOver;
 
     /** @param tunnels by the name of the node that they go through */
@@ -89,11 +94,14 @@ final class RouteSelector {
     /** @param isStalled whether the session in use has long left a frame unacknowledged */
     void poll(long term, Catalog catalog, boolean reachesOtherHub, boolean isStalled, Now now) {
         hasFailedOver = false;
+        pausedAt = current != null && now.since(polledAt) > PAUSE_MILLIS ? now.elapsed() : pausedAt;
+        polledAt = now.elapsed();
         if (current instanceof Route used) {
             boolean wasOpen = used.dialing.session() != null;
             used.dialing.poll(term, catalog, reachesOtherHub, now);
             if (used.dialing.session() == null) {
-                onLost(used, isStalled || wasOpen, now);
+                // A stall just after a pause is this node's own, and says nothing about the route.
+                onLost(used, (isStalled || wasOpen) && now.since(pausedAt) > FAILOVER_MILLIS, now);
             }
         }
         for (Route route : routes) {

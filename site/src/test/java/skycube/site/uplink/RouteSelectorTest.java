@@ -46,6 +46,18 @@ final class RouteSelectorTest {
         assertThat(dialed).filteredOn(connection -> !connection.isClosed).hasSize(1);
     }
 
+    @Test
+    void aHubThatHangsUpBecauseThisNodeWasPausedIsDialedDirectlyAgain() {
+        routes.restart(0, now());
+        run(10_000, false);
+        time += 3_000;
+        run(100, true);
+        hubHangsUp();
+        run(1_200, true);
+
+        assertThat(dialed).extracting(connection -> connection.route).containsExactly("direct", "direct");
+    }
+
     private void run(long millis, boolean isStalled) {
         for (long end = time + millis; time < end; time += 50) {
             for (FakeConnection connection : dialed) {
