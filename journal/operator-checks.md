@@ -40,6 +40,17 @@ see [hub-membership.md](hub-membership.md), [data-loss.md](data-loss.md) and [no
 
 The three checks hardly tried bounds, thin links or wrong clocks.
 
+## A fourth check
+
+It was of 440f5b4, and tried what was new by then: regions, moves, expiry during an absence, the catalog's limits, resent batches, a leader
+without a way, and thin links. In 21 clusters it checked 3.96 million records, 2,599 finals and 3.6 million bounds. Nothing was lost, doubled or wrong.
+
+- With both hubs' disks lost, a hub served for 6 s without 249 of 322 queries. Its 8 s of patience had run out while a site's catalog was
+  still crossing. It now waits for that.
+- A message and two steps of the documents were misleading, and are corrected.
+- **Open:** an emptied hub is healthy for 4 to 9 s before it has copied recent finals, and shows those windows as not final. For 3 or 4 s after a
+  restart, a hub shows its stored open answers, which can be over 15 s old, with no site missing.
+
 ## The older check, repeated
 
 `lab/check/all --seed 31` on d3a9050, on four virtual machines with two runs at a time, passed 20 of 22 scenarios.

@@ -40,6 +40,12 @@ On real nodes with round trips of 300 ms (`CutOffLeaderTest`), a record saved ju
 On seven virtual machines (`lab/drill watch`), all traffic between the leader and both hubs was dropped for 150 s. The longest wait
 from a receipt to its coverage was 150.8 s at 5254b35, and 5.8 s at 7e4b93e, at both hubs. The leader stayed, and no record was late or lost.
 
+## A pause is not a broken route
+
+With 26 cold nodes on 8 cores, leaders did not run for seconds, so hubs hung up on them. Each leader took that for a stalled route, waited
+for a tunnel through an equally cold follower, and dropped its good connection to the other hub. Now a stall within 5 s of the node's
+own pause is only redialed. That did not cure the late answers on such machines: one of three runs afterwards was still 23 s late in its first seconds.
+
 ## What is left
 
 A route that greets and then drops frames is tried again each minute, and stalls the site for some 8 s each time. A hub
