@@ -46,6 +46,10 @@ With 26 cold nodes on 8 cores, leaders did not run for seconds, so hubs hung up 
 for a tunnel through an equally cold follower, and dropped its good connection to the other hub. Now a stall within 5 s of the node's
 own pause is only redialed. That did not cure the late answers on such machines: one of three runs afterwards was still 23 s late in its first seconds.
 
+We suspected the tunnels, and were wrong. Thirteen virtual machines of 8 cores each ran f154711, which has none, and fc86e34, for 30 s from a cold
+start, with three sites at 40,000 records/s and 400 queries. The same three machines missed the 15 s with both: 29, 26 and 23 s before, and 34, 17 and 24 s
+after. The median of the worst freshness was 12.7 s before and 12.5 s after.
+
 ## What is left
 
 A route that greets and then drops frames is tried again each minute, and stalls the site for some 8 s each time. A hub
