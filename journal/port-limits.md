@@ -40,3 +40,7 @@ connections each, so they say little about a fast attacker.
 **Left open.** Handshakes still cost processor time. A site's nodes are not limited at each other's `log` ports. Counting header
 fields needs a subclass of an internal class of Jetty's, and the `log` port an internal interface of gRPC's, so an upgrade
 of either may need work.
+
+**The cost.** On two virtual machines, `bin/skycube bench --sites 1 --seconds 90 --project DIR` ran f154711 and 61e3aea alternately, twice each. Site CPU was
+8% and 10% higher on the newer, which is about the spread between two runs of one commit. Unpooled buffers are one suspect, and the leader's decoding
+of forwarded batches is another. We have not measured them apart.
