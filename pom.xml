@@ -10,6 +10,7 @@
   <description>Wide-area streaming analytics with bounds that always hold.</description>
 
   <modules>
+    <module>testing</module>
     <module>cube</module>
     <module>sql</module>
     <module>wire</module>
@@ -38,6 +39,12 @@
         <version>6.1.3</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>skycube</groupId>
+        <artifactId>skycube-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>com.dynatrace.hash4j</groupId>

@@ -76,5 +76,9 @@
       <version>2.0.20</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>skycube</groupId>
+      <artifactId>skycube-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

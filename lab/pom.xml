@@ -72,5 +72,9 @@
       <version>1.68.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>skycube</groupId>
+      <artifactId>skycube-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

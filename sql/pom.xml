@@ -40,6 +40,10 @@
       <artifactId>jazzer-junit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>skycube</groupId>
+      <artifactId>skycube-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

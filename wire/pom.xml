@@ -26,5 +26,9 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>skycube</groupId>
+      <artifactId>skycube-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -27,7 +27,7 @@ class LayeringTest {
         var layers = layeredArchitecture()
                 .consideringOnlyDependenciesInLayers()
                 .ensureAllClassesAreContainedInArchitecture();
-        for (String module : List.of("cube", "sql", "wire", "site", "hub", "app", "lab")) {
+        for (String module : List.of("cube", "sql", "wire", "site", "hub", "app", "lab", "testing")) {
             layers = layers.layer(module).definedBy("skycube." + module + "..");
         }
         layers.whereLayer("cube")
@@ -41,6 +41,8 @@ class LayeringTest {
                 .whereLayer("hub")
                 .mayOnlyAccessLayers("cube", "wire", "sql")
                 .whereLayer("lab")
+                .mayNotBeAccessedByAnyLayer()
+                .whereLayer("testing")
                 .mayNotBeAccessedByAnyLayer()
                 .check(ALL);
     }

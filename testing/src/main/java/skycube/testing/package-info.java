@@ -1,0 +1,2 @@
+/** What the tests of several modules share. No node runs any of it. */
+package skycube.testing;
