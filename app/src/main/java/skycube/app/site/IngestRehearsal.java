@@ -14,6 +14,7 @@ import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Receipt;
+import skycube.site.SiteTime;
 import skycube.site.ingest.Encoding;
 import skycube.site.ingest.Format;
 import skycube.site.ingest.Intake;
@@ -29,7 +30,7 @@ final class IngestRehearsal {
     private IngestRehearsal() {}
 
     static void run(Schema schema) throws IOException {
-        var intake = new Intake(schema, () -> 0, submission -> pretendToSave(schema, submission), 0);
+        var intake = new Intake(schema, () -> SiteTime.exactly(0), submission -> pretendToSave(schema, submission), 0);
         byte[] body = IntStream.range(0, LINES)
                 .mapToObj(number -> line(schema, number))
                 .collect(Collectors.joining("\n", "", "\na bad line"))

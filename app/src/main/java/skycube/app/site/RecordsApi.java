@@ -139,6 +139,7 @@ final class RecordsApi {
             case MALFORMED -> 400;
             case BROKEN_OFF -> 408;
             case TOO_LARGE -> 413;
+            case TIME_UNKNOWN -> 503;
             case NO_ROOM -> 429;
         };
     }

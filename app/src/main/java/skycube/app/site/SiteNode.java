@@ -84,7 +84,7 @@ final class SiteNode {
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
         log.refuseRecordsWhile(uplink::schemaConflict);
-        intake = new Intake(schema, log::clockMillis, log::append, HEAP_BYTES / 4);
+        intake = new Intake(schema, log::time, log::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);

@@ -10,7 +10,9 @@ public final class BodyException extends IOException {
         /** The connection failed or fell silent part of the way through. */
         BROKEN_OFF,
         /** The node has no memory to spare just now. */
-        NO_ROOM
+        NO_ROOM,
+        /** The node cannot trust its clock enough to reject a line for its time. */
+        TIME_UNKNOWN
     }
 
     private final Reason reason;

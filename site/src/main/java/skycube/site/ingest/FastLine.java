@@ -7,12 +7,16 @@ import skycube.cube.BatchBuilder;
 import skycube.cube.Column;
 import skycube.cube.Column.Field;
 import skycube.cube.Schema;
+import skycube.site.SiteTime;
 
 /**
  * Reads a line straight into a batch's columns, allocating nothing. It takes exactly the lines that {@link JacksonLine}
  * takes, but cannot say what is wrong with the others. For one thread at a time.
  */
 final class FastLine {
+    /** The line's only flaw is its time, and that may be the fault of the site's clock. */
+    static final int MAY_BE_TIMELY = BAD - 1;
+
     /** No number that is in range has more, and this many cannot overflow. */
     private static final int MAX_DIGITS = 18;
 
@@ -55,9 +59,9 @@ final class FastLine {
     /**
      * Adds the record if the line is good. The bytes must end as {@link JsonGrammar} asks.
      *
-     * @return the place of the line feed, or {@link JsonGrammar#BAD}
+     * @return the place of the line feed, {@link JsonGrammar#BAD} or {@link #MAY_BE_TIMELY}
      */
-    int read(byte[] bytes, int from, long nowMillis, BatchBuilder into) {
+    int read(byte[] bytes, int from, SiteTime now, BatchBuilder into) {
         lineCount++;
         int at = JsonGrammar.skipSpace(bytes, from);
         if (bytes[at] != '{') {
@@ -75,8 +79,11 @@ final class FastLine {
             return BAD;
         }
         at = JsonGrammar.skipSpace(bytes, at + 1);
-        if (bytes[at] != '\n' || !isComplete() || !Rules.isTimely(time.number, nowMillis)) {
+        if (bytes[at] != '\n' || !isComplete()) {
             return BAD;
+        }
+        if (!Rules.isTimely(time.number, now.millis())) {
+            return Rules.mayBeTimely(time.number, now) ? MAY_BE_TIMELY : BAD;
         }
         add(bytes, into);
         return at;

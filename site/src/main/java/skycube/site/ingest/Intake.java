@@ -10,7 +10,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Schema;
 import skycube.site.SiteLog.Outcome;
@@ -19,6 +19,7 @@ import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Rejection;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
+import skycube.site.SiteTime;
 
 /** Takes bodies at one node, each on its caller's thread, and sees them into the log. Safe for any thread. */
 public final class Intake {
@@ -44,7 +45,7 @@ public final class Intake {
     private record ReadBody(Submission submission, BodyCopy copy) {}
 
     private final Schema schema;
-    private final LongSupplier clockMillis;
+    private final Supplier<SiteTime> clock;
     private final Function<Submission, CompletableFuture<Outcome>> log;
     private final Allowance allowance;
     private final Queue<NdjsonReader> idleReaders = new ArrayBlockingQueue<>(MAX_IDLE_READERS);
@@ -54,17 +55,16 @@ public final class Intake {
     private final LongAdder lateRecords = new LongAdder();
 
     /**
-     * @param clockMillis see {@link skycube.site.SiteLog#clockMillis}
      * @param log see {@link skycube.site.SiteLog#append}
      * @param memoryBytes how much all requests together may hold
      */
     public Intake(
             Schema schema,
-            LongSupplier clockMillis,
+            Supplier<SiteTime> clock,
             Function<Submission, CompletableFuture<Outcome>> log,
             long memoryBytes) {
         this.schema = schema;
-        this.clockMillis = clockMillis;
+        this.clock = clock;
         this.log = log;
         this.allowance = new Allowance(memoryBytes);
     }
@@ -101,14 +101,14 @@ public final class Intake {
 
     private ReadBody read(Request request, Allowance.Share share) throws BodyException {
         try (var body = new DecodedBody(request.body(), request.encoding(), share)) {
-            long nowMillis = clockMillis.getAsLong();
+            SiteTime now = clock.get();
             Sequence sequence = request.sequence();
             var copy = new BodyCopy(body, share);
-            Parsed parsed = parse(request.format().toLines(sequence == null ? body : copy, schema), nowMillis);
+            Parsed parsed = parse(request.format().toLines(sequence == null ? body : copy, schema), now);
             decodedBytes.add(body.length());
-            rejectedLines.add(parsed, sequence == null ? request.peer() : sequence.producer(), nowMillis);
+            rejectedLines.add(parsed, sequence == null ? request.peer() : sequence.producer(), now.millis());
             Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), body.hash());
-            var context = new ParseContext(nowMillis, request.format().ordinal());
+            var context = new ParseContext(now.millis(), request.format().ordinal());
             return new ReadBody(
                     new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context), copy);
         } catch (BodyException e) {
@@ -121,16 +121,18 @@ public final class Intake {
     /** The log has recognised the body by its hash, so this gives the bad lines that the first receipt listed. */
     private List<Rejection> rejectionsOf(BodyCopy body, ParseContext first) {
         try {
-            return parse(Format.values()[first.format()].toLines(body.replay(), schema), first.clockMillis())
+            return parse(
+                            Format.values()[first.format()].toLines(body.replay(), schema),
+                            SiteTime.exactly(first.clockMillis()))
                     .rejections();
         } catch (IOException e) {
             throw new UncheckedIOException("a body that was saved cannot be parsed again", e);
         }
     }
 
-    private Parsed parse(InputStream lines, long nowMillis) throws IOException {
+    private Parsed parse(InputStream lines, SiteTime now) throws IOException {
         NdjsonReader reader = Objects.requireNonNullElseGet(idleReaders.poll(), () -> new NdjsonReader(schema));
-        Parsed parsed = reader.read(lines, nowMillis);
+        Parsed parsed = reader.read(lines, now);
         if (parsed.batch().memoryBytes() <= MAX_RETAINED_BYTES) {
             idleReaders.offer(reader);
         }

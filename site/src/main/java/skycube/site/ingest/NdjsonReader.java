@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
+import skycube.site.SiteTime;
 
 /**
  * Reads lines of JSON into a batch as they arrive, through a buffer that fits the processor's cache, so a body is never
@@ -36,8 +37,13 @@ public final class NdjsonReader {
         records = new BatchBuilder(schema);
     }
 
-    /** Reads to the end. The caller bounds the stream's length, and with it the memory that this takes. */
+    /** For a caller that is sure of the time. */
     public Parsed read(InputStream in, long nowMillis) throws IOException {
+        return read(in, SiteTime.exactly(nowMillis));
+    }
+
+    /** Reads to the end. The caller bounds the stream's length, and with it the memory that this takes. */
+    public Parsed read(InputStream in, SiteTime now) throws IOException {
         records.clear();
         badLines.clear();
         badLineCount = 0;
@@ -46,7 +52,7 @@ public final class NdjsonReader {
         int filled = in.readNBytes(buffer, 0, BUFFER_BYTES);
         while (filled == buffer.length - SPARE_BYTES) {
             int whole = endOfWholeLines(buffer, filled);
-            readLines(buffer, whole, nowMillis);
+            readLines(buffer, whole, now);
             filled -= whole;
             System.arraycopy(buffer, whole, buffer, 0, filled);
             if (whole == 0) {
@@ -55,7 +61,7 @@ public final class NdjsonReader {
             filled += in.readNBytes(buffer, filled, buffer.length - SPARE_BYTES - filled);
         }
         buffer[filled] = '\n';
-        readLines(buffer, filled, nowMillis);
+        readLines(buffer, filled, now);
         return new Parsed(records.build(), List.copyOf(badLines), badLineCount);
     }
 
@@ -67,13 +73,19 @@ public final class NdjsonReader {
         return end;
     }
 
-    private void readLines(byte[] buffer, int end, long nowMillis) {
+    private void readLines(byte[] buffer, int end, SiteTime now) throws BodyException {
         int mark = BYTE_ORDER_MARK.length;
         boolean marked = lineNumber == 0 && end >= mark && Arrays.equals(buffer, 0, mark, BYTE_ORDER_MARK, 0, mark);
         for (int at = marked ? mark : 0; at < end; ) {
             lineNumber++;
-            int lineFeed = fast.read(buffer, at, nowMillis, records);
-            at = 1 + (lineFeed != JsonGrammar.BAD ? lineFeed : passOver(buffer, at, nowMillis));
+            int lineFeed = fast.read(buffer, at, now, records);
+            if (lineFeed == FastLine.MAY_BE_TIMELY) {
+                throw new BodyException(
+                        BodyException.Reason.TIME_UNKNOWN,
+                        "no two clocks of the site agree on whether the time of line " + lineNumber
+                                + " is acceptable; send the batch again");
+            }
+            at = 1 + (lineFeed != JsonGrammar.BAD ? lineFeed : passOver(buffer, at, now.millis()));
         }
     }
 

@@ -2,6 +2,7 @@ package skycube.site.ingest;
 
 import java.time.Duration;
 import java.time.Instant;
+import skycube.site.SiteTime;
 import skycube.wire.FleetSite;
 
 /** The limits on a line, other than JSON's grammar and the schema. */
@@ -18,6 +19,11 @@ final class Rules {
 
     static boolean isTimely(long time, long nowMillis) {
         return time <= nowMillis + FleetSite.MAX_AHEAD_MILLIS && time >= nowMillis - MAX_BEHIND_MILLIS;
+    }
+
+    /** Whether the time is timely by some clock that may be the right one. */
+    static boolean mayBeTimely(long time, SiteTime now) {
+        return isTimely(time, Math.clamp(time, now.earliestMillis(), now.latestMillis()));
     }
 
     static String whyNotTimely(long time, long nowMillis) {

@@ -25,6 +25,7 @@ import skycube.site.PaneSource;
 import skycube.site.Records;
 import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
+import skycube.site.SiteTime;
 import skycube.site.log.PeerNode.Attention;
 import skycube.site.log.raft.Gate;
 import skycube.site.log.raft.Hint;
@@ -234,6 +235,11 @@ public final class ReplicatedLog implements SiteLog {
     @Override
     public long clockMillis() {
         return siteNow().wall();
+    }
+
+    /** {@link #clockMillis}, with how wrong it may be. Cheap. */
+    public SiteTime time() {
+        return clock.time(surroundings.now());
     }
 
     @Override

@@ -36,6 +36,7 @@ import skycube.site.SiteLog;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Submission;
+import skycube.site.SiteTime;
 import skycube.site.ingest.BodyException.Reason;
 
 class IntakeTest {
@@ -44,7 +45,7 @@ class IntakeTest {
 
     private final List<Submission> submitted = new CopyOnWriteArrayList<>();
     private long clock = NOW;
-    private final Intake intake = new Intake(Schema.CDN, () -> clock, this::append, 0);
+    private final Intake intake = new Intake(Schema.CDN, () -> SiteTime.exactly(clock), this::append, 0);
 
     @Test
     void aBodyHasOneHashHoweverItIsCompressedAndAnotherBodyHasAnother() throws IOException {
@@ -126,7 +127,7 @@ class IntakeTest {
         var outcome = new CompletableFuture<Outcome>();
         var small = new Intake(
                 Schema.CDN,
-                () -> NOW,
+                () -> SiteTime.exactly(NOW),
                 _ -> {
                     arrived.countDown();
                     return outcome;

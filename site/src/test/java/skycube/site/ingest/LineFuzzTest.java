@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
+import skycube.site.SiteTime;
 
 /**
  * The fast reader and Jackson must give every line the same verdict and the same values. With {@code JAZZER_FUZZ=1}
@@ -75,7 +76,7 @@ class LineFuzzTest {
         }
         byte[] padded = Arrays.copyOf(input, end + 1 + JsonGrammar.PADDING);
         padded[end] = '\n';
-        int lineFeed = fast.read(padded, 0, NOW, records);
+        int lineFeed = fast.read(padded, 0, SiteTime.exactly(NOW), records);
         Batch byFast = records.build();
         Optional<String> flaw = careful.read(padded, 0, end, NOW, records);
         Batch byJackson = records.build();

@@ -20,6 +20,7 @@ import skycube.cube.Schema;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Submission;
+import skycube.site.SiteTime;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.LogState;
@@ -33,7 +34,7 @@ class ResentBatchTest {
 
     private LogState state = new LogState(new MemoryRecords());
     private long clock = NOW;
-    private final Intake intake = new Intake(Schema.CDN, () -> clock, this::append, 0);
+    private final Intake intake = new Intake(Schema.CDN, () -> SiteTime.exactly(clock), this::append, 0);
 
     @BeforeEach
     void begin() {

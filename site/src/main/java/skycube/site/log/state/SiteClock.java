@@ -2,8 +2,10 @@ package skycube.site.log.state;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import skycube.cube.Now;
+import skycube.site.SiteTime;
 
 /**
  * The site's time: the median of its nodes' clocks, or of two the earlier. One wrong clock can therefore delay a seal,
@@ -13,19 +15,44 @@ public final class SiteClock {
     /** A reading is carried forward by elapsed time, which drifts by no more than some 30 ms in this long. */
     private static final long READING_LIFE_MILLIS = 600_000;
 
-    private final Map<String, Now> readings = new TreeMap<>();
+    private static final int NODES = 3;
+
+    private final Map<String, Reading> readings = new TreeMap<>();
+
+    private record Reading(long wallMillis, Now takenAt) {
+        long carriedTo(Now now) {
+            return wallMillis + now.since(takenAt.elapsed());
+        }
+
+        /** Elapsed time stands still while a machine is suspended, and only its time of day shows for how long. */
+        long latestAt(Now now) {
+            return Math.max(carriedTo(now), wallMillis + now.wall() - takenAt.wall());
+        }
+    }
 
     /** Takes the reading as of its arrival, so that a slow reply errs towards the past. */
     public synchronized void onReading(String node, long itsWallMillis, Now now) {
-        readings.put(node, new Now(now.elapsed(), itsWallMillis));
+        readings.put(node, new Reading(itsWallMillis, now));
     }
 
     public synchronized long millis(Now now) {
-        LongStream others = readings.values().stream()
-                .filter(reading -> now.since(reading.elapsed()) < READING_LIFE_MILLIS)
-                .mapToLong(reading -> reading.wall() + now.since(reading.elapsed()));
-        long[] clocks =
-                LongStream.concat(LongStream.of(now.wall()), others).sorted().toArray();
+        long[] clocks = sortedClocks(now, reading -> reading.carriedTo(now));
         return clocks[(clocks.length - 1) / 2];
+    }
+
+    /** The bounds are the median of all three clocks, if those that are out of reach are very slow or very fast. */
+    public synchronized SiteTime time(Now now) {
+        long millis = millis(now);
+        long[] latest = sortedClocks(now, reading -> reading.latestAt(now));
+        return latest.length > NODES / 2
+                ? new SiteTime(millis, millis, latest[NODES / 2])
+                : new SiteTime(millis, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    private long[] sortedClocks(Now now, ToLongFunction<Reading> shownNow) {
+        LongStream others = readings.values().stream()
+                .filter(reading -> now.since(reading.takenAt().elapsed()) < READING_LIFE_MILLIS)
+                .mapToLong(shownNow);
+        return LongStream.concat(LongStream.of(now.wall()), others).sorted().toArray();
     }
 }

@@ -1,0 +1,13 @@
+package skycube.site;
+
+/**
+ * The site's time, and how far the true time can be from it if one of the site's three clocks is wrong.
+ *
+ * @param earliestMillis {@link Long#MIN_VALUE} if nothing bounds it
+ * @param latestMillis {@link Long#MAX_VALUE} if nothing bounds it
+ */
+public record SiteTime(long millis, long earliestMillis, long latestMillis) {
+    public static SiteTime exactly(long millis) {
+        return new SiteTime(millis, millis, millis);
+    }
+}
