@@ -26,7 +26,7 @@ final class LogReader {
     private int turn;
 
     /** @param isCaughtUp whether every file was read to its end */
-    record Batch(byte[] lines, boolean isCaughtUp) {}
+    record Batch(LinesRead lines, boolean isCaughtUp) {}
 
     /** A file had nothing more to give when it looked like this. */
     private record Finished(long fingerprint, boolean wasLive, boolean hadName, FileProgress progress) {
@@ -42,10 +42,8 @@ final class LogReader {
     }
 
     Batch read() throws IOException {
-        List<LogFile> all = files.look();
-        finished.keySet().retainAll(new HashSet<>(all));
-        reader.retainOnly(all);
-        var lines = new ByteArrayOutputStream();
+        List<LogFile> all = look();
+        var lines = new LinesRead();
         boolean isCaughtUp = true;
         boolean isFull = false;
         boolean isBehind = false;
@@ -60,10 +58,28 @@ final class LogReader {
                 isCaughtUp &= outcome instanceof AtEnd;
             }
         }
-        return new Batch(lines.toByteArray(), isCaughtUp);
+        return new Batch(lines, isCaughtUp);
     }
 
-    private Outcome read(LogFile file, List<LogFile> all, ByteArrayOutputStream lines) throws IOException {
+    /** Reads nothing, but keeps every file open that has more to give. */
+    void holdUnread() throws IOException {
+        var unread = new ArrayList<LogFile>();
+        for (LogFile file : look()) {
+            if (!isFinished(file)) {
+                unread.add(file);
+            }
+        }
+        files.hold(unread);
+    }
+
+    private List<LogFile> look() throws IOException {
+        List<LogFile> all = files.look();
+        finished.keySet().retainAll(new HashSet<>(all));
+        reader.retainOnly(all);
+        return all;
+    }
+
+    private Outcome read(LogFile file, List<LogFile> all, LinesRead lines) throws IOException {
         Outcome outcome = reader.readInto(lines, file, all);
         if (outcome instanceof AtEnd(FileProgress progress)) {
             finished.put(file, new Finished(file.fingerprint(), file.isLive(), file.hasName(), progress));

@@ -1,5 +1,8 @@
 package skycube.app.ship;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -14,6 +17,12 @@ import java.util.Map;
 final class OpenFiles implements Closeable {
     /** A server goes on writing to a file that was moved away until it is told to reopen its log. About 30 s. */
     private static final int MAX_IDLE_LOOKS = 150;
+
+    /** A deleted file keeps its room on the disk for as long as it is open, and the server needs that room. */
+    private static final long MAX_HELD_BYTES = 4L << 30;
+
+    private static final int MAX_HELD_FILES = 256;
+    private static final Logger LOG = LoggerFactory.getLogger(OpenFiles.class);
 
     private static final Comparator<LogFile> OLDEST_FIRST = Comparator.comparing(LogFile::isLive)
             .thenComparing(file -> file.listed().modified())
@@ -39,9 +48,7 @@ final class OpenFiles implements Closeable {
         openListedFiles();
         for (LogFile file : List.copyOf(open.values())) {
             if (looks - lastNeeded.getOrDefault(file.listed().id(), looks) > MAX_IDLE_LOOKS) {
-                lastNeeded.remove(file.listed().id());
-                open.remove(file.listed().id());
-                file.close();
+                release(file);
             } else {
                 file.refresh();
             }
@@ -53,11 +60,36 @@ final class OpenFiles implements Closeable {
         lastNeeded.put(file.listed().id(), looks);
     }
 
+    /** Keeps these files open for a wait of any length. Of too many that have lost their names, it gives up the first. */
+    void hold(List<LogFile> unread) throws IOException {
+        int count = 0;
+        long bytes = 0;
+        for (LogFile file : unread.reversed()) {
+            keepOpen(file);
+            if (!file.hasName()) {
+                if (++count > MAX_HELD_FILES || bytes > MAX_HELD_BYTES) {
+                    LOG.error(
+                            "The file that was {} is gone, and too many such files wait. Its unread lines are not saved",
+                            file.listed().path());
+                    release(file);
+                } else {
+                    bytes += file.size();
+                }
+            }
+        }
+    }
+
     @Override
     public void close() throws IOException {
         for (LogFile file : open.values()) {
             file.close();
         }
+    }
+
+    private void release(LogFile file) throws IOException {
+        lastNeeded.remove(file.listed().id());
+        open.remove(file.listed().id());
+        file.close();
     }
 
     private void openListedFiles() throws IOException {

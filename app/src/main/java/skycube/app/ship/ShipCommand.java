@@ -92,7 +92,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
         DataFolder folder = DataFolder.lock(state, "shipper");
         var options = new Shipper.Options(files, folder.path(), token, lineFormat, fromEnd, whenUnsure);
         var ended = new CountDownLatch(1);
-        try (var shipper = new Shipper(options, courier)) {
+        try (var shipper = new Shipper(options, courier, Shipper.ReadAhead.USUAL)) {
             files.stream().filter(Files::notExists).forEach(file -> LOG.warn("{} does not exist yet", file));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(shipper, ended)));
             shipper.run(once);

@@ -1,5 +1,15 @@
 package skycube.app.ship;
 
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.Arrays;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.concurrent.ExecutionException;
+
 import com.github.luben.zstd.Zstd;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,16 +24,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads, notes down, sends, and begins again. One batch is under way at a time, so the log files are the only queue.
+ * Reads, notes down, sends, and begins again. One batch is under way at a time. Logs are rotated and deleted also while
+ * the site is away, so the shipper reads on whenever a reply keeps it waiting, and keeps those lines in its {@link Backlog}.
  */
 final class Shipper implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
     /** Well inside the 2 s after which a record is late. */
     private static final long BATCH_MILLIS = 200;
-    /** A listing can miss a file in the midst of a rotation, so its absence is reported only if it lasts. */
-    private static final long VANISHED_MILLIS = 5_000;
-
-    private static final int ZSTD_LEVEL = 1;
 
     /**
      * @param cluster any text that all shippers to one cluster share
@@ -32,45 +39,44 @@ final class Shipper implements Closeable {
     record Options(
             List<Path> logs, Path state, String cluster, LineFormat format, boolean fromEnd, WhenUnsure whenUnsure) {}
 
+    /** How often to look at the logs while the site keeps the shipper waiting, and how large the backlog may grow. */
+    record ReadAhead(Duration interval, long maxBytes) {
+        static final ReadAhead USUAL = new ReadAhead(Duration.ofSeconds(1), 4L << 30);
+    }
+
     private final Options options;
     private final Courier courier;
-    private final LogLocks locks;
-    private final OpenFiles files;
-    private final MovedFiles movedFiles;
+    private final Duration lookInterval;
     private final SiteMarks marks;
-    private final UnsentLines unsent;
-    private final LogReader reader;
-    private final FormatCheck formatCheck;
+    private final Backlog backlog;
+    private final LogFollower logs;
     private final boolean isFirstStart;
     private ShipperCheckpoint checkpoint;
+    private byte[] savedWhereabouts = {};
+    private long nextLookNanos;
+    private boolean wasBacklogFull;
     private volatile boolean isStopping;
 
-    Shipper(Options options, Courier courier) throws IOException {
+    Shipper(Options options, Courier courier, ReadAhead readAhead) throws IOException {
         this.options = options;
         this.courier = courier;
-        List<Path> logs =
-                options.logs().stream().map(LogFinder::checked).distinct().toList();
         Optional<ShipperCheckpoint> stored = ShipperCheckpoint.load(options.state());
         isFirstStart = stored.isEmpty();
         checkpoint = stored.isPresent()
                 ? stored.get()
                 : ShipperCheckpoint.first("ship-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
-        Set<Path> earlierLogs = Set.copyOf(checkpoint.logs().keySet());
-        checkpoint.logs().keySet().retainAll(logs);
-        locks = new LogLocks(options.cluster());
-        var finder = new LogFinder(logs, checkpoint.logs(), checkpoint.places(), locks);
-        files = new OpenFiles(finder);
-        movedFiles = new MovedFiles(finder, checkpoint.places(), options.state());
+        lookInterval = readAhead.interval();
         marks = new SiteMarks(courier);
-        unsent = new UnsentLines(checkpoint.progress(), options.format(), options.whenUnsure());
-        reader = new LogReader(files, checkpoint.progress(), unsent);
-        formatCheck = new FormatCheck(options.format(), options.whenUnsure());
+        backlog = new Backlog(options.state(), checkpoint.backlog(), readAhead.maxBytes());
+        logs = new LogFollower(options, checkpoint.progress(), checkpoint.whereabouts(), marks);
         try {
-            begin(logs, earlierLogs);
+            checkpoint.marksToAsk().addAll(logs.begin(isFirstStart));
+            save(checkpoint);
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
         }
+        nextLookNanos = System.nanoTime() + lookInterval.toNanos();
     }
 
     /** @param once whether to return as soon as nothing is left */
@@ -97,57 +103,32 @@ final class Shipper implements Closeable {
 
     @Override
     public void close() throws IOException {
-        locks.close();
-        files.close();
-    }
-
-    private void begin(List<Path> logs, Set<Path> earlierLogs) throws IOException {
-        List<LogFile> found = files.look();
-        if (isFirstStart && options.fromEnd()) {
-            for (LogFile file : found) {
-                unsent.skip(file);
-            }
-        } else {
-            if (isFirstStart) {
-                LOG.info("{} holds no state, so each log is sent from its start", options.state());
-            }
-            for (LogFile file : found) {
-                if (!earlierLogs.contains(file.listed().log())
-                        && !checkpoint.progress().knowsFirstRecordOf(file)) {
-                    checkpoint.marksToAsk().addAll(SiteMarks.possibleFor(file, options.format()));
-                }
-            }
-            Set<Path> newLogs = NewLogs.among(logs, earlierLogs, checkpoint.progress());
-            NewLogs.skipRotated(newLogs, found, checkpoint.progress(), unsent, options.format());
-        }
-        save(checkpoint);
+        logs.close();
     }
 
     /** Returns whether the run is over. */
     private boolean shipBatch(boolean once) throws IOException, InterruptedException {
-        ProgressTable progress = checkpoint.progress();
-        progress.advance(1);
-        LogReader.Batch batch = reader.read();
-        boolean hasFoundFile = false;
-        if (batch.isCaughtUp()) {
-            for (FileProgress text : progress.vanished(once ? 1 : VANISHED_MILLIS)) {
-                hasFoundFile |= movedFiles.locate(text);
-            }
-            progress.forgetUnseen();
+        if (!backlog.isEmpty()) {
+            ship(backlog.take());
+            return false;
         }
-        if (batch.lines().length > 0) {
-            formatCheck.check(batch.lines());
-            byte[] body = Zstd.compress(options.format().toJsonLines(batch.lines()), ZSTD_LEVEL);
-            save(checkpoint.withNextBatch(body, marks.dueFor(unsent.takeTextsRead(), System.nanoTime())));
-            deliver(true);
-        } else if (checkpoint.hasBatch()) {
+        LogFollower.Look look = logs.read(once);
+        nextLookNanos = System.nanoTime() + lookInterval.toNanos();
+        if (!look.records().isEmpty()) {
+            ship(look.records());
+        } else if (checkpoint.hasBatch() || hasNewWhereabouts()) {
             save(checkpoint.withoutBatch()); // The site forgets a producer that is idle for a week.
         }
-        if (!once && batch.lines().length < UnsentLines.BATCH_BYTES / 2) {
+        if (!once && !look.isBehind()) {
             Thread.sleep(BATCH_MILLIS);
-            progress.advance(BATCH_MILLIS);
+            checkpoint.progress().advance(BATCH_MILLIS);
         }
-        return once && batch.isCaughtUp() && !hasFoundFile && batch.lines().length == 0;
+        return once && look.isDone();
+    }
+
+    private void ship(List<Records> batch) throws IOException, InterruptedException {
+        save(checkpoint.withNextBatch(Records.bodyOf(batch), Records.marksDue(batch)));
+        deliver(true);
     }
 
     /**
@@ -169,31 +150,82 @@ final class Shipper implements Closeable {
     }
 
     private Optional<Courier.OtherSite> send() throws IOException, InterruptedException {
-        Optional<Courier.OtherSite> other = marks.set(checkpoint);
-        return other.isPresent() ? other : courier.deliver(checkpoint);
+        ShipperCheckpoint batch = checkpoint;
+        return readAheadDuring(() -> {
+            Optional<Courier.OtherSite> other = marks.set(batch);
+            return other.isPresent() ? other : courier.deliver(batch);
+        });
+    }
+
+    /** The request runs on a thread of its own, and must touch nothing that reading changes. */
+    private <T> T readAheadDuring(Callable<T> request) throws IOException, InterruptedException {
+        var reply = new FutureTask<>(request);
+        Thread.startVirtualThread(reply);
+        try {
+            while (true) {
+                try {
+                    return reply.get(nextLookNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                } catch (TimeoutException _) {
+                    readAhead();
+                }
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+        } finally {
+            reply.cancel(true);
+        }
+    }
+
+    private void readAhead() throws IOException {
+        boolean isFull = backlog.isFull();
+        boolean isBehind = false;
+        if (isFull) {
+            if (!wasBacklogFull) {
+                LOG.warn("{} has no room for more unsent lines. Later ones wait in their files", options.state());
+            }
+            logs.holdUnread();
+        } else {
+            LogFollower.Look look = logs.read(false);
+            isBehind = look.isBehind();
+            if (!look.records().isEmpty()) {
+                backlog.append(look.records());
+            }
+        }
+        wasBacklogFull = isFull;
+        if (!backlog.range().equals(checkpoint.backlog()) || hasNewWhereabouts()) {
+            save(checkpoint);
+        }
+        Duration pause = isBehind ? Duration.ZERO : lookInterval;
+        checkpoint.progress().advance(pause.toMillis());
+        nextLookNanos = System.nanoTime() + pause.toNanos();
     }
 
     /** Asks the site whether it has lines of the new logs already, as it has if a state was lost. */
     private void checkNewLogs() throws IOException, InterruptedException {
-        List<Long> known = marks.known(checkpoint.marksToAsk());
-        for (LogFile file : known.isEmpty() ? List.<LogFile>of() : files.look()) {
-            if (!Collections.disjoint(known, SiteMarks.possibleFor(file, options.format())) && !decideToResend(file)) {
-                unsent.skip(file);
+        List<Long> asked = List.copyOf(checkpoint.marksToAsk());
+        List<Long> known = readAheadDuring(() -> marks.known(asked));
+        if (!known.isEmpty()) {
+            List<LogFile> files = logs.filesWithAnyOf(known);
+            Predicate<Records> isInDoubt = records -> !Collections.disjoint(known, records.marks());
+            if ((!files.isEmpty() || backlog.holds(isInDoubt)) && !decideToResend(files)) {
+                logs.skip(files);
+                backlog.discard(isInDoubt);
             }
         }
         checkpoint.marksToAsk().clear();
         save(checkpoint);
     }
 
-    private boolean decideToResend(LogFile file) throws IOException {
-        if (options.whenUnsure() == WhenUnsure.REFUSE && isFirstStart) {
-            ShipperCheckpoint.delete(options.state()); // Nothing was saved under it, and --from-end needs it empty.
+    private boolean decideToResend(List<LogFile> files) throws IOException {
+        if (options.whenUnsure() == WhenUnsure.REFUSE && isFirstStart && backlog.isEmpty()) {
+            ShipperCheckpoint.delete(options.state()); // It holds no lines, and --from-end needs it empty.
         }
+        String names = files.stream().map(file -> file.listed().path().toString()).collect(Collectors.joining(" or "));
         return options.whenUnsure()
                 .decide(
                         ("the site has lines of this log already, from a file that begins like %s, but %s does not say"
                                         + " which")
-                                .formatted(file.listed().path(), options.state()),
+                                .formatted(files.isEmpty() ? "one that is gone" : names, options.state()),
                         "Check --state, or put the newest state back. If it is lost, start once with"
                                 + " --when-unsure=skip, which skips what such files hold now, or with"
                                 + " --when-unsure=send, which sends the log from its start. Use send too if another"
@@ -211,8 +243,14 @@ final class Shipper implements Closeable {
                                 .formatted(checkpoint.site()));
     }
 
+    private boolean hasNewWhereabouts() {
+        return !Arrays.equals(savedWhereabouts, checkpoint.whereabouts().toBytes());
+    }
+
     private void save(ShipperCheckpoint next) throws IOException {
-        checkpoint = next;
+        checkpoint = next.withBacklog(backlog.range());
         checkpoint.save(options.state());
+        savedWhereabouts = checkpoint.whereabouts().toBytes();
+        backlog.deleteIfEmpty();
     }
 }

@@ -21,18 +21,18 @@ import skycube.cube.Disk;
  * All that a shipper remembers, in one file that is replaced whole.
  *
  * <pre>
- * magic, version  "SKYSHIP" 03
+ * magic, version  "SKYSHIP" 04
  * checksum        CRC-32C of what follows, in eight bytes
- * producer, sequence, site, body, progress, each log with its link's targets, places, marks to set, marks to ask for
+ * producer, sequence, site, body, progress, whereabouts, marks to set, marks to ask for, the backlog's start and end
  * </pre>
+ *
+ * <p>Version 3, which has no backlog, is still read.
  *
  * @param site the only site that may save the body
  * @param body the batch of that sequence, compressed, which the site may or may not have; empty once it surely has
- * @param progress as it stands after that batch
- * @param logs the logs that are followed, each with the files to which it has been a symbolic link
- * @param places where rotated files have been found, other than beside their logs under the usual names
+ * @param progress as it stands after that batch and the backlog
  * @param marksToSet the marks that the site must have before it is sent the body
- * @param marksToAsk the marks of files of new logs, for which the site must be asked before anything more is read
+ * @param marksToAsk the marks of files of new logs, for which the site must be asked before anything more is sent
  */
 record ShipperCheckpoint(
         String producer,
@@ -40,14 +40,16 @@ record ShipperCheckpoint(
         String site,
         byte[] body,
         ProgressTable progress,
-        SortedMap<Path, SortedSet<Path>> logs,
-        List<RotationPlace> places,
+        Whereabouts whereabouts,
         List<Long> marksToSet,
-        List<Long> marksToAsk) {
+        List<Long> marksToAsk,
+        Backlog.Range backlog) {
     /** No site has this name, so the node that is sent it saves nothing, and tells its own site's. */
     static final String NO_SITE = "?";
 
-    private static final long MAGIC_AND_VERSION = 0x534b_5953_4849_5003L;
+    private static final long MAGIC = 0x534b_5953_4849_5000L;
+    private static final int VERSION = 4;
+    private static final int OLDEST_VERSION = 3;
     private static final String FILE = "checkpoint";
 
     static ShipperCheckpoint first(String producer) {
@@ -61,10 +63,7 @@ record ShipperCheckpoint(
                 site,
                 body,
                 new ProgressTable(),
-                new TreeMap<>(),
-                new ArrayList<>(),
-                List.of(),
-                new ArrayList<>());
+                new Whereabouts(), List.of(), new ArrayList<>(), Backlog.Range.EMPTY);
     }
 
     boolean hasBatch() {
@@ -72,17 +71,21 @@ record ShipperCheckpoint(
     }
 
     ShipperCheckpoint withNextBatch(byte[] next, List<Long> marks) {
-        return new ShipperCheckpoint(producer, sequence + 1, site, next, progress, logs, places, marks, marksToAsk);
+        return new ShipperCheckpoint(producer, sequence + 1, site, next, progress, whereabouts, marks, marksToAsk, backlog);
     }
 
     ShipperCheckpoint withoutBatch() {
         return new ShipperCheckpoint(
-                producer, sequence, site, new byte[0], progress, logs, places, List.of(), marksToAsk);
+                producer, sequence, site, new byte[0], progress, whereabouts, List.of(), marksToAsk, backlog);
     }
 
     ShipperCheckpoint boundTo(String otherSite) {
         return new ShipperCheckpoint(
-                producer, sequence, otherSite, body, progress, logs, places, marksToSet, marksToAsk);
+                producer, sequence, otherSite, body, progress, whereabouts, marksToSet, marksToAsk, backlog);
+    }
+
+    ShipperCheckpoint withBacklog(Backlog.Range range) {
+        return new ShipperCheckpoint(producer, sequence, site, body, progress, whereabouts, marksToSet, marksToAsk, range);
     }
 
     static Optional<ShipperCheckpoint> load(Path folder) throws IOException {
@@ -109,21 +112,21 @@ record ShipperCheckpoint(
     private byte[] encode() {
         var out = new ByteWriter().text(producer).varint(sequence).text(site).bytes(body);
         progress.write(out);
-        out.list(
-                logs.entrySet(),
-                log -> out.text(log.getKey().toString()).list(log.getValue(), target -> out.text(target.toString())));
-        out.list(places, place -> place.write(out)).list(marksToSet, out::fixed).list(marksToAsk, out::fixed);
+        whereabouts.write(out);
+        out.list(marksToSet, out::fixed).list(marksToAsk, out::fixed);
+        out.varint(backlog.start()).varint(backlog.end());
         byte[] content = out.toArray();
         return new ByteWriter()
-                .fixed(MAGIC_AND_VERSION)
+                .fixed(MAGIC + VERSION)
                 .fixed(checksum(content))
                 .raw(content, 0, content.length)
                 .toArray();
     }
 
     private static ShipperCheckpoint decode(ByteReader file) {
-        if (file.fixed() != MAGIC_AND_VERSION) {
-            throw new CorruptException("it is no checkpoint of version 3");
+        long version = file.fixed() - MAGIC;
+        if (version < OLDEST_VERSION || version > VERSION) {
+            throw new CorruptException("it is no checkpoint of version " + OLDEST_VERSION + " to " + VERSION);
         }
         long expected = file.fixed();
         byte[] content = file.raw(file.remaining());
@@ -131,23 +134,16 @@ record ShipperCheckpoint(
             throw new CorruptException("expected checksum " + expected + ", found " + checksum(content));
         }
         var in = new ByteReader(content);
-        var checkpoint = new ShipperCheckpoint(
+        return new ShipperCheckpoint(
                 in.text(),
                 in.varint(),
                 in.text(),
                 in.bytes(),
                 ProgressTable.read(in),
-                new TreeMap<>(),
-                new ArrayList<>(),
-                new ArrayList<>(),
-                new ArrayList<>());
-        for (int logs = in.count(); logs > 0; logs--) {
-            checkpoint.logs.put(Path.of(in.text()), new TreeSet<>(in.list(() -> Path.of(in.text()))));
-        }
-        checkpoint.places.addAll(in.list(() -> RotationPlace.read(in)));
-        checkpoint.marksToSet.addAll(in.list(in::fixed));
-        checkpoint.marksToAsk.addAll(in.list(in::fixed));
-        return checkpoint;
+                Whereabouts.read(in),
+                in.list(in::fixed),
+                new ArrayList<>(in.list(in::fixed)),
+                version == 3 ? Backlog.Range.EMPTY : new Backlog.Range(in.varint(), in.varint()));
     }
 
     private static long checksum(byte[] content) {

@@ -41,15 +41,10 @@ final class SiteMarks {
         }
     }
 
-    /** The marks to set before lines of these texts are sent. */
-    List<Long> dueFor(List<FileProgress> texts, long nowNanos) {
+    /** Whether the text's mark must be set before its next lines are sent. The caller then sees to that. */
+    boolean takeDue(FileProgress text, long nowNanos) {
         markedAtNanos.values().removeIf(markedAt -> nowNanos - markedAt > RENEWAL_NANOS);
-        List<FileProgress> due = texts.stream()
-                .filter(text -> !markedAtNanos.containsKey(text)
-                        && !text.openingHashes().isEmpty())
-                .toList();
-        due.forEach(text -> markedAtNanos.put(text, nowNanos));
-        return due.stream().map(text -> text.openingHashes().getLast()).toList();
+        return !text.openingHashes().isEmpty() && markedAtNanos.putIfAbsent(text, nowNanos) == null;
     }
 
     /** Sets the marks of the batch at its site, or returns the other site that answered. */

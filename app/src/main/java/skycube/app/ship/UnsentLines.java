@@ -43,9 +43,6 @@ final class UnsentLines {
     private final Doubts doubts;
     private final FileMatcher matcher;
     private final CopiedLines copiedLines;
-    /** The texts from which lines were read to be sent, since {@link #takeTextsRead} was last called. */
-    private final Set<FileProgress> textsRead = new LinkedHashSet<>();
-
     private final Map<LogFile, Integer> looksInDoubt = new HashMap<>();
 
     UnsentLines(ProgressTable table, LineFormat format, WhenUnsure whenUnsure) {
@@ -55,12 +52,6 @@ final class UnsentLines {
         this.doubts = new Doubts(table, format);
         this.matcher = new FileMatcher(table, format);
         this.copiedLines = new CopiedLines(table, format);
-    }
-
-    List<FileProgress> takeTextsRead() {
-        List<FileProgress> texts = List.copyOf(textsRead);
-        textsRead.clear();
-        return texts;
     }
 
     /** Forgets the files that have been closed. */
@@ -77,7 +68,7 @@ final class UnsentLines {
     }
 
     /** @param all every file of the logs */
-    Outcome readInto(ByteArrayOutputStream batch, LogFile file, List<LogFile> all) throws IOException {
+    Outcome readInto(LinesRead batch, LogFile file, List<LogFile> all) throws IOException {
         try {
             Choice choice = matcher.choose(file);
             Match match = choice.match();
@@ -116,7 +107,7 @@ final class UnsentLines {
                 || (match.kind() == Kind.COMPLETE && match.progress().skipsTheRest());
     }
 
-    private Outcome readFrom(Choice choice, ByteArrayOutputStream batch, LogFile file, List<LogFile> all)
+    private Outcome readFrom(Choice choice, LinesRead batch, LogFile file, List<LogFile> all)
             throws IOException {
         Match match = choice.match();
         int room = BATCH_BYTES - batch.size();
@@ -172,13 +163,12 @@ final class UnsentLines {
                 : copiedLines.search(file, match, lines, isAll);
     }
 
-    private FileProgress send(Match match, LogFile file, byte[] lines, long searchedUntil, ByteArrayOutputStream batch)
+    private FileProgress send(Match match, LogFile file, byte[] lines, long searchedUntil, LinesRead batch)
             throws IOException {
         FileProgress progress = advance(match, file, lines);
         if (lines.length > 0) {
             progress.searchedUpTo(searchedUntil);
-            textsRead.add(progress);
-            batch.writeBytes(lines);
+            batch.add(file, progress, lines);
         }
         return progress;
     }
@@ -196,7 +186,7 @@ final class UnsentLines {
     }
 
     /** The file gets a progress of its own, which it keeps by its inode until its lines tell it from the other. */
-    private Outcome startOver(boolean sends, long searchedUntil, Match match, LogFile file, ByteArrayOutputStream batch)
+    private Outcome startOver(boolean sends, long searchedUntil, Match match, LogFile file, LinesRead batch)
             throws IOException {
         var unread = new Match(new FileProgress(match.progress().key(), List.of(), file.inode()), Kind.COMPLETE, 0);
         table.add(unread.progress());

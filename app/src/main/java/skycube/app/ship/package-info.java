@@ -3,7 +3,8 @@
  *
  * <p>One rule gives that. A batch is written to the shipper's own disk, together with its sequence number and how far
  * it took each file, before it is first sent. After any crash the shipper sends those very bytes again, which the site
- * recognises, and reads on from there.
+ * recognises, and reads on from there. Lines that are read while the site is away reach its disk in the same way, and
+ * wait there: see {@link skycube.app.ship.Backlog}.
  *
  * <p>How far a file was taken is tied to its text, and not to its name or inode: see {@link
  * skycube.app.ship.FileProgress}. So renaming, copying, compressing and moving need no rules of their own.

@@ -140,7 +140,7 @@ class RandomOperationsTest {
         LineFormat format = random.nextBoolean() ? LineFormat.JSON : new NginxFormat(NginxFormat.DEFAULT, Map.of());
         boolean fromEnd = !saved().isEmpty() && random.nextBoolean();
         var options = new Shipper.Options(arguments(), stateFolder, "cluster", format, fromEnd, WhenUnsure.REFUSE);
-        return new Shipper(options, new Courier(List.of(sites.get(site)), _ -> {}));
+        return new Shipper(options, new Courier(List.of(sites.get(site)), _ -> {}), ShippingFixture.NO_READ_AHEAD);
     }
 
     /** Names each log in one or two ways, and sometimes every other file too. */

@@ -174,15 +174,4 @@ class RandomSlipsTest extends ShippingFixture {
         }
         Files.writeString(log, text, CREATE, APPEND);
     }
-
-    private void shipThroughCrashes() throws IOException, InterruptedException {
-        while (true) {
-            try {
-                ship();
-                return;
-            } catch (FakeSite.Crash _) {
-                // The next start goes on from the checkpoint.
-            }
-        }
-    }
 }

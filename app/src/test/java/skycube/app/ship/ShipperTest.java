@@ -197,7 +197,7 @@ class ShipperTest {
 
     private Shipper start(boolean fromEnd) throws IOException {
         var options = new Shipper.Options(List.of(log), state, "cluster", LineFormat.JSON, fromEnd, WhenUnsure.REFUSE);
-        return new Shipper(options, new Courier(List.of(site), _ -> {}));
+        return new Shipper(options, new Courier(List.of(site), _ -> {}), ShippingFixture.NO_READ_AHEAD);
     }
 
     private void shipOnce() throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package skycube.app.ship;
 
+import java.time.Duration;
+
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A log, a state and a site, with the arguments of the next start as fields that a test may change. */
 abstract class ShippingFixture {
+    /** Keeps a test's course from depending on how fast the machine is. */
+    static final Shipper.ReadAhead NO_READ_AHEAD = new Shipper.ReadAhead(Duration.ofDays(1), 0);
+
     final List<String> written = new ArrayList<>();
     final FakeSite site = new FakeSite("fra");
 
@@ -27,6 +32,7 @@ abstract class ShippingFixture {
     List<Courier.Destination> nodes = List.of(site);
     String cluster = "cluster";
     LineFormat format = LineFormat.JSON;
+    Shipper.ReadAhead readAhead = NO_READ_AHEAD;
     boolean fromEnd;
     WhenUnsure whenUnsure = WhenUnsure.REFUSE;
 
@@ -41,12 +47,23 @@ abstract class ShippingFixture {
 
     Shipper start() throws IOException {
         var options = new Shipper.Options(arguments, state, cluster, format, fromEnd, whenUnsure);
-        return new Shipper(options, new Courier(nodes, _ -> {}));
+        return new Shipper(options, new Courier(nodes, _ -> {}), readAhead);
     }
 
     void ship() throws IOException, InterruptedException {
         try (Shipper shipper = start()) {
             shipper.run(true);
+        }
+    }
+
+    void shipThroughCrashes() throws IOException, InterruptedException {
+        while (true) {
+            try {
+                ship();
+                return;
+            } catch (FakeSite.Crash _) {
+                // The next start goes on from the checkpoint.
+            }
         }
     }
 

@@ -1,0 +1,150 @@
+package skycube.app.ship;
+
+import skycube.cube.Disk;
+import java.util.List;
+import java.nio.file.Path;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import static java.nio.file.StandardOpenOption.CREATE;
+import skycube.app.Failure;
+import java.util.function.Predicate;
+import java.util.ArrayList;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+/**
+ * The lines that were read while the site kept the shipper waiting, in a file beside the checkpoint. They outlive their
+ * own files and the shipper's process. Only the {@link Range} that the checkpoint names counts, so a line passes from
+ * its log to the backlog, and from there to a batch, with the one write of a checkpoint.
+ *
+ * <pre>
+ * each entry   its length in four bytes, its CRC-32C in four, and {@link Records#encode}
+ * </pre>
+ */
+final class Backlog {
+    private static final int HEADER_BYTES = 8;
+
+    /** The bytes of the file that are in no batch yet. */
+    record Range(long start, long end) {
+        static final Range EMPTY = new Range(0, 0);
+    }
+
+    private record Entry(Records records, long end) {}
+
+    private final Path folder;
+    private final Path file;
+    private final long maxBytes;
+    private Range range;
+
+    Backlog(Path folder, Range range, long maxBytes) {
+        this.folder = folder;
+        this.file = folder.resolve("backlog");
+        this.range = range;
+        this.maxBytes = maxBytes;
+    }
+
+    Range range() {
+        return range;
+    }
+
+    boolean isEmpty() {
+        return range.start() == range.end();
+    }
+
+    /** It also leaves as much room on its disk as it takes. */
+    boolean isFull() throws IOException {
+        return range.end() >= Math.min(maxBytes, Files.getFileStore(folder).getUsableSpace());
+    }
+
+    void append(List<Records> batch) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, CREATE, WRITE).position(range.end())) {
+            for (Records records : batch) {
+                write(records, channel);
+            }
+            channel.force(false);
+            if (range.end() == 0) {
+                Disk.sync(folder);
+            }
+            range = new Range(range.start(), channel.position());
+        }
+    }
+
+    /** Takes as many of the oldest lines as make a batch. Save the checkpoint before appending again. */
+    List<Records> take() throws IOException {
+        var batch = new ArrayList<Records>();
+        int bytes = 0;
+        while (!isEmpty()) {
+            Entry entry = entryAt(range.start());
+            bytes += entry.records().jsonLines().length;
+            if (bytes > UnsentLines.BATCH_BYTES && !batch.isEmpty()) {
+                break;
+            }
+            batch.add(entry.records());
+            range = entry.end() == range.end() ? Range.EMPTY : new Range(entry.end(), range.end());
+        }
+        return batch;
+    }
+
+    boolean holds(Predicate<Records> wanted) throws IOException {
+        for (long at = range.start(); at < range.end(); ) {
+            Entry entry = entryAt(at);
+            if (wanted.test(entry.records())) {
+                return true;
+            }
+            at = entry.end();
+        }
+        return false;
+    }
+
+    /** Copies the others to the end, so that a crash leaves the old range as it was. */
+    void discard(Predicate<Records> unwanted) throws IOException {
+        long end = range.end();
+        while (range.start() < end) {
+            Entry entry = entryAt(range.start());
+            if (!unwanted.test(entry.records())) {
+                append(List.of(entry.records()));
+            }
+            range = new Range(entry.end(), range.end());
+        }
+        range = isEmpty() ? Range.EMPTY : range;
+    }
+
+    /** Call this only once the checkpoint with the present range is saved. */
+    void deleteIfEmpty() throws IOException {
+        if (isEmpty()) {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    private static void write(Records records, FileChannel channel) throws IOException {
+        byte[] bytes = records.encode();
+        ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + bytes.length)
+                .putInt(bytes.length)
+                .putInt(Disk.checksum(bytes, 0, bytes.length))
+                .put(bytes)
+                .flip();
+        while (entry.hasRemaining()) {
+            channel.write(entry);
+        }
+    }
+
+    private Entry entryAt(long offset) throws IOException {
+        if (Files.notExists(file) || Files.size(file) < range.end()) {
+            throw damaged("is missing or cut short");
+        }
+        ByteBuffer header = ByteBuffer.wrap(Disk.read(file, offset, HEADER_BYTES));
+        int length = Math.clamp(Math.min(header.getInt(), range.end() - offset - HEADER_BYTES), 0, 64 << 20);
+        byte[] bytes = Disk.read(file, offset + HEADER_BYTES, length);
+        if (length == 0 || Disk.checksum(bytes, 0, length) != header.getInt()) {
+            throw damaged("is damaged at byte " + offset);
+        }
+        return new Entry(Records.decode(bytes), offset + HEADER_BYTES + length);
+    }
+
+    private Failure damaged(String how) {
+        return new Failure("%s, which holds unsent lines, %s. Put it back. Failing that, empty %s, which is then a lost state"
+                .formatted(file, how, folder));
+    }
+}

@@ -1,0 +1,42 @@
+package skycube.app.ship;
+
+import java.io.ByteArrayOutputStream;
+import skycube.cube.ByteReader;
+import com.github.luben.zstd.Zstd;
+import skycube.cube.ByteWriter;
+import java.util.List;
+
+/**
+ * Lines of one file, as the site takes them.
+ *
+ * @param marks the hashes of how the file begins, of which the last is its {@linkplain SiteMarks mark}
+ * @param isMarkDue whether the site must be given that mark before these lines
+ */
+record Records(byte[] jsonLines, List<Long> marks, boolean isMarkDue) {
+    private static final int ZSTD_LEVEL = 1;
+
+    /** The compressed body of a batch. */
+    static byte[] bodyOf(List<Records> batch) {
+        var lines = new ByteArrayOutputStream();
+        batch.forEach(records -> lines.writeBytes(records.jsonLines));
+        return Zstd.compress(lines.toByteArray(), ZSTD_LEVEL);
+    }
+
+    static List<Long> marksDue(List<Records> batch) {
+        return batch.stream()
+                .filter(Records::isMarkDue)
+                .map(records -> records.marks.getLast())
+                .toList();
+    }
+
+    /** The compressed lines, the marks, and the flag. */
+    byte[] encode() {
+        var out = new ByteWriter().bytes(Zstd.compress(jsonLines, ZSTD_LEVEL));
+        return out.list(marks, out::fixed).flag(isMarkDue).toArray();
+    }
+
+    static Records decode(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        return new Records(Zstd.decompress(in.bytes()), in.list(in::fixed), in.flag());
+    }
+}

@@ -1,0 +1,180 @@
+package skycube.app.ship;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.time.Duration;
+import static java.nio.file.StandardOpenOption.APPEND;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import static java.nio.file.StandardOpenOption.CREATE;
+import java.util.concurrent.Callable;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.params.provider.EnumSource;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+
+/** Logs turn while a request to the site hangs, and the shipper is killed before the site is back. */
+class OutageTest extends ShippingFixture {
+    enum Rotation {
+        LINK,
+        KEEP_ONE,
+        COPY_AND_KEEP_ONE
+    }
+
+    private interface Outage {
+        void run() throws Exception;
+    }
+
+    private int turns;
+
+    @BeforeEach
+    void readAheadQuickly() {
+        readAhead = new Shipper.ReadAhead(Duration.ofMillis(5), Long.MAX_VALUE);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void filesThatComeAndGoAreSavedOnceThroughKills(Rotation rotation) throws Exception {
+        turn(rotation);
+        write(log, 100);
+        ship();
+        write(log, 100);
+        for (int kills = 0; kills < 2; kills++) {
+            killAfter(() -> turnThreeTimes(rotation));
+        }
+
+        ship();
+
+        assertThat(site.records()).isEqualTo(written);
+        assertThat(state.resolve("backlog")).doesNotExist();
+    }
+
+    @Test
+    void soAreTheyIfTheSiteIsAwayAtTheVeryFirstStart() throws Exception {
+        write(log, 100);
+        killAfter(() -> turnThreeTimes(Rotation.KEEP_ONE));
+
+        ship();
+
+        assertThat(site.records()).isEqualTo(written);
+    }
+
+    @Test
+    void aLargeBacklogIsSavedOnceThroughCrashes() throws Exception {
+        write(log, 1);
+        killAfter(() -> {
+            writeBytes(log, 9 << 20);
+            awaitAllRead();
+            Files.delete(log);
+        });
+        var random = new SplittableRandom(1);
+        site.crashes = () -> random.nextInt(4) == 0;
+
+        shipThroughCrashes();
+
+        assertThat(site.records()).isEqualTo(written);
+    }
+
+    @Test
+    void linesThatWereReadUnderALostStateAreNotSentBeforeTheOperatorDecides() throws Exception {
+        write(log, 100);
+        ship();
+        Files.delete(state.resolve("checkpoint"));
+        killAfter(() -> {
+            awaitAllRead();
+            turn(Rotation.KEEP_ONE);
+            turnThreeTimes(Rotation.KEEP_ONE);
+        });
+
+        assertThatThrownBy(this::ship).hasMessageContaining("the site has lines of this log already");
+        whenUnsure = WhenUnsure.SKIP;
+        ship();
+
+        assertThat(site.records()).isEqualTo(written);
+    }
+
+    @Test
+    void withoutRoomForABacklogTheFilesOfALinkAreStillNoted() throws Exception {
+        readAhead = new Shipper.ReadAhead(Duration.ofMillis(5), 0);
+        turn(Rotation.LINK);
+        write(log, 100);
+        killAfter(() -> {
+            for (int times = 0; times < 3; times++) {
+                turn(Rotation.LINK);
+                write(log, 100);
+                Path target = log.toRealPath();
+                await(() -> stored().whereabouts().logs().get(log).contains(target));
+            }
+        });
+        assertThat(state.resolve("backlog")).doesNotExist();
+
+        ship();
+
+        assertEachSavedOnce();
+    }
+
+    @Test
+    void aDamagedBacklogStopsTheShipper() throws Exception {
+        write(log, 100);
+        killAfter(this::awaitAllRead);
+        byte[] bytes = Files.readAllBytes(state.resolve("backlog"));
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(state.resolve("backlog"), bytes);
+
+        assertThatThrownBy(this::ship).hasMessageContaining("is damaged at byte 0");
+    }
+
+    private void killAfter(Outage outage) {
+        nodes = List.of(_ -> {
+            assertThatCode(outage::run).doesNotThrowAnyException();
+            throw new FakeSite.Crash();
+        });
+        assertThatThrownBy(this::ship).isInstanceOf(FakeSite.Crash.class);
+        nodes = List.of(site);
+    }
+
+    private void turnThreeTimes(Rotation rotation) throws Exception {
+        for (int times = 0; times < 3; times++) {
+            write(log, 100);
+            awaitAllRead();
+            turn(rotation);
+        }
+    }
+
+    private void turn(Rotation rotation) throws IOException {
+        switch (rotation) {
+            case LINK -> {
+                Path file = Files.createFile(log.resolveSibling("hour-" + (char) ('a' + turns++)));
+                Files.move(Files.createSymbolicLink(home.resolve("link"), file), log, ATOMIC_MOVE);
+            }
+            case KEEP_ONE -> Files.move(Files.write(log, new byte[0], CREATE, APPEND), rotated(1), ATOMIC_MOVE);
+            case COPY_AND_KEEP_ONE -> {
+                Files.copy(Files.write(log, new byte[0], CREATE, APPEND), rotated(1), REPLACE_EXISTING);
+                Files.write(log, new byte[0]);
+            }
+        }
+    }
+
+    private void awaitAllRead() throws Exception {
+        await(() -> new Backlog(state, stored().backlog(), 0)
+                .holds(records -> new String(records.jsonLines(), UTF_8).contains(written.getLast())));
+    }
+
+    private ShipperCheckpoint stored() throws IOException {
+        return ShipperCheckpoint.load(state).orElseThrow();
+    }
+
+    private static void await(Callable<Boolean> condition) throws Exception {
+        for (int tries = 0; !condition.call(); tries++) {
+            assertThat(tries).as("waits for the shipper to look at its logs").isLessThan(6_000);
+            Thread.sleep(10);
+        }
+    }
+}
