@@ -1,5 +1,10 @@
 package skycube.app.ship;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.nio.file.Path;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.regex.Pattern;
@@ -18,26 +23,36 @@ final class FormatCheck {
 
     private final LineFormat format;
     private final WhenUnsure whenUnsure;
-    private boolean hasSeenRecord;
+    private final Set<Path> logsThatFit = new HashSet<>();
 
     FormatCheck(LineFormat format, WhenUnsure whenUnsure) {
         this.format = format;
         this.whenUnsure = whenUnsure;
     }
 
-    /** Once one line has fitted the format, the others are the site's to judge. */
-    void check(byte[] lines) {
-        hasSeenRecord = hasSeenRecord || format.hasRecord(lines);
-        if (!hasSeenRecord && whenUnsure == WhenUnsure.REFUSE) {
-            new String(lines, ISO_8859_1)
-                    .lines()
-                    .map(line -> line.substring(0, Math.min(EXCERPT_CHARS, line.length())))
-                    .filter(line -> REQUEST.matcher(line).find())
-                    .findFirst()
-                    .ifPresent(line -> {
-                        throw new Failure("no new line fits --format and --log-format. Mend them, or have the site"
-                                + " reject such lines with --when-unsure=send. One of them begins: " + line);
-                    });
+    /** Once one line of a log has fitted the format, that log's other lines are the site's to judge. */
+    void check(List<LinesRead.Part> parts) {
+        for (LinesRead.Part part : parts) {
+            if (!logsThatFit.contains(part.log()) && format.hasRecord(part.lines())) {
+                logsThatFit.add(part.log());
+            }
         }
+        for (LinesRead.Part part : parts) {
+            if (!logsThatFit.contains(part.log()) && whenUnsure == WhenUnsure.REFUSE) {
+                refuseRequests(part);
+            }
+        }
+    }
+
+    private static void refuseRequests(LinesRead.Part part) {
+        new String(part.lines(), ISO_8859_1)
+                .lines()
+                .map(line -> line.substring(0, Math.min(EXCERPT_CHARS, line.length())))
+                .filter(line -> REQUEST.matcher(line).find())
+                .findFirst()
+                .ifPresent(line -> {
+                    throw new Failure(part.log() + ": no new line fits --format and --log-format. Mend them, or have"
+                            + " the site reject such lines with --when-unsure=send. One of them begins: " + line);
+                });
     }
 }

@@ -1,5 +1,7 @@
 package skycube.app.ship;
 
+import java.util.Arrays;
+
 import java.util.Collections;
 import java.util.List;
 import java.nio.file.Path;
@@ -7,14 +9,18 @@ import java.util.ArrayList;
 
 /** The lines that one look at the logs has read, file by file. */
 final class LinesRead {
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
     /** @param log the argument through which the file was found */
     record Part(Path log, FileProgress text, byte[] lines) {}
 
     private final List<Part> parts = new ArrayList<>();
     private int size;
 
+    /** A site skips a byte order mark only at the start of a batch, so the one that begins a file is left out. */
     void add(LogFile file, FileProgress text, byte[] lines) {
-        parts.add(new Part(file.listed().log(), text, lines));
+        int from = Arrays.mismatch(lines, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length ? BYTE_ORDER_MARK.length : 0;
+        parts.add(new Part(file.listed().log(), text, Arrays.copyOfRange(lines, from, lines.length)));
         size += lines.length;
     }
 

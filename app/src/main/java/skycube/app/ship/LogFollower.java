@@ -83,7 +83,7 @@ final class LogFollower implements Closeable {
             progress.forgetUnseen();
         }
         LinesRead lines = batch.lines();
-        lines.parts().forEach(part -> formatCheck.check(part.lines()));
+        formatCheck.check(lines.parts());
         return new Look(
                 lines.parts().stream().map(this::toRecords).toList(),
                 lines.size() >= UnsentLines.BATCH_BYTES / 2,

@@ -141,6 +141,28 @@ class ChangedArgumentsTest extends ShippingFixture {
     }
 
     @Test
+    void aLogInAnotherFormatIsRefusedThoughASecondLogFits() throws Exception {
+        write(log, 1);
+        Path other = Files.writeString(home.resolve("api.log"), "[05/Jan/2027:10:00:00 +0000] GET / HTTP/1.1\n");
+        arguments = List.of(log, other);
+
+        assertThatThrownBy(this::ship).hasMessageContaining("api.log: no new line fits --format");
+        assertThat(site.saved).isEmpty();
+    }
+
+    @Test
+    void theByteOrderMarkOfEachLogIsLeftOut() throws Exception {
+        arguments = List.of(log, home.resolve("api.log"));
+        for (Path file : arguments) {
+            write(Files.writeString(file, "\uFEFF"), 2);
+        }
+
+        ship();
+
+        assertEachSavedOnce();
+    }
+
+    @Test
     void aSecondShipperOfTheSameFilesIsRefusedUnlessItSendsToAnotherCluster() throws Exception {
         try (var _ = start()) {
             state = Files.createDirectory(home.resolve("second"));
