@@ -1,5 +1,7 @@
 package skycube.app.ship;
 
+import java.util.regex.Pattern;
+
 import com.github.luben.zstd.ZstdInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,22 +15,23 @@ import org.tukaani.xz.XZInputStream;
 /** The formats in which rotated logs are kept. A file's first bytes tell its format, whatever its name is. */
 enum Compression {
     GZIP("1f8b"),
-    ZSTD("28b52ffd"),
+    /** pzstd begins with a frame that is to be skipped. */
+    ZSTD("28b52ffd|5.2a4d18"),
     XZ("fd377a585a00"),
     BZIP2("425a68");
 
     static final int MAGIC_BYTES = 6;
 
-    private final String magicInHex;
+    private final Pattern magicInHex;
 
     Compression(String magicInHex) {
-        this.magicInHex = magicInHex;
+        this.magicInHex = Pattern.compile(magicInHex);
     }
 
     static Optional<Compression> of(byte[] head) {
         String hex = HexFormat.of().formatHex(head, 0, Math.min(head.length, MAGIC_BYTES));
         return Arrays.stream(values())
-                .filter(format -> hex.startsWith(format.magicInHex))
+                .filter(format -> format.magicInHex.matcher(hex).lookingAt())
                 .findFirst();
     }
 

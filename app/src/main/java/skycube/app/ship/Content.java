@@ -1,5 +1,7 @@
 package skycube.app.ship;
 
+import java.util.function.Predicate;
+
 import java.io.Closeable;
 import java.io.IOException;
 
@@ -10,6 +12,20 @@ interface Content extends Closeable {
 
     default SampledLine.Found find(SampledLine line) throws IOException {
         return line.compareWith(read(line.offset(), line.length()));
+    }
+
+    /** Reads all of the text, if need be. */
+    default boolean holdsLine(Predicate<byte[]> wanted) throws IOException {
+        long offset = 0;
+        byte[] bytes;
+        do {
+            bytes = read(offset, UnsentLines.BATCH_BYTES);
+            if (Lines.forwards(bytes).anyMatch(wanted)) {
+                return true;
+            }
+            offset += Lines.wholeLength(bytes) > 0 ? Lines.wholeLength(bytes) : bytes.length;
+        } while (bytes.length == UnsentLines.BATCH_BYTES);
+        return false;
     }
 
     /** A hash of how the first line begins, under which to look up what is known of the file. */

@@ -18,7 +18,7 @@ import java.util.Set;
  *
  * <p>Equal requests make equal lines. Sampled lines therefore count only if they lie as far apart as they did, and have
  * two times. Lines of one time count if they are {@linkplain LineFormat#isConvincing convincing}, and nothing shows that
- * the logs repeat their records.
+ * the logs repeat their records. Lines that the server {@linkplain ServerRepeats may have repeated} do not count.
  */
 final class CopiedLines {
     /** Only a file with this many lines that equal sampled ones has more. The search then drops the earliest. */
@@ -49,7 +49,7 @@ final class CopiedLines {
     /** @param first the whole lines that follow the matching part, which are all that the file has if {@code isAll} */
     Result search(LogFile file, Match match, byte[] first, boolean isAll) throws IOException {
         updateIndex();
-        var search = new Search(file, match);
+        var search = new Search(match, new ServerRepeats(file, match, first, format));
         long offset = match.sameUntil();
         byte[] lines = first;
         while (lines.length > 0 && search.source.isEmpty()) {
@@ -89,15 +89,15 @@ final class CopiedLines {
     }
 
     private final class Search {
-        private final LogFile file;
         private final Match match;
+        private final ServerRepeats serverRepeats;
         private final LinkedHashMap<Alignment, Agreement> agreements = new LinkedHashMap<>();
         private final Set<Long> found = new HashSet<>();
         private boolean repeatsRecords;
         private Optional<FileProgress> source = Optional.empty();
 
-        Search(LogFile file, Match match) {
-            this.file = file;
+        Search(Match match, ServerRepeats serverRepeats) {
+            this.serverRepeats = serverRepeats;
             this.match = match;
         }
 
@@ -107,17 +107,8 @@ final class CopiedLines {
                 int end = Lines.end(lines, at);
                 long hash = SampledLine.hash(lines, at, end);
                 List<Sample> samples = byHash.get(hash);
-                Optional<String> time =
-                        samples == null ? Optional.empty() : format.timeOf(Arrays.copyOfRange(lines, at, end));
-                if (samples != null && time.isPresent()) {
-                    repeatsRecords |= !found.add(hash);
-                    for (Sample sample : samples) {
-                        note(
-                                new Alignment(
-                                        sample.text(),
-                                        offset + at - sample.line().offset()),
-                                time.get());
-                    }
+                if (samples != null) {
+                    compare(Arrays.copyOfRange(lines, at, end), offset + at, samples);
                 }
                 at = end;
             }
@@ -133,13 +124,18 @@ final class CopiedLines {
                     .filter(_ -> !repeatsRecords && !table.hasRepeatedRecords());
         }
 
+        private void compare(byte[] line, long offset, List<Sample> equalSamples) {
+            format.timeOf(line).ifPresent(time -> {
+                repeatsRecords |= !found.add(equalSamples.getFirst().line().hash());
+                for (Sample sample : equalSamples) {
+                    if (!serverRepeats.explain(sample.text(), line, time)) {
+                        note(new Alignment(sample.text(), offset - sample.line().offset()), time);
+                    }
+                }
+            });
+        }
+
         private void note(Alignment alignment, String time) {
-            // A server may write the same requests to two logs, so what is appended to live logs is not compared.
-            if (file.isLive()
-                    && continues(match.progress())
-                    && !alignment.text().livePath().isEmpty()) {
-                return;
-            }
             Agreement all = agreements.merge(
                     alignment, new Agreement(1, time), (old, _) -> new Agreement(old.lines() + 1, old.time()));
             if (!all.time().equals(time)) {
@@ -151,7 +147,7 @@ final class CopiedLines {
         }
 
         private boolean continues(FileProgress text) {
-            return text == match.progress() && match.kind() == Match.Kind.COMPLETE && match.sharesRecord();
+            return text == match.progress() && match.continuesText();
         }
     }
 }

@@ -30,7 +30,7 @@ final class Doubts {
                             + " but is not known to be the same after byte " + match.sameUntil()
                             + ". It may be an older copy, or have been edited");
         }
-        if (hasMoreLines && !match.sharesRecord() && holdsEndOfPredecessor(file)) {
+        if (hasMoreLines && !match.sharesRecord() && holdsEndOfPredecessor(file, all)) {
             return Optional.of(path + " begins differently than it did, but still holds the last line that was read."
                     + " Its start may have been cut off or edited");
         }
@@ -100,10 +100,11 @@ final class Doubts {
     }
 
     /** The predecessor is a text that was at this path, and has not turned up as a rotated file. */
-    private boolean holdsEndOfPredecessor(LogFile file) throws IOException {
+    private boolean holdsEndOfPredecessor(LogFile file, List<LogFile> all) throws IOException {
         for (FileProgress predecessor : table.lastLiveAt(file.listed().path())) {
             if (file.isLive()
                     && predecessor.hasRecordBefore(predecessor.end())
+                    && !wasMovedOutOfSight(predecessor, all)
                     && holdsRecord(file.content(), predecessor.lastLine())) {
                 return true;
             }
@@ -111,19 +112,16 @@ final class Doubts {
         return false;
     }
 
-    private boolean holdsRecord(Content content, SampledLine wanted) throws IOException {
-        long offset = 0;
-        byte[] bytes;
-        do {
-            bytes = content.read(offset, UnsentLines.BATCH_BYTES);
-            for (int at = 0; at < bytes.length; at = Lines.end(bytes, at)) {
-                byte[] line = Arrays.copyOfRange(bytes, at, Lines.end(bytes, at));
-                if (wanted.compareWith(line) == SampledLine.Found.SAME && format.hasRecord(line)) {
-                    return true;
-                }
+    private static boolean wasMovedOutOfSight(FileProgress text, List<LogFile> all) throws IOException {
+        for (LogFile file : all) {
+            if (!file.hasName() && text.wasWrittenIn(file) && file.isInSomeFolder()) {
+                return true;
             }
-            offset += Lines.wholeLength(bytes) > 0 ? Lines.wholeLength(bytes) : bytes.length;
-        } while (bytes.length == UnsentLines.BATCH_BYTES);
+        }
         return false;
+    }
+
+    private boolean holdsRecord(Content content, SampledLine wanted) throws IOException {
+        return content.holdsLine(line -> wanted.compareWith(line) == SampledLine.Found.SAME && format.hasRecord(line));
     }
 }

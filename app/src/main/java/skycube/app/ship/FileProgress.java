@@ -56,6 +56,11 @@ final class FileProgress {
     /** Where the text was last read, until its file is gone and has been searched for. */
     private Optional<LastRead> lastRead = Optional.empty();
 
+    /** The argument through which the text was written, or else first found. */
+    private String log = "";
+
+    private Optional<Long> firstMillis = Optional.empty();
+
     FileProgress(long key, List<SampledLine> header, long inode) {
         this.key = key;
         this.sample = new ArrayList<>(header);
@@ -63,8 +68,10 @@ final class FileProgress {
         this.inode = inode;
     }
 
+    /** A first line has the same key before and after it gets its line feed. */
     static long keyOf(byte[] head) {
-        return SampledLine.hash(head, 0, Math.min(KEY_BYTES, Lines.end(head, 0)));
+        byte[] ended = Lines.concat(head, '\n');
+        return SampledLine.hash(ended, 0, Math.min(KEY_BYTES, Lines.end(ended, 0)));
     }
 
     long key() {
@@ -110,6 +117,18 @@ final class FileProgress {
         return inode;
     }
 
+    boolean isOfSameLogAs(LogFile file) {
+        return log.equals(file.listed().log().toString());
+    }
+
+    Optional<TimeSpan> times() {
+        return TimeSpan.of(firstMillis, lastMillis());
+    }
+
+    Optional<Long> lastMillis() {
+        return lastLines.lastMillis();
+    }
+
     String livePath() {
         return livePath;
     }
@@ -120,6 +139,9 @@ final class FileProgress {
 
     /** Notes a file that holds all the text that was read. */
     void heldBy(LogFile file) {
+        if (log.isEmpty() || file.isLive()) {
+            log = file.listed().log().toString();
+        }
         if (file.hasName()) {
             livePath = file.isLive() ? file.listed().path().toString() : "";
         }
@@ -136,6 +158,11 @@ final class FileProgress {
 
     Optional<LastRead> lastRead() {
         return lastRead;
+    }
+
+    /** Whether the text was live when it was last seen, or was not read to its end. */
+    boolean mayGoOn() {
+        return !livePath.isEmpty() || lastRead.filter(LastRead::hasMore).isPresent();
     }
 
     void readIn(LogFile file, boolean hasMore) {
@@ -227,6 +254,9 @@ final class FileProgress {
     /** Takes in lines that were read at that offset, which is not before {@link #end}. */
     void add(long offset, byte[] lines, LineFormat format) {
         lastLines.add(offset, lines, format);
+        if (!hasRecordBefore(offset)) {
+            firstMillis = firstMillis.or(() -> TimeSpan.firstIn(lines, format));
+        }
         finishedArchive = 0; // No archive is known to hold the longer text.
         if (sample.size() > headerLines
                 && !holdsPowerOfTwo(sample.getLast())
@@ -257,9 +287,10 @@ final class FileProgress {
         out.text(livePath).fixed(createdMicros).fixed(finishedArchive).varint(lastSeenMillis);
         lastLines.write(out);
         out.varint(searchedUntil).list(lastRead.stream().toList(), read -> read.write(out));
+        out.text(log).list(firstMillis.stream().toList(), out::fixed);
     }
 
-    static FileProgress read(ByteReader in) {
+    static FileProgress read(ByteReader in, long version) {
         var progress = new FileProgress(in.fixed(), in.list(() -> SampledLine.read(in)), in.fixed());
         progress.headerLines = in.below(progress.sample.size() + 1);
         progress.firstRecordEnd = in.varint();
@@ -271,6 +302,10 @@ final class FileProgress {
         progress.lastLines.read(in);
         progress.searchedUntil = in.varint();
         progress.lastRead = in.list(() -> LastRead.read(in)).stream().findFirst();
+        if (version > 3) {
+            progress.log = in.text();
+            progress.firstMillis = in.list(in::fixed).stream().findFirst();
+        }
         return progress;
     }
 

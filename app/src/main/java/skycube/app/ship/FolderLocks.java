@@ -26,6 +26,7 @@ final class FolderLocks implements AutoCloseable {
     private static final int F_OFD_SETLK = 37;
     private static final short F_RDLCK = 0;
     private static final short F_WRLCK = 1;
+    private static final short F_UNLCK = 2;
 
     /** {@code struct flock} has its type at byte 0, its start at byte 8 and its length at byte 16. */
     private static final int FLOCK_BYTES = 32;
@@ -52,9 +53,11 @@ final class FolderLocks implements AutoCloseable {
     }
 
     void lock(long place) {
-        try (var arena = Arena.ofConfined()) {
-            call(FCNTL, descriptor, F_OFD_SETLK, flock(arena, F_RDLCK, place));
-        }
+        set(F_RDLCK, place);
+    }
+
+    void unlock(long place) {
+        set(F_UNLCK, place);
     }
 
     /** Asks what stands in the way of an exclusive lock. The kernel overwrites the type with that lock's. */
@@ -68,6 +71,12 @@ final class FolderLocks implements AutoCloseable {
     @Override
     public void close() {
         call(CLOSE, descriptor);
+    }
+
+    private void set(short type, long place) {
+        try (var arena = Arena.ofConfined()) {
+            call(FCNTL, descriptor, F_OFD_SETLK, flock(arena, type, place));
+        }
     }
 
     private static MemorySegment flock(Arena arena, short type, long place) {

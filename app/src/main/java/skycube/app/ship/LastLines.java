@@ -24,6 +24,10 @@ final class LastLines {
         return all;
     }
 
+    Optional<Long> lastMillis() {
+        return LineFormat.millisOf(lastTime);
+    }
+
     void add(long offset, byte[] lines, LineFormat format) {
         String time = timeAt(lines.length - 1, lines, format);
         if (!timeAt(0, lines, format).equals(time)) {

@@ -1,5 +1,10 @@
 package skycube.app.ship;
 
+import skycube.app.http.Json;
+import java.time.DateTimeException;
+import java.io.IOException;
+import java.time.OffsetDateTime;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Optional;
@@ -21,6 +26,19 @@ interface LineFormat {
         return lines >= CONVINCING_LINES || !WHOLE_SECOND.matcher(time).matches();
     }
 
+    /** The meaning of what {@link #timeOf} gives, if it has one. */
+    static Optional<Long> millisOf(String time) {
+        String text = time.strip().replace("\"", "");
+        try {
+            return Optional.of(
+                    text.matches("\\d{1,18}")
+                            ? Long.parseLong(text)
+                            : OffsetDateTime.parse(text).toInstant().toEpochMilli());
+        } catch (DateTimeException | ArithmeticException _) {
+            return Optional.empty();
+        }
+    }
+
     byte[] toJsonLines(byte[] lines);
 
     /** Whether a site might save one of these lines. It saves none without a time, such as a header or a blank line. */
@@ -34,5 +52,19 @@ interface LineFormat {
                 .results()
                 .findFirst()
                 .map(found -> found.group(1));
+    }
+
+    /** What equal requests have in common. */
+    default String withoutTime(byte[] line) {
+        return TIME.matcher(new String(toJsonLines(line), ISO_8859_1)).replaceFirst("");
+    }
+
+    /** Whether the line is a whole record as it stands, with or without a line feed. */
+    default boolean isWholeRecord(byte[] line) {
+        try {
+            return Json.MAPPER.readTree(toJsonLines(line)).has("ts");
+        } catch (IOException _) {
+            return false;
+        }
     }
 }

@@ -1,5 +1,9 @@
 package skycube.app.ship;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Finds the bounds of lines in bytes. A line includes its line feed. */
 final class Lines {
     private Lines() {}
@@ -26,5 +30,21 @@ final class Lines {
     /** How many of the bytes belong to whole lines. */
     static int wholeLength(byte[] bytes) {
         return start(bytes, bytes.length);
+    }
+
+    static Stream<byte[]> forwards(byte[] bytes) {
+        return IntStream.iterate(0, at -> at < bytes.length, at -> end(bytes, at))
+                .mapToObj(at -> Arrays.copyOfRange(bytes, at, end(bytes, at)));
+    }
+
+    static Stream<byte[]> backwards(byte[] bytes) {
+        return IntStream.iterate(bytes.length, end -> end > 0, end -> start(bytes, end - 1))
+                .mapToObj(end -> Arrays.copyOfRange(bytes, start(bytes, end - 1), end));
+    }
+
+    static byte[] concat(byte[] bytes, char last) {
+        byte[] longer = Arrays.copyOf(bytes, bytes.length + 1);
+        longer[bytes.length] = (byte) last;
+        return longer;
     }
 }

@@ -17,10 +17,12 @@ final class LinesRead {
     private final List<Part> parts = new ArrayList<>();
     private int size;
 
-    /** A site skips a byte order mark only at the start of a batch, so the one that begins a file is left out. */
+    /** A site skips a byte order mark only at the start of a batch, so the one that begins a file is left out. A file's last line may have to be given its line feed. */
     void add(LogFile file, FileProgress text, byte[] lines) {
         int from = Arrays.mismatch(lines, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length ? BYTE_ORDER_MARK.length : 0;
-        parts.add(new Part(file.listed().log(), text, Arrays.copyOfRange(lines, from, lines.length)));
+        byte[] kept = Arrays.copyOfRange(lines, from, lines.length);
+        boolean isEnded = Lines.wholeLength(kept) == kept.length;
+        parts.add(new Part(file.listed().log(), text, isEnded ? kept : Lines.concat(kept, '\n')));
         size += lines.length;
     }
 

@@ -1,5 +1,10 @@
 package skycube.app.ship;
 
+import java.nio.file.Files;
+import java.nio.file.FileSystemException;
+import skycube.cube.Disk;
+import java.nio.file.Path;
+
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.Closeable;
 import java.io.FilterInputStream;
@@ -42,6 +47,20 @@ final class LogFile implements Closeable {
 
     boolean hasName() {
         return hasName;
+    }
+
+    /** Whether it was not deleted. Java cannot ask that of an open file, so this looks among the process's descriptors. */
+    boolean isInSomeFolder() throws IOException {
+        for (Path descriptor : Disk.list(Path.of("/proc/self/fd"))) {
+            try {
+                if (ListedFile.Id.of(descriptor).equals(listed.id())) {
+                    return (Integer) Files.getAttribute(descriptor, "unix:nlink") > 0;
+                }
+            } catch (FileSystemException _) {
+                // That descriptor has been closed since.
+            }
+        }
+        return false;
     }
 
     long inode() {

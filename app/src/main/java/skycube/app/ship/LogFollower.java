@@ -30,6 +30,7 @@ final class LogFollower implements Closeable {
     private final LogLocks locks;
     private final OpenFiles files;
     private final MovedFiles movedFiles;
+    private final EmptyLogs emptyLogs;
     private final UnsentLines unsent;
     private final LogReader reader;
     private final FormatCheck formatCheck;
@@ -42,46 +43,36 @@ final class LogFollower implements Closeable {
         logs = options.logs().stream().map(LogFinder::checked).distinct().toList();
         earlierLogs = Set.copyOf(whereabouts.logs().keySet());
         whereabouts.logs().keySet().retainAll(logs);
+        for (var log : whereabouts.logs().entrySet()) {
+            MissedLinkTargets.addTo(log.getValue(), log.getKey(), options.whenUnsure());
+        }
         locks = new LogLocks(options.cluster());
         var finder = new LogFinder(logs, whereabouts.logs(), whereabouts.places(), locks);
-        files = new OpenFiles(finder);
-        movedFiles = new MovedFiles(finder, whereabouts.places(), options.state());
+        files = new OpenFiles(finder, locks);
         unsent = new UnsentLines(progress, options.format(), options.whenUnsure());
+        var search = new FolderSearch(finder, options.state());
+        movedFiles = new MovedFiles(search, whereabouts.places(), progress, unsent, options);
+        emptyLogs = new EmptyLogs(logs, whereabouts.emptyLogs(), progress, movedFiles);
         reader = new LogReader(files, progress, unsent);
         formatCheck = new FormatCheck(options.format(), options.whenUnsure());
     }
 
     /** Skips what is not to be sent, and returns the marks of the new logs, for which the site must be asked. */
     List<Long> begin(boolean isFirstStart) throws IOException {
+        long nowMillis = System.currentTimeMillis();
         List<LogFile> found = files.look();
-        var marksToAsk = new ArrayList<Long>();
-        if (isFirstStart && options.fromEnd()) {
-            skip(found);
-            return marksToAsk;
-        }
-        if (isFirstStart) {
-            LOG.info("{} holds no state, so each log is sent from its start", options.state());
-        }
-        for (LogFile file : found) {
-            if (!earlierLogs.contains(file.listed().log()) && !progress.knowsFirstRecordOf(file)) {
-                marksToAsk.addAll(SiteMarks.possibleFor(file, options.format()));
-            }
-        }
-        NewLogs.skipRotated(NewLogs.among(logs, earlierLogs, progress), found, progress, unsent, options.format());
+        List<Long> marksToAsk = skipPast(found, isFirstStart);
+        emptyLogs.update(found, nowMillis);
         return marksToAsk;
     }
 
     /** @param once whether the looks follow each other at once, so that a file's absence cannot be waited out */
     Look read(boolean once) throws IOException {
         progress.advance(1);
+        long nowMillis = System.currentTimeMillis();
         LogReader.Batch batch = reader.read();
-        boolean hasFoundFile = false;
-        if (batch.isCaughtUp()) {
-            for (FileProgress text : progress.vanished(once ? 1 : VANISHED_MILLIS)) {
-                hasFoundFile |= movedFiles.locate(text);
-            }
-            progress.forgetUnseen();
-        }
+        boolean hasFoundFile = emptyLogs.update(batch.files(), nowMillis);
+        hasFoundFile |= findVanished(batch, once);
         LinesRead lines = batch.lines();
         formatCheck.check(lines.parts());
         return new Look(
@@ -116,6 +107,40 @@ final class LogFollower implements Closeable {
     public void close() throws IOException {
         locks.close();
         files.close();
+    }
+
+    private List<Long> skipPast(List<LogFile> found, boolean isFirstStart) throws IOException {
+        var marksToAsk = new ArrayList<Long>();
+        if (isFirstStart && options.fromEnd()) {
+            skip(found);
+            return marksToAsk;
+        }
+        if (isFirstStart) {
+            LOG.info("{} holds no state, so each log is sent from its start", options.state());
+        }
+        for (LogFile file : found) {
+            if (!earlierLogs.contains(file.listed().log()) && !progress.knowsFirstRecordOf(file)) {
+                marksToAsk.addAll(SiteMarks.possibleFor(file, options.format()));
+            }
+        }
+        NewLogs.skipRotated(NewLogs.among(logs, earlierLogs, progress), found, progress, unsent, options.format());
+        return marksToAsk;
+    }
+
+    /** A doubt about a log may pass once the file that it replaced is found, so it does not wait for the usual search. */
+    private boolean findVanished(LogReader.Batch batch, boolean once) throws IOException {
+        boolean isFound = false;
+        if (batch.isCaughtUp()) {
+            for (FileProgress text : progress.vanished(once ? 1 : VANISHED_MILLIS)) {
+                isFound |= movedFiles.locate(text);
+            }
+            progress.forgetUnseen();
+        } else if (batch.hasDoubt()) {
+            for (FileProgress text : progress.vanished(1)) {
+                isFound |= movedFiles.find(text);
+            }
+        }
+        return isFound;
     }
 
     private Records toRecords(LinesRead.Part part) {

@@ -15,9 +15,12 @@ import skycube.app.Failure;
 /**
  * Keeps two shippers on one machine from sending the same log to the same cluster. The locks are on the log's folder,
  * because a lock on the log could block the server that writes it, and a shipper may not be allowed to make a file.
+ * Hard links can put one file into any folder, so each open file also has a lock on the root folder.
  */
 final class LogLocks implements Closeable {
     private record Held(ListedFile.Id id, FolderLocks locks, Set<String> names) {}
+
+    private static final Path ROOT = Path.of("/");
 
     private final String cluster;
     private final Map<Path, Held> byFolder = new HashMap<>();
@@ -33,13 +36,29 @@ final class LogLocks implements Closeable {
             Held held = heldFor(folder);
             for (String log : logs) {
                 if (held.names().add(log) && !tryClaim(held.locks(), log)) {
-                    throw new Failure("another shipper follows " + folder.resolve(log)
-                            + ", so each line would be saved twice. Stop one of the two");
+                    throw followedByAnother(folder.resolve(log));
                 }
             }
         } catch (NoSuchFileException _) {
             // The folder is being moved, and holds nothing to read until it is back.
         }
+    }
+
+    /**
+     * The file must stay open until it is released, so that no other file gets its inode.
+     *
+     * @throws Failure if another shipper has the file open, under whatever name
+     */
+    void claim(ListedFile file) throws IOException {
+        FolderLocks locks = heldFor(ROOT).locks();
+        locks.lock(place(file));
+        if (locks.isLockedByAnother(place(file))) {
+            throw followedByAnother(file.path());
+        }
+    }
+
+    void release(ListedFile file) throws IOException {
+        heldFor(ROOT).locks().unlock(place(file));
     }
 
     @Override
@@ -69,6 +88,14 @@ final class LogLocks implements Closeable {
         return !locks.isLockedByAnother(place("log", log))
                 && !locks.isLockedByAnother(place("rotated", log))
                 && RotatedNames.logsOf(log).stream().noneMatch(parent -> locks.isLockedByAnother(place("log", parent)));
+    }
+
+    private static Failure followedByAnother(Path log) {
+        return new Failure("another shipper follows " + log + ", so each line would be saved twice. Stop one of the two");
+    }
+
+    private long place(ListedFile file) {
+        return place("file", file.id().device() + ":" + file.id().inode());
     }
 
     private long place(String kind, String log) {

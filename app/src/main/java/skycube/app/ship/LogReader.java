@@ -25,8 +25,11 @@ final class LogReader {
     private final Map<LogFile, Finished> finished = new HashMap<>();
     private int turn;
 
-    /** @param isCaughtUp whether every file was read to its end */
-    record Batch(LinesRead lines, boolean isCaughtUp) {}
+    /**
+     * @param isCaughtUp whether every file was read to its end
+     * @param hasDoubt whether a file was left unread because its lines may be saved already
+     */
+    record Batch(LinesRead lines, List<LogFile> files, boolean isCaughtUp, boolean hasDoubt) {}
 
     /** A file had nothing more to give when it looked like this. */
     private record Finished(long fingerprint, boolean wasLive, boolean hadName, FileProgress progress) {
@@ -47,6 +50,7 @@ final class LogReader {
         boolean isCaughtUp = true;
         boolean isFull = false;
         boolean isBehind = false;
+        boolean hasDoubt = false;
         for (LogFile file : inTurn(all)) {
             if (!isFinished(file)) {
                 files.keepOpen(file);
@@ -55,10 +59,11 @@ final class LogReader {
                 Outcome outcome = mustWait ? Pause.LATER : read(file, all, lines);
                 isFull |= outcome == Pause.BATCH_FULL;
                 isBehind |= outcome == Pause.LATER;
+                hasDoubt |= outcome == Pause.IN_DOUBT;
                 isCaughtUp &= outcome instanceof AtEnd;
             }
         }
-        return new Batch(lines, isCaughtUp);
+        return new Batch(lines, all, isCaughtUp, hasDoubt);
     }
 
     /** Reads nothing, but keeps every file open that has more to give. */

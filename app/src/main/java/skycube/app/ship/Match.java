@@ -33,4 +33,9 @@ record Match(FileProgress progress, Kind kind, long sameUntil) {
     boolean sharesRecord() {
         return progress.hasRecordBefore(sameUntil);
     }
+
+    /** Whether the file holds all that was read of a text, and that was more than a header. */
+    boolean continuesText() {
+        return kind == Kind.COMPLETE && sharesRecord();
+    }
 }

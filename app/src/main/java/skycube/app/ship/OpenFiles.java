@@ -29,6 +29,7 @@ final class OpenFiles implements Closeable {
             .thenComparing(file -> file.listed().path(), Comparator.reverseOrder());
 
     private final LogFinder finder;
+    private final LogLocks locks;
     private final Map<ListedFile.Id, LogFile> open = new HashMap<>();
     /** The look at which each open file last had a name, or lines that were still to be read. */
     private final Map<ListedFile.Id, Long> lastNeeded = new HashMap<>();
@@ -37,7 +38,8 @@ final class OpenFiles implements Closeable {
     /** A rotation may set a new file's owner only after making it, so a denial is fatal only at first or if it lasts. */
     private long deniedUntilLook;
 
-    OpenFiles(LogFinder finder) {
+    OpenFiles(LogFinder finder, LogLocks locks) {
+        this.locks = locks;
         this.finder = finder;
     }
 
@@ -89,6 +91,7 @@ final class OpenFiles implements Closeable {
     private void release(LogFile file) throws IOException {
         lastNeeded.remove(file.listed().id());
         open.remove(file.listed().id());
+        locks.release(file.listed());
         file.close();
     }
 
@@ -116,6 +119,7 @@ final class OpenFiles implements Closeable {
         if (file == null) {
             file = new LogFile(openChannel(listed), listed);
             open.put(listed.id(), file);
+            locks.claim(listed);
         }
         file.foundAs(listed);
         keepOpen(file);

@@ -102,6 +102,16 @@ final class ProgressTable {
                 .toList();
     }
 
+    /** When the oldest of the log's texts was last changed that may go on, or have a successor that was never seen. */
+    long unfinishedSince(Path log) {
+        return all.stream()
+                .flatMap(text -> text.lastRead().filter(_ -> text.mayGoOn()).stream())
+                .filter(read -> read.log().equals(log))
+                .mapToLong(LastRead::modifiedMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     List<FileProgress> texts() {
         return Collections.unmodifiableList(all);
     }
@@ -133,10 +143,10 @@ final class ProgressTable {
         out.varint(nowMillis).list(all, progress -> progress.write(out));
     }
 
-    static ProgressTable read(ByteReader in) {
+    static ProgressTable read(ByteReader in, long version) {
         var table = new ProgressTable();
         table.nowMillis = in.varint();
-        in.list(() -> FileProgress.read(in)).forEach(table::add);
+        in.list(() -> FileProgress.read(in, version)).forEach(table::add);
         return table;
     }
 }

@@ -29,6 +29,10 @@ record RotationPlace(String logName, Path folder, String prefix, String shape, l
         return name.startsWith(prefix) && shapeOf(name, prefix.length()).equals(shape);
     }
 
+    boolean isSamePlaceAs(RotationPlace other) {
+        return since(0).equals(other.since(0));
+    }
+
     RotationPlace since(long millis) {
         return new RotationPlace(logName, folder, prefix, shape, millis);
     }

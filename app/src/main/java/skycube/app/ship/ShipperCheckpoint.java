@@ -26,7 +26,7 @@ import skycube.cube.Disk;
  * producer, sequence, site, body, progress, whereabouts, marks to set, marks to ask for, the backlog's start and end
  * </pre>
  *
- * <p>Version 3, which has no backlog, is still read.
+ * <p>Version 3, which has no backlog, no empty logs and no first times of texts, is still read.
  *
  * @param site the only site that may save the body
  * @param body the batch of that sequence, compressed, which the site may or may not have; empty once it surely has
@@ -139,8 +139,8 @@ record ShipperCheckpoint(
                 in.varint(),
                 in.text(),
                 in.bytes(),
-                ProgressTable.read(in),
-                Whereabouts.read(in),
+                ProgressTable.read(in, version),
+                Whereabouts.read(in, version),
                 in.list(in::fixed),
                 new ArrayList<>(in.list(in::fixed)),
                 version == 3 ? Backlog.Range.EMPTY : new Backlog.Range(in.varint(), in.varint()));

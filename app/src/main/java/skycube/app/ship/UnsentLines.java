@@ -15,13 +15,13 @@ import skycube.app.ship.Match.Kind;
 
 /** Decides which lines of one file have not been read before, from this file or any other, and reads them. */
 final class UnsentLines {
-    /** Escaping can make a line six times as long, and a site takes 16 MiB. A longer line is cut into pieces. */
+    /** Escaping can make a line six times as long, and a site takes 16 MiB. A longer line goes alone. */
     static final int BATCH_BYTES = 2 << 20;
 
     /** A look in the midst of a rotation can miss a file, or find one twice, so a doubt counts only if it lasts. */
     private static final int LOOKS_IN_DOUBT = 5;
 
-    private static final String CHOICES = "Move the file away, or start once with --when-unsure=send, which sends what"
+    static final String CHOICES = "Move the file away, or start once with --when-unsure=send, which sends what"
             + " is in doubt and may save lines twice, or with --when-unsure=skip, which sends only what is added to it later";
 
     sealed interface Outcome {}
@@ -43,6 +43,7 @@ final class UnsentLines {
     private final Doubts doubts;
     private final FileMatcher matcher;
     private final CopiedLines copiedLines;
+    private final FilePieces pieces;
     private final Map<LogFile, Integer> looksInDoubt = new HashMap<>();
 
     UnsentLines(ProgressTable table, LineFormat format, WhenUnsure whenUnsure) {
@@ -52,6 +53,7 @@ final class UnsentLines {
         this.doubts = new Doubts(table, format);
         this.matcher = new FileMatcher(table, format);
         this.copiedLines = new CopiedLines(table, format);
+        this.pieces = new FilePieces(table, format);
     }
 
     /** Forgets the files that have been closed. */
@@ -110,26 +112,28 @@ final class UnsentLines {
     private Outcome readFrom(Choice choice, LinesRead batch, LogFile file, List<LogFile> all)
             throws IOException {
         Match match = choice.match();
-        int room = BATCH_BYTES - batch.size();
-        byte[] bytes = file.content().read(match.sameUntil(), room);
-        byte[] lines = wholeLines(bytes);
+        NextLines next = NextLines.read(file, match.sameUntil(), BATCH_BYTES - batch.size(), all, format);
+        byte[] lines = next.lines();
         Optional<String> doubt = choice.isSettled() || choice.doubt().isPresent()
                 ? choice.doubt()
                 : doubts.about(file, match, lines.length > 0, all);
-        CopiedLines.Result copied = searchUnread(file, match, lines, bytes.length < room);
+        CopiedLines.Result copied = searchUnread(file, match, lines, next.isAll());
+        Optional<String> copy = copied.source().isPresent()
+                ? copied.source().map(source -> Doubts.holdsLinesOf(source, file))
+                : pieces.doubtAbout(file, match, lines, all);
         if (!isUnchanged(file, match, lines)) {
             return Pause.LATER;
         }
-        if (lines.length == 0 && bytes.length >= room) {
+        if (lines.length == 0 && !next.isAll()) {
             return Pause.BATCH_FULL;
         }
         if (doubt.isPresent() && lines.length == 0 && !file.hasName()) {
             return new AtEnd(match.progress()); // It was deleted, as after compression, and has no further line.
         }
         long searchedUntil = copied.searchedUntil();
-        if (doubt.isPresent() || copied.source().isPresent()) {
+        if (doubt.isPresent() || copy.isPresent()) {
             boolean isAnotherLog = choice.doubt().isEmpty()
-                    && copied.source().isEmpty()
+                    && copy.isEmpty()
                     && doubts.beginsAlikeByChance(file, match, all);
             if (!isAnotherLog && looksInDoubt.merge(file, 1, Integer::sum) < LOOKS_IN_DOUBT) {
                 file.content().close();
@@ -139,9 +143,7 @@ final class UnsentLines {
                 return Pause.BATCH_FULL; // The lines that are not in doubt go first.
             }
             looksInDoubt.remove(file);
-            String why =
-                    doubt.orElseGet(() -> Doubts.holdsLinesOf(copied.source().orElseThrow(), file));
-            boolean sends = isAnotherLog || whenUnsure.decide(why, CHOICES);
+            boolean sends = isAnotherLog || whenUnsure.decide(doubt.or(() -> copy).orElseThrow(), CHOICES);
             searchedUntil = file.isCompressed() ? Long.MAX_VALUE : file.size();
             if (doubt.isPresent() || !sends) {
                 return startOver(sends, searchedUntil, match, file, batch);
@@ -150,9 +152,9 @@ final class UnsentLines {
         looksInDoubt.remove(file);
         FileProgress progress = send(match, file, lines, searchedUntil, batch);
         if (progress != match.progress() || match.kind() == Kind.COMPLETE) {
-            progress.readIn(file, bytes.length == room);
+            progress.readIn(file, !next.isAll());
         }
-        return bytes.length == room ? Pause.BATCH_FULL : new AtEnd(progress);
+        return next.isAll() ? new AtEnd(progress) : Pause.BATCH_FULL;
     }
 
     /** Each part of a text is searched once, and all that the file holds is searched before any of it is sent. */
@@ -191,7 +193,7 @@ final class UnsentLines {
         var unread = new Match(new FileProgress(match.progress().key(), List.of(), file.inode()), Kind.COMPLETE, 0);
         table.add(unread.progress());
         if (sends) {
-            byte[] lines = wholeLines(file.content().read(0, BATCH_BYTES));
+            byte[] lines = NextLines.read(file, 0, BATCH_BYTES, List.of(), format).lines();
             send(unread, file, lines, searchedUntil, batch);
             return Pause.BATCH_FULL;
         }
@@ -200,17 +202,17 @@ final class UnsentLines {
     }
 
     private void skipFrom(Match match, LogFile file) throws IOException {
-        byte[] first = file.content().read(match.sameUntil(), BATCH_BYTES);
-        FileProgress progress = advance(match, file, wholeLines(first));
-        if (first.length < BATCH_BYTES) {
+        NextLines first = NextLines.read(file, match.sameUntil(), BATCH_BYTES, List.of(), format);
+        FileProgress progress = advance(match, file, first.lines());
+        if (first.isAll()) {
             return;
         }
         if (file.isCompressed()) {
             progress.skipTheRest();
             return;
         }
-        long from = Math.max(progress.end(), file.size() - BATCH_BYTES);
-        byte[] last = wholeLines(file.content().read(from, BATCH_BYTES));
+        long from = Math.max(progress.end(), file.size() - BATCH_BYTES + 1);
+        byte[] last = NextLines.read(file, from, BATCH_BYTES, List.of(), format).lines();
         if (last.length > 0) {
             progress.add(from, last, format);
         }

@@ -15,10 +15,11 @@ import java.util.SortedSet;
  *
  * @param logs the logs that are followed, each with the files to which it has been a symbolic link
  * @param places where rotated files have been found, other than beside their logs under the usual names
+ * @param emptyLogs the logs of whose present file no record has been read
  */
-record Whereabouts(SortedMap<Path, SortedSet<Path>> logs, List<RotationPlace> places) {
+record Whereabouts(SortedMap<Path, SortedSet<Path>> logs, List<RotationPlace> places, SortedMap<Path, EmptyLogs.Seen> emptyLogs) {
     Whereabouts() {
-        this(new TreeMap<>(), new ArrayList<>());
+        this(new TreeMap<>(), new ArrayList<>(), new TreeMap<>());
     }
 
     void write(ByteWriter out) {
@@ -26,6 +27,7 @@ record Whereabouts(SortedMap<Path, SortedSet<Path>> logs, List<RotationPlace> pl
                 logs.entrySet(),
                 log -> out.text(log.getKey().toString()).list(log.getValue(), target -> out.text(target.toString())));
         out.list(places, place -> place.write(out));
+        out.list(emptyLogs.entrySet(), log -> log.getValue().write(out.text(log.getKey().toString())));
     }
 
     byte[] toBytes() {
@@ -34,12 +36,15 @@ record Whereabouts(SortedMap<Path, SortedSet<Path>> logs, List<RotationPlace> pl
         return out.toArray();
     }
 
-    static Whereabouts read(ByteReader in) {
+    static Whereabouts read(ByteReader in, long version) {
         var whereabouts = new Whereabouts();
         for (int logs = in.count(); logs > 0; logs--) {
             whereabouts.logs.put(Path.of(in.text()), new TreeSet<>(in.list(() -> Path.of(in.text()))));
         }
         whereabouts.places.addAll(in.list(() -> RotationPlace.read(in)));
+        for (int logs = version > 3 ? in.count() : 0; logs > 0; logs--) {
+            whereabouts.emptyLogs.put(Path.of(in.text()), EmptyLogs.Seen.read(in));
+        }
         return whereabouts;
     }
 }

@@ -1,0 +1,113 @@
+package skycube.app.ship;
+
+import java.nio.file.Files;
+import java.util.Optional;
+import java.io.IOException;
+import java.nio.file.LinkOption;
+import java.util.Set;
+import java.nio.file.FileSystemException;
+import java.util.ArrayList;
+import skycube.cube.Disk;
+import java.util.List;
+import java.nio.channels.FileChannel;
+import java.util.stream.Collectors;
+import java.nio.file.Path;
+
+/** Lists the files in a log's folder and its subfolders, among which a file that has vanished may be. */
+final class FolderSearch {
+    private static final int MAX_DEPTH = 3;
+    private static final int MAX_ENTRIES = 10_000;
+
+    /** @param logFile the log, or a file to which it has been a link, under whose folder the file lies */
+    record Hit(Path logFile, ListedFile file) {
+        Path folder() {
+            return folderOf(file.path());
+        }
+
+        boolean isBesideLog() {
+            return folder().equals(folderOf(logFile));
+        }
+
+        boolean hasRotatedName() {
+            return RotatedNames.logsOf(LogFinder.nameOf(file.path())).contains(LogFinder.nameOf(logFile));
+        }
+
+        RotationPlace place(long sinceMillis) {
+            return RotationPlace.of(
+                    LogFinder.nameOf(logFile),
+                    folderOf(logFile).relativize(folder()),
+                    LogFinder.nameOf(file.path()),
+                    sinceMillis);
+        }
+
+        long modifiedMillis() {
+            return file.modified().toMillis();
+        }
+
+        /** Opens the file for as long as the reader takes. Empty if it cannot be opened, and so not be followed either. */
+        <T> Optional<T> read(Reader<T> reader) throws IOException {
+            try (var open = new LogFile(FileChannel.open(file.path()), file)) {
+                open.notFound(); // It is none of the files that are followed, and must not pass for one.
+                open.refresh();
+                return Optional.of(reader.read(open));
+            } catch (FileSystemException _) {
+                return Optional.empty();
+            }
+        }
+    }
+
+    interface Reader<T> {
+        T read(LogFile file) throws IOException;
+    }
+
+    private final LogFinder finder;
+    /** The search keeps out of it, because closing the file that is locked there would release the lock. */
+    private final Path state;
+
+    FolderSearch(LogFinder finder, Path state) throws IOException {
+        this.finder = finder;
+        this.state = state.toRealPath();
+    }
+
+    List<Hit> filesAround(Path log) throws IOException {
+        var hits = new ArrayList<Hit>();
+        for (Path logFile : finder.realPathsOf(log)) {
+            for (Path path : entriesUnder(folderOf(logFile))) {
+                try {
+                    ListedFile.at(path, log, ListedFile.Role.ROTATED).ifPresent(file -> hits.add(new Hit(logFile, file)));
+                } catch (FileSystemException _) {
+                    // A file that cannot be examined could not be followed either.
+                }
+            }
+        }
+        return hits;
+    }
+
+    /** The files that are followed as it is. */
+    Set<ListedFile.Id> followed() throws IOException {
+        return finder.find().stream().map(ListedFile::id).collect(Collectors.toSet());
+    }
+
+    private static Path folderOf(Path file) {
+        return file.resolveSibling(".").normalize();
+    }
+
+    /** The nearest entries come first, and links to folders are not followed. */
+    private List<Path> entriesUnder(Path folder) throws IOException {
+        var entries = new ArrayList<>(List.of(folder));
+        for (int next = 0; next < entries.size() && entries.size() < MAX_ENTRIES; next++) {
+            Path entry = entries.get(next);
+            if (entry.getNameCount() - folder.getNameCount() < MAX_DEPTH
+                    && !entry.equals(state)
+                    && Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+                try {
+                    entries.addAll(Disk.list(entry));
+                } catch (FileSystemException _) {
+                    // A folder that cannot be listed belongs to somebody else, or has just gone.
+                }
+            }
+        }
+        return entries.subList(0, Math.min(entries.size(), MAX_ENTRIES));
+    }
+
+}

@@ -1,0 +1,33 @@
+package skycube.app.ship;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import static java.nio.file.StandardOpenOption.APPEND;
+
+/** Writes logs as nginx does, with times in whole seconds. */
+abstract class TimedLogFixture extends ShippingFixture {
+    /** Writes ten different requests for each second. */
+    void serve(Path file, int fromSecond, int seconds) throws IOException {
+        for (int line = 0; line < 10 * seconds; line++) {
+            request(file, fromSecond + line / 10, "/" + written.size());
+        }
+    }
+
+    void request(Path file, int second, String path) throws IOException {
+        written.add("{\"ts\":%d000,\"path\":\"%s\"}".formatted(1_799_000_000 + second, path));
+        Files.writeString(file, written.getLast() + "\n", CREATE, APPEND);
+    }
+
+    Path inOldFolder(String name) throws IOException {
+        return Files.createDirectories(log.resolveSibling("old")).resolve(name);
+    }
+
+    /** Lines may be equal here, so they are counted. */
+    void assertAllSavedAndNoMore() {
+        assertThat(site.records().stream().sorted().toList())
+                .isEqualTo(written.stream().sorted().toList());
+    }
+}
