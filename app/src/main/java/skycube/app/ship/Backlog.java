@@ -1,18 +1,18 @@
 package skycube.app.ship;
 
-import skycube.cube.Disk;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
 import static java.nio.file.StandardOpenOption.CREATE;
-import skycube.app.Failure;
-import java.util.function.Predicate;
-import java.util.ArrayList;
-
 import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import skycube.app.Failure;
+import skycube.cube.Disk;
 
 /**
  * The lines that were read while the site kept the shipper waiting, in a file beside the checkpoint. They outlive their
@@ -144,7 +144,8 @@ final class Backlog {
     }
 
     private Failure damaged(String how) {
-        return new Failure("%s, which holds unsent lines, %s. Put it back. Failing that, empty %s, which is then a lost state"
-                .formatted(file, how, folder));
+        return new Failure(
+                "%s, which holds unsent lines, %s. Put it back. Failing that, empty %s, which is then a lost state"
+                        .formatted(file, how, folder));
     }
 }

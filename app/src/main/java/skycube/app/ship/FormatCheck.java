@@ -1,12 +1,11 @@
 package skycube.app.ship;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.nio.file.Path;
-
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.util.regex.Pattern;
 import skycube.app.Failure;
 

@@ -1,11 +1,10 @@
 package skycube.app.ship;
 
-import java.util.Arrays;
-
-import java.util.Collections;
-import java.util.List;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 
 /** The lines that one look at the logs has read, file by file. */
 final class LinesRead {

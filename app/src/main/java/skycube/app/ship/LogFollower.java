@@ -1,14 +1,14 @@
 package skycube.app.ship;
 
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Collections;
-import java.util.Set;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.io.Closeable;
-import java.util.ArrayList;
 
 /** The shipper's reading half. It changes the checkpoint's progress and whereabouts, and leaves saving them to its caller. */
 final class LogFollower implements Closeable {

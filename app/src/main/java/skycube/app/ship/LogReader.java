@@ -1,6 +1,5 @@
 package skycube.app.ship;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,8 +1,5 @@
 package skycube.app.ship;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,6 +9,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Holds every file of the logs open, so that one that is moved away or deleted can still be read to its end. */
 final class OpenFiles implements Closeable {

@@ -1,10 +1,10 @@
 package skycube.app.ship;
 
-import java.io.ByteArrayOutputStream;
-import skycube.cube.ByteReader;
 import com.github.luben.zstd.Zstd;
-import skycube.cube.ByteWriter;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 
 /**
  * Lines of one file, as the site takes them.

@@ -1,25 +1,22 @@
 package skycube.app.ship;
 
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import java.util.Arrays;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeoutException;
-import java.util.stream.Collectors;
-import java.util.concurrent.Callable;
-import java.util.function.Predicate;
-import java.util.concurrent.ExecutionException;
-
-import com.github.luben.zstd.Zstd;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -220,7 +217,8 @@ final class Shipper implements Closeable {
         if (options.whenUnsure() == WhenUnsure.REFUSE && isFirstStart && backlog.isEmpty()) {
             ShipperCheckpoint.delete(options.state()); // It holds no lines, and --from-end needs it empty.
         }
-        String names = files.stream().map(file -> file.listed().path().toString()).collect(Collectors.joining(" or "));
+        String names =
+                files.stream().map(file -> file.listed().path().toString()).collect(Collectors.joining(" or "));
         return options.whenUnsure()
                 .decide(
                         ("the site has lines of this log already, from a file that begins like %s, but %s does not say"

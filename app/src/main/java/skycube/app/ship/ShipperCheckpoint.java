@@ -7,10 +7,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import skycube.app.Failure;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -63,7 +59,10 @@ record ShipperCheckpoint(
                 site,
                 body,
                 new ProgressTable(),
-                new Whereabouts(), List.of(), new ArrayList<>(), Backlog.Range.EMPTY);
+                new Whereabouts(),
+                List.of(),
+                new ArrayList<>(),
+                Backlog.Range.EMPTY);
     }
 
     boolean hasBatch() {
@@ -71,7 +70,8 @@ record ShipperCheckpoint(
     }
 
     ShipperCheckpoint withNextBatch(byte[] next, List<Long> marks) {
-        return new ShipperCheckpoint(producer, sequence + 1, site, next, progress, whereabouts, marks, marksToAsk, backlog);
+        return new ShipperCheckpoint(
+                producer, sequence + 1, site, next, progress, whereabouts, marks, marksToAsk, backlog);
     }
 
     ShipperCheckpoint withoutBatch() {
@@ -85,7 +85,8 @@ record ShipperCheckpoint(
     }
 
     ShipperCheckpoint withBacklog(Backlog.Range range) {
-        return new ShipperCheckpoint(producer, sequence, site, body, progress, whereabouts, marksToSet, marksToAsk, range);
+        return new ShipperCheckpoint(
+                producer, sequence, site, body, progress, whereabouts, marksToSet, marksToAsk, range);
     }
 
     static Optional<ShipperCheckpoint> load(Path folder) throws IOException {

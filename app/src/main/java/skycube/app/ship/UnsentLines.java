@@ -1,15 +1,12 @@
 package skycube.app.ship;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import skycube.app.ship.FileMatcher.Choice;
 import skycube.app.ship.Match.Kind;
 
@@ -107,8 +104,7 @@ final class UnsentLines {
                 || (match.kind() == Kind.COMPLETE && match.progress().skipsTheRest());
     }
 
-    private Outcome readFrom(Choice choice, LinesRead batch, LogFile file, List<LogFile> all)
-            throws IOException {
+    private Outcome readFrom(Choice choice, LinesRead batch, LogFile file, List<LogFile> all) throws IOException {
         Match match = choice.match();
         int room = BATCH_BYTES - batch.size();
         byte[] bytes = file.content().read(match.sameUntil(), room);

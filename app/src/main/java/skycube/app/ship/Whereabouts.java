@@ -1,14 +1,14 @@
 package skycube.app.ship;
 
 import java.nio.file.Path;
-import skycube.cube.ByteReader;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import skycube.cube.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.ArrayList;
 import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 
 /**
  * Where the files of the logs are, as far as the arguments do not tell.

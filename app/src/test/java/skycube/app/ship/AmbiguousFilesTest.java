@@ -190,7 +190,8 @@ class AmbiguousFilesTest extends ShippingFixture {
         ship();
 
         assertEachSavedOnce();
-        assertThat(ShipperCheckpoint.load(state).orElseThrow().whereabouts().places()).hasSize(MovedFiles.MAX_PLACES_PER_LOG);
+        assertThat(ShipperCheckpoint.load(state).orElseThrow().whereabouts().places())
+                .hasSize(MovedFiles.MAX_PLACES_PER_LOG);
     }
 
     /** Writes one line for each letter. */

@@ -1,24 +1,25 @@
 package skycube.app.ship;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.time.Duration;
-import static java.nio.file.StandardOpenOption.APPEND;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
-import static java.nio.file.StandardOpenOption.CREATE;
-import java.util.concurrent.Callable;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.params.provider.EnumSource;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Logs turn while a request to the site hangs, and the shipper is killed before the site is back. */
 class OutageTest extends ShippingFixture {
