@@ -80,6 +80,16 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
+    /** Whose that folder is, by the label that is a file's name. Closing the other label would release the folder's lock. */
+    public static Optional<String> ownerOf(Path folder) throws IOException {
+        return labelsInNames(folder).map(OwnerLabel::owner).findFirst();
+    }
+
+    private static Stream<OwnerLabel> labelsInNames(Path folder) throws IOException {
+        return Disk.list(folder).stream()
+                .flatMap(entry -> OwnerLabel.fromFileName(entry.toFile().getName()).stream());
+    }
+
     public Path path() {
         return path;
     }
@@ -133,12 +143,8 @@ public final class DataFolder implements AutoCloseable {
 
     private static void requireOwn(Path folder, Optional<OwnerLabel> written, OwnerLabel own, String advice)
             throws IOException {
-        Set<OwnerLabel> found = Stream.concat(
-                        written.stream(),
-                        Disk.list(folder).stream()
-                                .flatMap(entry ->
-                                        OwnerLabel.fromFileName(entry.toFile().getName()).stream()))
-                .collect(Collectors.toSet());
+        Set<OwnerLabel> found =
+                Stream.concat(written.stream(), labelsInNames(folder)).collect(Collectors.toSet());
         if (found.isEmpty() ? holdsData(folder) : !found.equals(Set.of(own))) {
             throw new Failure("%s %s. Nothing in it was changed. %s".formatted(folder, describe(found, own), advice));
         }

@@ -1,13 +1,17 @@
 package skycube.hub;
 
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import skycube.cube.Now;
 import skycube.hub.fleet.FleetKeeper;
 import skycube.hub.links.Links;
 
 /**
- * Decides when a starting hub may serve. A disk may be old without showing it, so every start waits for the others'
- * catalogs and the sites' first frames. Only a hub that knows its disk to be current may serve without having heard anyone.
+ * Decides when a hub may serve after a start or a pause. A disk may be old without showing it, so every start waits for the
+ * others' catalogs and for fresh frames of the sites. Only a hub that knows its disk to be current may serve without having
+ * heard anyone.
  */
 final class CatchUp {
     /** How long the hub waits for the other hub and all sites, before it goes on with those that it has heard. */
@@ -29,18 +33,44 @@ final class CatchUp {
     /** When it first had a catalog to go by, moved forward by the time that the hub has not run since. */
     private long startedAt;
 
+    private boolean knowsFleet;
+    private final Set<String> sitesHeard = new HashSet<>();
+
     CatchUp(Links links, FleetKeeper keeper, boolean isStoreCurrent, Now start) {
         this.links = links;
         this.keeper = keeper;
         hasCatalog = isStoreCurrent;
+        knowsFleet = isStoreCurrent;
         startedAt = start.elapsed();
     }
 
     /** @param gapMillis the time since the hub's last turn */
     void onTurn(long gapMillis, Now now) {
         // Nobody could be heard in a long gap, as before the first turn on a busy machine, so it uses up no patience.
-        startedAt = hasCatalog ? startedAt + Math.max(0, gapMillis - LONG_TURN_MILLIS) : now.elapsed();
+        startedAt = hasCatalog
+                ? Math.min(now.elapsed(), startedAt + Math.max(0, gapMillis - LONG_TURN_MILLIS))
+                : now.elapsed();
         hasCatalog = hasCatalog || links.hasPeersCatalog() || links.hasAnySitesCatalog() || hasNobodyToHear(now);
+    }
+
+    /** The hub had been serving, and must now wait as it does after a start. */
+    void onResumed(Now now) {
+        startedAt = now.elapsed();
+    }
+
+    /**
+     * Whether the hub cannot have missed a change of the fleet. A change is stored at the other hub and at one site, which
+     * may be any. Call it when the catalogs that have arrived have been learnt, since they may add a site.
+     */
+    boolean knowsFleet(Now now) {
+        if (!knowsFleet) {
+            List<String> sites = links.linesInService(now).stream()
+                    .map(line -> line.site().name())
+                    .toList();
+            sites.stream().filter(links::hasCatalogOf).forEach(sitesHeard::add);
+            knowsFleet = links.hasPeersCatalog() || (hasCatalog && sitesHeard.containsAll(sites));
+        }
+        return knowsFleet;
     }
 
     /** Whether the hub has only just started, so that nodes which are silent may yet speak. */
@@ -72,6 +102,7 @@ final class CatchUp {
         return links.linesInService(now).stream()
                 .filter(line -> patient
                         && !(line.isSpeaking(now)
+                                && line.hasFreshNews()
                                 && (links.hasPeersCatalog()
                                         || links.hasCatalogOf(line.site().name()))))
                 .findFirst()

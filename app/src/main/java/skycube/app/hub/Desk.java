@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import skycube.app.Clock;
 import skycube.app.http.Problem;
 import skycube.app.link.LinkLoop;
 import skycube.cube.Now;
@@ -40,7 +41,7 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
     /** The answer, if it is at hand. This does not wait for the loop. */
     Optional<Answer> peek(String name, long start) {
         requireRoom();
-        return hub.peek(name, start);
+        return hub.peek(name, start, Clock.now());
     }
 
     /** The one question that a hub answers while it is catching up. */
@@ -58,6 +59,7 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
 
     private <T> CompletableFuture<T> put(Question<CompletableFuture<T>> question, Now now) {
         try {
+            hub.noticePause(now);
             hub.waitingFor().ifPresent(what -> {
                 throw new Problem(503, "this hub is catching up: " + what);
             });

@@ -54,7 +54,7 @@ public final class RocksStore implements Store, AutoCloseable {
     private final boolean isKnownCurrent;
     private final WriteOptions unsynced = new WriteOptions();
 
-    private RocksStore(StoreFolder folder, DiskReserve reserve, Options options, RocksDB database) {
+    private RocksStore(StoreFolder folder, DiskReserve reserve, Options options, RocksDB database) throws IOException {
         this.folder = folder;
         this.reserve = reserve;
         this.options = options;
@@ -66,6 +66,8 @@ public final class RocksStore implements Store, AutoCloseable {
         isKnownCurrent = hint.recall().filter(chain::hasReached).isPresent();
         if (isKnownCurrent) {
             hint.begin();
+        } else {
+            hint.forget();
         }
     }
 

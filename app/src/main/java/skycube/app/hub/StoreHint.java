@@ -12,6 +12,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.app.DataFolder;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
@@ -21,6 +22,8 @@ import skycube.cube.HintFolder;
 /**
  * The {@link WriteChain}'s newest marker, kept in shared memory, where it outlives the process but not the machine. A store
  * that has that write is no old copy. Without the hint a hub only waits until it has heard another node.
+ *
+ * <p>A hub has one hint, whichever folder it runs on. So a run on one folder ends what the hint said of another.
  *
  * <pre>
  * version:1 marker folder
@@ -38,11 +41,11 @@ final class StoreHint implements AutoCloseable {
     private @Nullable RandomAccessFile out;
 
     /** @param home the folder for all of this user's hints */
-    StoreHint(Path home, Path data) {
+    StoreHint(Path home, Path data) throws IOException {
         this.home = home;
         folder = data.toAbsolutePath().normalize().toString();
-        file = home.resolve("hubs")
-                .resolve(UUID.nameUUIDFromBytes(folder.getBytes(UTF_8)).toString());
+        byte[] name = DataFolder.ownerOf(data).orElse(folder).getBytes(UTF_8);
+        file = home.resolve("hubs").resolve(UUID.nameUUIDFromBytes(name).toString());
     }
 
     Optional<byte[]> recall() {
@@ -51,6 +54,13 @@ final class StoreHint implements AutoCloseable {
             return read(file).map(Content::marker);
         } catch (IOException _) {
             return Optional.empty();
+        }
+    }
+
+    /** The hub is about to write to a store that the hint does not describe, so the one that it does will be old. */
+    void forget() throws IOException {
+        if (recall().isPresent()) {
+            Files.deleteIfExists(file);
         }
     }
 

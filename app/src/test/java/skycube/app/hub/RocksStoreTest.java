@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.app.DataFolder;
 import skycube.app.Failure;
 import skycube.cube.CorruptException;
 import skycube.cube.Disk;
@@ -91,6 +93,25 @@ class RocksStoreTest {
                 assertThat(store.isKnownCurrent()).as("it is an old copy").isFalse();
                 store.write(write);
             }
+        }
+    }
+
+    @Test
+    void aFolderIsNoLongerKnownToBeCurrentOnceItsHubHasRunOnAnother(@TempDir Path other) throws IOException {
+        String owner = "hub west in cluster " + UUID.randomUUID();
+        DataFolder.lock(folder.data(), owner).close();
+        DataFolder.lock(other, owner).close();
+        try (var store = open(folder)) {
+            put(store, 1);
+            store.markCurrent();
+        }
+
+        try (var store = open(new StoreFolder(other))) {
+            put(store, 2);
+        }
+
+        try (var store = open(folder)) {
+            assertThat(store.isKnownCurrent()).isFalse();
         }
     }
 

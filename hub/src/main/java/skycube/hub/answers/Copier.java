@@ -1,47 +1,78 @@
 package skycube.hub.answers;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.links.Peer;
 import skycube.wire.Fleet;
+import skycube.wire.LogThrottle;
 import skycube.wire.Message.FinalPart;
 import skycube.wire.Message.FinalWanted;
 
 /**
  * Copies final answers from the other hub: those that this one missed while it was away or has lost with its disk. That
  * spares the sites' thin links, and still works once the sites have let the records go.
+ *
+ * <p>As many copies may be under way as the other hub has lately answered requests in a second. So their number grows until
+ * the link is full, and a new request then waits about a second behind the others.
  */
 final class Copier {
-    private static final int AT_ONCE = 16;
+    private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
+
+    private static final int LEAST_AT_ONCE = 16;
+    /** At a round trip of 300 ms, that is 6,800 small answers a second. */
+    private static final int MOST_AT_ONCE = 4_096;
+
+    private static final long RATE_MILLIS = 1_000;
     private static final long TIMEOUT_MILLIS = 5_000;
+
+    /** Each may have {@link #LEAST_AT_ONCE} more copies under way than the one before it. */
+    enum Urgency {
+        BULK,
+        OPEN_WINDOW,
+        READER
+    }
+
+    /** @param isCopied whether the answer is now in {@link Finals}. If not, the other hub has none that counts. */
+    record Outcome(Topic topic, Span window, boolean isCopied) {}
 
     private record Key(long plan, Span window) {}
 
     private static final class Copy {
-        final Question question;
+        final Topic topic;
+        final Key key;
         byte[] heading = {};
         int part;
         long askedAt;
 
-        Copy(Question question) {
-            this.question = question;
+        Copy(Topic topic, Span window) {
+            this.topic = topic;
+            key = new Key(topic.plan().fingerprint(), window);
         }
     }
 
     private final Finals finals;
     private final Peer peer;
     private final Map<Key, Copy> copies = new HashMap<>();
+    /** Those of the copies that have had their last reply. One without a heading was denied. */
+    private final List<Copy> ended = new ArrayList<>();
+
+    private final Deque<Long> replyTimes = new ArrayDeque<>();
     private final Deque<FinalWanted> wanted = new ArrayDeque<>();
+    private final LogThrottle refusals = new LogThrottle();
 
     private long fleetVersion;
+    private long repliedAt = Now.LONG_AGO;
+    /** When the request was sent that was answered last. Replies come in the order of their requests. */
+    private long answeredUpTo = Now.LONG_AGO;
 
     Copier(Finals finals, Peer peer) {
         this.finals = finals;
@@ -51,74 +82,136 @@ final class Copier {
     /** What the other hub says of an earlier version is of no use, so copies under way begin again. */
     void onFleet(Fleet fleet) {
         fleetVersion = fleet.version();
+        abandonAll();
+    }
+
+    void abandonAll() {
         copies.clear();
+        ended.clear();
     }
 
     /** Returns false if it is busy, or there is no other hub to ask. */
-    boolean begin(Question question, Now now) {
-        var key = new Key(question.topic().plan().fingerprint(), question.window());
-        if (!peer.isUp() || copies.size() >= AT_ONCE || copies.containsKey(key)) {
+    boolean begin(Topic topic, Span window, Urgency urgency, Now now) {
+        if (!hasRoom(urgency) || isCopying(topic, window)) {
             return false;
         }
-        copies.put(key, new Copy(question));
-        ask(key, now);
+        var copy = new Copy(topic, window);
+        copies.put(copy.key, copy);
+        ask(copy, now);
         return true;
     }
 
-    boolean isCopying(Question question) {
-        return !copies.isEmpty()
-                && copies.containsKey(new Key(question.topic().plan().fingerprint(), question.window()));
+    boolean hasRoom(Urgency urgency) {
+        return peer.isUp()
+                && copies.size() < Math.max(LEAST_AT_ONCE, replyTimes.size()) + urgency.ordinal() * LEAST_AT_ONCE;
+    }
+
+    boolean isCopying(Topic topic, Span window) {
+        return !copies.isEmpty() && copies.containsKey(new Key(topic.plan().fingerprint(), window));
     }
 
     void onWanted(FinalWanted request) {
-        if (wanted.size() < 4 * AT_ONCE) {
+        if (wanted.size() < 2 * MOST_AT_ONCE) {
             wanted.add(request);
         }
     }
 
-    /** Returns the question whose final answer is now here, if that was its last part. */
-    Optional<Question> onPart(FinalPart part, Now now) {
-        var key = new Key(part.plan(), part.window());
-        Copy copy = copies.get(key);
+    void onPart(FinalPart part, Now now) {
+        Copy copy = copies.get(new Key(part.plan(), part.window()));
         if (copy == null || copy.part != part.part()) {
-            return Optional.empty();
+            return;
         }
-        if (part.bytes().length == 0) {
-            copy.question.onPeerLacksFinal();
-            copies.remove(key);
-            return Optional.empty();
+        noteReply(copy, now);
+        if (finals.has(part.plan(), part.window())) {
+            copies.remove(copy.key); // This hub has made it meanwhile, and a final answer is never written over.
+            return;
         }
-        if (copy.part == 0 && Finals.fleetVersionOf(part.bytes()) > fleetVersion) {
-            // The copy times out, and is tried again when this hub has that version too.
-            return Optional.empty();
+        boolean isHeading = copy.part == 0 && part.bytes().length > 0;
+        if (isHeading && Finals.fleetVersionOf(part.bytes()) > fleetVersion) {
+            return; // The copy times out, and is tried again when this hub has that version too.
         }
-        if (copy.part == 0) {
+        if (part.bytes().length == 0 || (isHeading && !fitsFleet(copy, part.bytes(), now))) {
+            copy.heading = new byte[0];
+            end(copy);
+            return;
+        }
+        if (isHeading) {
             copy.heading = part.bytes();
         } else {
-            finals.putPart(key.plan, key.window, copy.part, part.bytes());
+            finals.putPart(part.plan(), part.window(), copy.part, part.bytes());
         }
         if (copy.part++ < Finals.partsAfter(copy.heading)) {
-            ask(key, now);
-            return Optional.empty();
+            ask(copy, now);
+        } else {
+            end(copy);
         }
-        finals.putLastingHeading(key.plan, key.window, copy.heading);
-        copies.remove(key);
-        return Optional.of(copy.question);
     }
 
-    void poll(Now now) {
-        copies.values().removeIf(copy -> now.since(copy.askedAt) > TIMEOUT_MILLIS || !copy.question.isOpen());
+    /** Answers the other hub's requests, and returns what has come of this hub's since the last call. */
+    List<Outcome> poll(Now now) {
+        List<Outcome> outcomes = storeEnded();
+        copies.values()
+                .removeIf(copy -> isLost(copy, now) || copy.topic.queries().isEmpty());
+        replyTimes.removeIf(time -> now.since(time) > RATE_MILLIS);
         while (!wanted.isEmpty() && peer.hasSpareRoom()) {
             FinalWanted request = wanted.remove();
             byte[] bytes = Objects.requireNonNullElse(
                     finals.part(request.plan(), request.window(), request.part()), new byte[0]);
             peer.offer(new FinalPart(request.plan(), request.window(), request.part(), bytes), bytes.length, now);
         }
+        return outcomes;
     }
 
-    private void ask(Key key, Now now) {
-        Copy copy = requireNonNull(copies.get(key));
+    /** The headings are written last, and synced together before anything can read them. */
+    private List<Outcome> storeEnded() {
+        var outcomes = new ArrayList<Outcome>();
+        for (Copy copy : ended) {
+            copies.remove(copy.key);
+            if (copy.heading.length > 0 && !finals.has(copy.key.plan, copy.key.window)) {
+                finals.putPart(copy.key.plan, copy.key.window, 0, copy.heading);
+            }
+            outcomes.add(new Outcome(copy.topic, copy.key.window, copy.heading.length > 0));
+        }
+        ended.clear();
+        if (outcomes.stream().anyMatch(Outcome::isCopied)) {
+            finals.sync();
+        }
+        return outcomes;
+    }
+
+    private boolean fitsFleet(Copy copy, byte[] heading, Now now) {
+        List<String> sites = Finals.sitesOf(heading);
+        boolean fits = copy.topic.mayBeFinalWith(sites, copy.key.window);
+        if (!fits && refusals.admits("another fleet", now)) {
+            LOG.error(
+                    "The other hub made a final answer for {} under another fleet, with the sites {}. It is not copied",
+                    copy.key.window,
+                    sites);
+        }
+        return fits;
+    }
+
+    /** A request that only waits its turn behind others is not lost. */
+    private boolean isLost(Copy copy, Now now) {
+        return now.since(copy.askedAt) > TIMEOUT_MILLIS
+                && (copy.askedAt < answeredUpTo || now.since(repliedAt) > TIMEOUT_MILLIS);
+    }
+
+    private void noteReply(Copy copy, Now now) {
+        repliedAt = now.elapsed();
+        answeredUpTo = copy.askedAt;
+        if (replyTimes.size() < MOST_AT_ONCE) {
+            replyTimes.add(repliedAt);
+        }
+    }
+
+    private void end(Copy copy) {
+        copy.part = -1; // No further reply matches it.
+        ended.add(copy);
+    }
+
+    private void ask(Copy copy, Now now) {
         copy.askedAt = now.elapsed();
-        peer.send(new FinalWanted(key.plan, key.window, copy.part), now);
+        peer.send(new FinalWanted(copy.key.plan, copy.key.window, copy.part), now);
     }
 }

@@ -85,6 +85,18 @@ final class Finals {
         return in.varint();
     }
 
+    /** The sites that the answer with that heading covers. */
+    static List<String> sitesOf(byte[] heading) {
+        var in = new ByteReader(heading);
+        in.varint();
+        in.varint();
+        return readCoverage(in).stream().map(Coverage::site).toList();
+    }
+
+    private static List<Coverage> readCoverage(ByteReader in) {
+        return in.list(() -> new Coverage(in.text(), in.varint(), true, in.varint(), Set.of(), in.flag()));
+    }
+
     void deleteAll() {
         store.write(List.of(new Store.Delete(new byte[] {TABLE})));
     }
@@ -138,8 +150,7 @@ final class Finals {
                 .map(in -> {
                     var rows = new StoredRows(plan, window, in.below(Integer.MAX_VALUE));
                     in.varint(); // the fleet's version
-                    List<Coverage> sites =
-                            in.list(() -> new Coverage(in.text(), in.varint(), true, in.varint(), Set.of(), in.flag()));
+                    List<Coverage> sites = readCoverage(in);
                     return new Answer(
                             window,
                             Revision.ofFinal(window).text(),

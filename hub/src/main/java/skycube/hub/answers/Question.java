@@ -35,6 +35,8 @@ final class Question {
 
     private static final long FORGET_MILLIS = 30_000;
     private static final long RETRY_MILLIS = 2_500;
+    /** A reader waits this long for an answer that is kept back, which covers a few round trips to the other hub. */
+    private static final long READER_WAIT_MILLIS = 1_000;
 
     /** An ask, and when it was first wanted and last sent. */
     static final class Want {
@@ -48,7 +50,7 @@ final class Question {
         }
     }
 
-    private record Reader(@Nullable Revision after, CompletableFuture<Hub.Lookup> reply) {}
+    private record Reader(@Nullable Revision after, long since, CompletableFuture<Hub.Lookup> reply) {}
 
     private final Topic topic;
     private final Span window;
@@ -76,6 +78,13 @@ final class Question {
     private boolean needsPeersWord;
     /** Whether its last evaluation came too early to be final. */
     private boolean isFinalDeferred;
+
+    /** Why the {@link AnswerGate} kept back the result of its last evaluation. */
+    private @Nullable String objection;
+    /** Whether its last evaluation named a site as missing whose frames are coming. */
+    private boolean lacksReports;
+    /** Whether the evaluation that is under way began before the hub was paused. */
+    private boolean isEvaluationOutdated;
 
     private boolean expiredAtSite;
     private boolean copyBeganAfterExpiry;
@@ -180,6 +189,42 @@ final class Question {
         stale = false;
         trickled = false;
         evaluating = true;
+        isEvaluationOutdated = false;
+    }
+
+    /** Nothing that was learnt before the hub's pause may be shown, and the other hub is asked anew. */
+    void onHubResumed() {
+        forgetAnswers();
+        isEvaluationOutdated = true;
+        askPeerAnew();
+    }
+
+    boolean isEvaluationOutdated() {
+        return isEvaluationOutdated;
+    }
+
+    boolean lacksReports() {
+        return lacksReports;
+    }
+
+    void setLacksReports(boolean isLacking) {
+        lacksReports = isLacking;
+    }
+
+    /** It was evaluated, but the result must not be shown, for that reason. */
+    void onKeptBack(String reason, long workMillis, Now now) {
+        rest(workMillis, now);
+        forgetAnswers();
+        objection = reason;
+    }
+
+    boolean isKeptBack() {
+        return objection != null;
+    }
+
+    void onObjectionEnded() {
+        objection = null;
+        stale = true;
     }
 
     void onEvaluationDiscarded() {
@@ -197,11 +242,8 @@ final class Question {
 
     /** @param workMillis about how long it took */
     void onEvaluated(Shown result, Evaluation.Roll roll, Blur blur, boolean isBehindBacklog, long workMillis, Now now) {
-        evaluating = false;
-        this.workMillis = workMillis;
-        evaluatedAt = now.elapsed();
-        restsUntil = now.elapsed() + Math.clamp(REST_FACTOR * workMillis, LEAST_GAP_MILLIS, LONGEST_GAP_MILLIS);
-        tricklesUntil = now.elapsed() + Math.clamp(TRICKLE_FACTOR * workMillis, LEAST_GAP_MILLIS, FORGET_MILLIS / 2);
+        rest(workMillis, now);
+        objection = null;
         if (roll.hasOpenReportAfter(arrearsAt)) {
             arrearsAt = Now.LONG_AGO;
         }
@@ -221,6 +263,9 @@ final class Question {
     }
 
     void poll(Now now) {
+        if (objection != null && hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {
+            close(new Hub.NotYet(objection));
+        }
         if (holding != null && (holding.isOver(now) || (shown == null && hasReaders() && holding.hasWaited(now)))) {
             release(now);
         } else if (holding != null && shown != null && holding.hasWaited(now)) {
@@ -234,7 +279,7 @@ final class Question {
 
     /** A followed answer is kept fresh, so a reader need not wait for a new one. */
     CompletableFuture<Hub.Lookup> read(@Nullable Revision after, Now now) {
-        var reader = new Reader(after, new CompletableFuture<>());
+        var reader = new Reader(after, now.elapsed(), new CompletableFuture<>());
         boolean fresh = current().isPresent() || topic.isFollowed(window);
         if (shown != null && (current().isPresent() || (fresh && shown.follows(after)))) {
             reply(reader, shown, now);
@@ -313,6 +358,10 @@ final class Question {
         return lostAtPeer;
     }
 
+    boolean wasDeniedByPeer() {
+        return denials > 0;
+    }
+
     boolean awaitsPeer() {
         return expiredAtSite || isUnsettledAtPeer();
     }
@@ -337,15 +386,38 @@ final class Question {
     void onFleetChanged() {
         needsPeersWord = topic.wasChangedAfter(window);
         wants = Map.of();
+        askPeerAnew();
+    }
+
+    void closeWith(Shown finalAnswer) {
+        readers.forEach(reader -> reader.reply.complete(finalAnswer.asFinalAfter(reader.after)));
+        readers.clear();
+    }
+
+    void close(Hub.Lookup outcome) {
+        readers.forEach(reader -> reader.reply.complete(outcome));
+        readers.clear();
+    }
+
+    private void askPeerAnew() {
         denials = 0;
         copies = 0;
         copyAt = Now.LONG_AGO;
         stale = true;
     }
 
-    void close(Hub.Lookup outcome) {
-        readers.forEach(reader -> reader.reply.complete(outcome));
-        readers.clear();
+    private void forgetAnswers() {
+        shown = null;
+        held = null;
+        holding = null;
+    }
+
+    private void rest(long workMillis, Now now) {
+        evaluating = false;
+        this.workMillis = workMillis;
+        evaluatedAt = now.elapsed();
+        restsUntil = now.elapsed() + Math.clamp(REST_FACTOR * workMillis, LEAST_GAP_MILLIS, LONGEST_GAP_MILLIS);
+        tricklesUntil = now.elapsed() + Math.clamp(TRICKLE_FACTOR * workMillis, LEAST_GAP_MILLIS, FORGET_MILLIS / 2);
     }
 
     private void release(Now now) {

@@ -28,6 +28,10 @@ final class Showcase {
         byStart.put(answer.window().start(), new Item(answer, now));
     }
 
+    void clear() {
+        byStart.clear();
+    }
+
     void poll(boolean isKeptFresh, Now time) {
         now = time.elapsed();
         byStart.values().removeIf(item -> !isKeptFresh || time.since(item.shownAt) > KEEP_MILLIS);

@@ -1,8 +1,11 @@
 package skycube.hub.answers;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.Answer;
+import skycube.hub.Hub;
 
 /**
  * An answer, with what it takes to tell whether it may follow another hub's.
@@ -24,6 +27,25 @@ record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSinc
     }
 
     boolean follows(@Nullable Revision after) {
-        return after == null || revision.follows(owedOf(after), answer.exact(), rowsExact);
+        return after == null
+                || (answer.isFinal() ? covers(after) : revision.follows(owedOf(after), answer.exact(), rowsExact));
+    }
+
+    /** The reply to a reader of this final answer who has seen that revision. */
+    Hub.Lookup asFinalAfter(@Nullable Revision after) {
+        return follows(after)
+                ? new Hub.Found(answer)
+                : new Hub.NotYet("that revision was made under another fleet, or from another history of a site's log."
+                        + " The final answer falls short of it, and is given only without `after`");
+    }
+
+    /** Whether this final answer has all the records of that revision, or says why it does not. */
+    private boolean covers(Revision after) {
+        Map<String, Answer.Coverage> sites =
+                answer.sites().stream().collect(Collectors.toMap(Answer.Coverage::site, site -> site));
+        return after.sites().entrySet().stream()
+                .allMatch(seen -> sites.get(seen.getKey()) instanceof Answer.Coverage site
+                        ? site.dataLoss() || site.through() >= seen.getValue().through()
+                        : answer.writtenOff().contains(seen.getKey()));
     }
 }

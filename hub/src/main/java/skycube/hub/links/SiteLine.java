@@ -50,7 +50,15 @@ public final class SiteLine {
     /** An earlier term's chain is taken up only once the present one has gone quiet. */
     private static final long QUIET_MILLIS = 10_000;
 
-    private record Waiting(Facts facts, long since) {}
+    /** A frame that was built this shortly before the hub woke is as good as a later one. */
+    private static final long FRESH_MILLIS = 2_000;
+
+    private record Waiting(Facts facts, long since) {
+        /** The frame was built at this time, or earlier by as long as it took to cross. */
+        long builtBy() {
+            return since - 1_000L * facts.waitedSeconds();
+        }
+    }
 
     /** Why the site's newest chain is not followed. */
     private record Refusal(Chain chain, String reason, Optional<KnownLog.Fork> fork) {}
@@ -90,6 +98,12 @@ public final class SiteLine {
     private boolean hasBeenHeard;
     private long returnedAt = Now.LONG_AGO;
     private long appliedAt = Now.LONG_AGO;
+    private long progressBuiltBy = Now.LONG_AGO;
+    /** When the hub started, or last woke from a pause. */
+    private long wokeAt;
+    /** The site's position in the first frame that it has built since {@link #wokeAt}, or the greatest long. */
+    private long positionAtWaking = Long.MAX_VALUE;
+
     private long behindAt = Now.LONG_AGO;
     private long chainBeganAt;
     private long leaderChangedAt = Now.LONG_AGO;
@@ -102,6 +116,7 @@ public final class SiteLine {
         this.site = site;
         this.codec = codec;
         heardAt = now.elapsed();
+        wokeAt = now.elapsed();
     }
 
     public FleetSite site() {
@@ -183,9 +198,22 @@ public final class SiteLine {
         return decoder != null && now.since(appliedAt) < UNREACHABLE_MILLIS;
     }
 
-    /** How long ago {@link #progress} came. */
+    /** How old {@link #progress} is at least. */
     public long progressAge(Now now) {
-        return now.since(appliedAt);
+        return now.since(progressBuiltBy);
+    }
+
+    /** Whether a frame has come that the site built after the hub started or last woke. Those that it kept come first. */
+    public boolean hasFreshNews() {
+        return positionAtWaking != Long.MAX_VALUE;
+    }
+
+    /**
+     * Whether a report up to that position may lack batches that the site saved while the hub did not run. Until the site is
+     * heard again, its silence tells how old its reports are.
+     */
+    public boolean isOutdated(long through) {
+        return hasBeenHeard && heardAt >= wokeAt && through < positionAtWaking;
     }
 
     public long silentMillis(Now now) {
@@ -338,8 +366,9 @@ public final class SiteLine {
         return now.since(behindAt) < QUIET_MILLIS;
     }
 
-    void excuse(long silentMillis, Now now) {
-        heardAt = Math.min(now.elapsed(), heardAt + silentMillis);
+    void onHubResumed(Now now) {
+        wokeAt = now.elapsed();
+        positionAtWaking = Long.MAX_VALUE;
     }
 
     boolean hasFrames() {
@@ -364,8 +393,13 @@ public final class SiteLine {
                     : facts.progress().clock() + leastLag;
             timeBeforeLastFrame = progress.sealedBefore() == Long.MIN_VALUE
                     ? Long.MAX_VALUE
-                    : Math.max(progress.sealedBefore(), progress.clock()) + progressAge(now);
+                    : Math.max(progress.sealedBefore(), progress.clock()) + next.builtBy() - progressBuiltBy;
             progress = facts.progress();
+            progressBuiltBy = next.builtBy();
+            if (progressBuiltBy >= wokeAt - FRESH_MILLIS) {
+                // A site's position falls when it has lost records.
+                positionAtWaking = Math.min(positionAtWaking, progress.position());
+            }
             backlog.onFrame(progress, facts.frame().length, now);
             appliedAt = now.elapsed();
             behindAt = progress.backlogKilobytes() > 0 ? appliedAt : behindAt;

@@ -272,7 +272,7 @@ class HubMembershipTest {
                 onRemoval(new AtomicBoolean()),
                 hubs.machine(WEST).machine().now());
         runUntil(62);
-        assertThat(west.peek("all", at(60))).isPresent();
+        assertThat(west.peek("all", at(60), hubs.machine(WEST).machine().now())).isPresent();
 
         mend("west", "s0");
         while (west.waitingFor().isEmpty() && hubs.world().timeline().now() < at(90)) {
@@ -280,7 +280,7 @@ class HubMembershipTest {
         }
 
         assertThat(west.waitingFor()).isPresent();
-        assertThat(west.peek("all", at(60))).isEmpty();
+        assertThat(west.peek("all", at(60), hubs.machine(WEST).machine().now())).isEmpty();
     }
 
     @Test
@@ -343,7 +343,7 @@ class HubMembershipTest {
         hubs.run(12);
 
         assertThat(isDisconnected).isTrue();
-        assertThat(west.peek("all", at(60))).isEmpty();
+        assertThat(west.peek("all", at(60), hubs.machine(WEST).machine().now())).isEmpty();
         restart(WEST, file -> file);
         hubs.run(1);
         assertThat(hubs.machine(WEST).waitingFor())

@@ -1,14 +1,18 @@
 package skycube.lab.sim;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import skycube.cube.Now;
+import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
 
 /** A simulated cluster with light traffic, whose hubs a test calls step by step. */
@@ -48,6 +52,78 @@ final class TwoHubs {
         world.timeline().runFor(1_000L * seconds);
     }
 
+    /** The time at that second of the run. */
+    static long at(int second) {
+        return Timeline.EPOCH + 1_000L * second;
+    }
+
+    void runUntil(int second) {
+        world.timeline().runFor(Math.max(0, at(second) - world.timeline().now()));
+    }
+
+    /** Runs in small steps until the hub serves, for a minute at most. */
+    void awaitServing(int hub) {
+        for (int step = 0; step < 6_000 && machine(hub).serving().isEmpty(); step++) {
+            world.timeline().runFor(10);
+        }
+    }
+
+    /** Starts the hub again on that disk, which it cannot know to be current. */
+    void restartOn(int hub, Disk disk) {
+        machine(hub).kill();
+        machine(hub).replaceDisk(disk);
+        machine(hub).start();
+    }
+
+    Hub.Status status(int hub) {
+        return hub(hub).status(machine(hub).machine().now());
+    }
+
+    /** Reads the window that starts at that second. */
+    Hub.Lookup read(int hub, String query, int second) {
+        return call(hub, (it, now) -> it.answer(query, at(second), null, now));
+    }
+
+    Answer answer(int hub, String query, int second) {
+        return ((Hub.Found) read(hub, query, second)).answer();
+    }
+
+    /** Returns a list to which the stream's answers are added. */
+    List<Answer> follow(int hub, String query, OptionalLong from) {
+        var answers = new ArrayList<Answer>();
+        var follower = new Hub.Follower() {
+            @Override
+            public void onAnswer(Answer answer) {
+                answers.add(answer);
+            }
+
+            @Override
+            public void onEnd() {}
+
+            @Override
+            public boolean isOpen() {
+                return true;
+            }
+        };
+        hub(hub).follow(query, from, null, follower, machine(hub).machine().now());
+        return answers;
+    }
+
+    /** Cuts both ways between the one node and each of the others. */
+    void separate(String one, String... others) {
+        for (String other : others) {
+            world.network().cut(one, other);
+            world.network().cut(other, one);
+        }
+    }
+
+    void join(String one, String... others) {
+        for (String other : others) {
+            world.network().mend(one, other);
+            world.network().mend(other, one);
+        }
+    }
+
     /** Runs until the call is answered, or for a minute; null means that it was not. */
     <T> T call(int hub, BiFunction<Hub, Now, CompletableFuture<T>> call) {
         CompletableFuture<T> reply = call.apply(hub(hub), machine(hub).machine().now());
@@ -63,21 +139,15 @@ final class TwoHubs {
     }
 
     void cutOff(int hub) {
-        for (String other : othersThan(hub)) {
-            world.network().cut(machine(hub).name(), other);
-            world.network().cut(other, machine(hub).name());
-        }
+        separate(machine(hub).name(), othersThan(hub));
     }
 
     void reconnect(int hub) {
-        for (String other : othersThan(hub)) {
-            world.network().mend(machine(hub).name(), other);
-            world.network().mend(other, machine(hub).name());
-        }
+        join(machine(hub).name(), othersThan(hub));
         run(30);
     }
 
-    private List<String> othersThan(int hub) {
-        return List.of(machine(1 - hub).name(), "s0", "s1", "s2");
+    private String[] othersThan(int hub) {
+        return new String[] {machine(1 - hub).name(), "s0", "s1", "s2"};
     }
 }

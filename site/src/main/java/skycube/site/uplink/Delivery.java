@@ -48,13 +48,15 @@ final class Delivery {
         }
     }
 
+    private record Kept(Feed.Built built, long builtAt) {}
+
     private final Chain chain;
     private final Origin origin;
     private final LinkControl budget;
     /** The home hub first. */
     private final List<Reader> readers;
 
-    private final TreeMap<Long, Feed.Built> kept = new TreeMap<>();
+    private final TreeMap<Long, Kept> kept = new TreeMap<>();
     private long keptBytes;
     private long next;
     private long relayRestsUntil = Now.LONG_AGO;
@@ -102,7 +104,7 @@ final class Delivery {
     }
 
     void add(Feed.Built frame, Now now) {
-        kept.put(next++, frame);
+        kept.put(next++, new Kept(frame, now.elapsed()));
         keptBytes += frame.frame().length;
         readers.stream().filter(reader -> reader.sent == next - 1).forEach(reader -> send(reader, now));
     }
@@ -188,10 +190,20 @@ final class Delivery {
         List<Reader> served = readers.stream()
                 .filter(one -> one.way == reader.way && one.sent == number)
                 .toList();
-        Feed.Built built = requireNonNull(kept.get(number));
+        Kept frame = requireNonNull(kept.get(number));
+        Feed.Built built = frame.built;
+        int waitedSeconds = (int) (now.since(frame.builtAt) / 1_000);
         HubLine line = isDirect(reader) ? reader.line : lead().line;
         line.send(
-                new Facts(chain, number, roleOf(line, served), built.progress(), originIn(number), built.frame()), now);
+                new Facts(
+                        chain,
+                        number,
+                        roleOf(line, served),
+                        built.progress(),
+                        originIn(number),
+                        waitedSeconds,
+                        built.frame()),
+                now);
         served.forEach(one -> one.sent++);
     }
 
@@ -201,7 +213,7 @@ final class Delivery {
             boolean overdue = now.since(Math.max(reader.waitingSince, probedAt)) > PROBE_MILLIS;
             if (canGoOn(reader) && !isDirect(reader) && reader.acknowledged < reader.sent && overdue) {
                 probedAt = now.elapsed();
-                Feed.Built last = kept.lastEntry().getValue();
+                Feed.Built last = kept.lastEntry().getValue().built;
                 lead().line
                         .send(
                                 new Facts(
@@ -237,7 +249,7 @@ final class Delivery {
                 .orElse(neededByAll);
         long budgetBytes = readers.stream().allMatch(reader -> reader.way != null) ? 64 * KEPT_BYTES : KEPT_BYTES;
         while (!kept.isEmpty() && kept.firstKey() < (keptBytes > budgetBytes ? neededByLead : neededByAll)) {
-            keptBytes -= kept.pollFirstEntry().getValue().frame().length;
+            keptBytes -= kept.pollFirstEntry().getValue().built.frame().length;
         }
     }
 

@@ -1,0 +1,81 @@
+package skycube.hub.answers;
+
+import java.util.Optional;
+import skycube.cube.Now;
+import skycube.hub.links.Links;
+
+/**
+ * Keeps back the open answers that a hub would give only because it was away: after a start, a pause or a lost disk. They
+ * are still evaluated, since that is what asks the sites for the rest. Final answers are never kept back.
+ */
+final class AnswerGate {
+    /** A site that is in reach reports every open window within this time. After it, the site is named as missing. */
+    private static final long REPORT_MILLIS = 8_000;
+
+    private final Links links;
+    private boolean isCatchingUp = true;
+    private boolean knowsFleet;
+    private long caughtUpAt;
+    /** The cluster's time when the hub last caught up. */
+    private long awayUntil = Long.MIN_VALUE;
+
+    AnswerGate(Links links) {
+        this.links = links;
+    }
+
+    void onResumed() {
+        isCatchingUp = true;
+    }
+
+    void onCaughtUp(Now now) {
+        isCatchingUp = false;
+        caughtUpAt = now.elapsed();
+        awayUntil = links.latestTime(now);
+    }
+
+    void onFleetKnown() {
+        knowsFleet = true;
+    }
+
+    /** Whether the hub cannot have missed a change of the fleet. Until then it makes no window final. */
+    boolean knowsFleet() {
+        return knowsFleet;
+    }
+
+    /** Why the question's open answer must not be shown now, if it must not. */
+    Optional<String> objectionTo(Question question, Now now) {
+        if (isCatchingUp) {
+            return Optional.of("this hub is catching up after a pause");
+        }
+        if (!knowsFleet && question.topic().plan().usesRegion()) {
+            return Optional.of(
+                    "this hub may have missed a change of region. It must first hear the other hub, or every site"
+                            + " in service");
+        }
+        if (mayHaveMissedFinal(question)) {
+            return Optional.of(
+                    "this hub was away when that window ended, and is asking the other for its final answer");
+        }
+        if (question.lacksReports()
+                && now.since(caughtUpAt) < REPORT_MILLIS
+                && question.window().start() <= awayUntil
+                && wasAskedWhileAway(question)) {
+            return Optional.of("this hub was away, and the sites have yet to report that window to it");
+        }
+        return Optional.empty();
+    }
+
+    /** Whether the window ended while this hub was away, and the other hub is in reach and has yet to say if it is final. */
+    boolean mayHaveMissedFinal(Question question) {
+        return question.window().end() <= awayUntil
+                && !question.wasDeniedByPeer()
+                && links.peer().isUp()
+                && wasAskedWhileAway(question);
+    }
+
+    private boolean wasAskedWhileAway(Question question) {
+        return question.topic().queries().stream()
+                .anyMatch(query -> query.definition().createdAt() < awayUntil
+                        && query.windows().has(question.window()));
+    }
+}

@@ -1,0 +1,70 @@
+package skycube.hub.answers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.hub.Answer.Coverage;
+import skycube.hub.Hub;
+import skycube.hub.MemoryStore;
+import skycube.hub.ledger.Witness;
+import skycube.sql.Plan;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.Layout;
+
+/** Finals and revisions that a hub made under another fleet. Here ams retired at 60 s, and syd was written off at 100 s. */
+final class OtherFleetTest {
+    private static final Plan PLAN = Plan.compile(Schema.CDN, "SELECT count(*) FROM requests");
+    private static final Span BEFORE_WRITE_OFF = new Span(60_000, 70_000);
+    private static final Span AFTER_WRITE_OFF = new Span(120_000, 130_000);
+
+    private final Topic topic = new Topic(PLAN, fleet());
+
+    @Test
+    void aFinalIsCopiedOnlyIfTheFleetAllowsItsSites() {
+        assertThat(topic.mayBeFinalWith(List.of("fra"), BEFORE_WRITE_OFF)).isTrue();
+        assertThat(topic.mayBeFinalWith(List.of("fra", "syd"), BEFORE_WRITE_OFF))
+                .isTrue();
+
+        assertThat(topic.mayBeFinalWith(List.of("syd"), BEFORE_WRITE_OFF)).isFalse();
+        assertThat(topic.mayBeFinalWith(List.of("ams", "fra"), BEFORE_WRITE_OFF))
+                .isFalse();
+        assertThat(topic.mayBeFinalWith(List.of("fra", "syd"), AFTER_WRITE_OFF)).isFalse();
+    }
+
+    @Test
+    void aFinalDoesNotFollowARevisionThatHadMoreUnlessItSaysWhy() {
+        var finals = new Finals(new MemoryStore());
+        finals.putLastingHeading(
+                PLAN.fingerprint(),
+                AFTER_WRITE_OFF,
+                Finals.heading(0, 1, List.of(new Coverage("fra", 9, true, 0, Set.of(), false))));
+        Shown answer = Shown.ofFinal(topic.finalAnswer(AFTER_WRITE_OFF, finals).orElseThrow());
+
+        assertThat(answer.asFinalAfter(revision("fra", 9))).isInstanceOf(Hub.Found.class);
+        assertThat(answer.asFinalAfter(revision("syd", 9))).isInstanceOf(Hub.Found.class);
+
+        assertThat(answer.asFinalAfter(revision("fra", 10))).isInstanceOf(Hub.NotYet.class);
+        assertThat(answer.asFinalAfter(revision("ams", 9))).isInstanceOf(Hub.NotYet.class);
+    }
+
+    private static Revision revision(String site, long through) {
+        return Revision.of(
+                AFTER_WRITE_OFF, List.of(new Witness(new Place(site, "world"), through, 0, false, null)), _ -> 0);
+    }
+
+    private static Fleet fleet() {
+        List<Layout.Site> sites = Stream.of("ams", "fra", "syd")
+                .map(name -> new Layout.Site(new Place(name, "world"), "east"))
+                .toList();
+        Fleet fleet = Fleet.draft(new Layout(Schema.CDN, List.of("east"), sites), 1);
+        return fleet.with(fleet.site("ams").orElseThrow().withTimes(Long.MIN_VALUE, 60_000))
+                .with(fleet.site("syd").orElseThrow().with(new FleetSite.WriteOff(0, 100_000)));
+    }
+}

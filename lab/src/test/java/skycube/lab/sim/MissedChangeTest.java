@@ -1,0 +1,68 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+
+/** West loses its disk, and then hears only the site s1, which was cut off while the fleet changed. */
+@Execution(CONCURRENT)
+class MissedChangeTest {
+    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+
+    @BeforeEach
+    void putQueries() {
+        hubs.put(EAST, "s1", "SELECT count(*) AS n FROM requests WHERE site = 's1'");
+        hubs.put(EAST, "regions", "SELECT region, count(*) AS n FROM requests GROUP BY region");
+        hubs.runUntil(25);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itMakesNoFinalUntilItHasTheFleet(boolean hasBackup) {
+        Disk disk = hasBackup ? hubs.machine(WEST).copyOfDisk() : new Disk();
+        hubs.separate("s1", "east", "west");
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        hubs.runUntil(50);
+        Answer first = hubs.answer(WEST, "s1", 30);
+        assertThat(first.isFinal()).isTrue();
+
+        restartBesideS1(disk);
+        assertThat(hubs.answer(WEST, "s1", 30).isFinal()).isFalse();
+        assertThat(hubs.machine(WEST).disk().isKnownCurrent()).isFalse();
+
+        hubs.reconnect(WEST);
+        Answer last = hubs.answer(WEST, "s1", 30);
+        assertThat(last.isFinal()).isTrue();
+        assertThat(last.sites()).isEqualTo(first.sites());
+    }
+
+    @Test
+    void itPutsNoSiteInARegionUntilItHasHeardEverySite() {
+        restartBesideS1(new Disk());
+        assertThat(hubs.read(WEST, "regions", 50)).isInstanceOf(Hub.NotYet.class);
+
+        hubs.join("west", "s0", "s2");
+        hubs.run(40);
+
+        assertThat(hubs.answer(WEST, "regions", 50).isFinal()).isTrue();
+    }
+
+    private void restartBesideS1(Disk disk) {
+        hubs.separate("west", "east", "s0", "s2");
+        hubs.restartOn(WEST, disk);
+        hubs.join("s1", "west");
+        hubs.run(60);
+    }
+}

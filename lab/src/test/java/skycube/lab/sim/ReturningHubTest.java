@@ -1,0 +1,137 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Machine;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedNode;
+
+/** What a hub answers in its first moments after a start, a pause or a lost disk. */
+@Execution(CONCURRENT)
+class ReturningHubTest {
+    private static final String COUNT = "SELECT count(*) AS n FROM requests";
+
+    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final Machine west = hubs.machine(WEST).machine();
+
+    @BeforeEach
+    void putQueries() {
+        hubs.put(EAST, "short", COUNT);
+        var request = new Hub.Request("long", COUNT, 300_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+        hubs.runUntil(40);
+    }
+
+    @Test
+    void afterALostDiskNoFinalIsShownAsOpenToAReaderOrAStream() {
+        hubs.runUntil(120);
+        hubs.restartOn(WEST, new Disk());
+        hubs.awaitServing(WEST);
+
+        List<Answer> streamed = hubs.follow(WEST, "short", OptionalLong.of(at(20)));
+        List<Answer> read = readOften("short", 20);
+
+        assertThat(read).isNotEmpty().allMatch(Answer::isFinal);
+        assertThat(streamed)
+                .filteredOn(answer -> answer.window().end() <= at(110))
+                .hasSizeGreaterThanOrEqualTo(18)
+                .allMatch(Answer::isFinal);
+    }
+
+    /** After a change of leader, the site has kept all the frames of its new chain for the hub. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyAnswerHasWhatWasSavedMeanwhileAndNamesNoHealthySite(boolean isPaused) {
+        List<Answer> streamed = hubs.follow(WEST, "long", OptionalLong.empty());
+        hubs.run(5);
+        if (isPaused) {
+            west.pause();
+        } else {
+            hubs.machine(WEST).kill();
+        }
+        hubs.world().sites().forEach(site -> {
+            SimulatedNode leader = site.leader().orElseThrow();
+            leader.kill();
+            leader.start();
+        });
+        hubs.world().network().setRate("s1", "west", 2_000);
+        hubs.separate("east", "west");
+        hubs.runUntil(125);
+        long saved = hubs.world().sites().get(1).log().position();
+        hubs.runUntil(140);
+        streamed.clear();
+
+        if (isPaused) {
+            assertThat(hubs.machine(WEST).waitingFor()).isEmpty();
+            west.resume();
+        } else {
+            hubs.machine(WEST).start();
+        }
+        hubs.awaitServing(WEST);
+        var answers = new ArrayList<>(readOften("long", 30));
+        answers.addAll(streamed);
+
+        assertThat(answers).isNotEmpty().allSatisfy(answer -> {
+            assertThat(answer.missing()).isEmpty();
+            assertThat(answer.sites().get(1).through()).isGreaterThanOrEqualTo(saved);
+        });
+    }
+
+    @Test
+    void aSiteThatStoppedDuringThePauseIsMissingInTheFirstAnswer() {
+        hubs.world().sites().get(2).nodes().forEach(SimulatedNode::kill);
+        west.pause();
+        hubs.run(30);
+        west.resume();
+        hubs.awaitServing(WEST);
+
+        assertThat(readOften("long", 30))
+                .isNotEmpty()
+                .allSatisfy(answer -> assertThat(answer.missing()).containsExactly("s2"));
+    }
+
+    @Test
+    void aFollowedAnswerIsNotAtHandAfterAPause() {
+        hubs.follow(WEST, "long", OptionalLong.empty());
+        hubs.run(6);
+        Hub hub = hubs.hub(WEST);
+        assertThat(hub.peek("long", at(30), west.now())).isPresent();
+
+        west.pause();
+        hubs.run(20);
+        assertThat(hub.peek("long", at(30), west.now()))
+                .as("before its first turn")
+                .isEmpty();
+        west.resume();
+        assertThat(hub.peek("long", at(30), west.now())).isEmpty();
+    }
+
+    /** The answers that west gives in ten seconds. It may refuse, but not because the window has not begun. */
+    private List<Answer> readOften(String query, int second) {
+        var answers = new ArrayList<Answer>();
+        for (long end = west.now().elapsed() + 10_000; west.now().elapsed() < end; ) {
+            switch (hubs.read(WEST, query, second)) {
+                case Hub.Found(Answer answer) -> answers.add(answer);
+                case Hub.Lookup other ->
+                    assertThat(other).isInstanceOf(Hub.NotYet.class).asString().doesNotContain("not begun");
+            }
+            hubs.world().timeline().runFor(50);
+        }
+        return answers;
+    }
+}
