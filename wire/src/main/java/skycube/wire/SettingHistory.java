@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -49,18 +50,24 @@ public record SettingHistory(List<Entry> entries) {
     /**
      * Returns the settings in which a file has changed to an outdated value. That is a value which was replaced, unless the
      * node's last file had the value in force and was loaded after the replacement: then the operator is going back on
-     * purpose.
+     * purpose. That looks just like an old file which was put back by mistake, so it must not cost data.
      *
      * @param lastCount the {@link #count} when the node last started
+     * @param keepingLess the settings in which the file keeps or counts less than the value in force
      */
     public List<String> outdated(
-            Map<String, String> file, Map<String, String> lastFile, long lastCount, Map<String, String> inForce) {
+            Map<String, String> file,
+            Map<String, String> lastFile,
+            long lastCount,
+            Map<String, String> inForce,
+            Set<String> keepingLess) {
         return entries.stream()
                 .filter(old -> old.value.equals(file.get(old.setting))
                         && !old.value.equals(lastFile.get(old.setting))
                         && !old.value.equals(inForce.get(old.setting)))
-                .filter(old ->
-                        old.number > lastCount || !Objects.equals(lastFile.get(old.setting), inForce.get(old.setting)))
+                .filter(old -> old.number > lastCount
+                        || keepingLess.contains(old.setting)
+                        || !Objects.equals(lastFile.get(old.setting), inForce.get(old.setting)))
                 .map(Entry::setting)
                 .distinct()
                 .toList();

@@ -3,6 +3,7 @@ package skycube.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteReader;
@@ -21,8 +22,10 @@ class SettingHistoryTest {
 
         assertThat(SettingHistory.read(new ByteReader(out.toArray()))).isEqualTo(history);
         assertThat(history.count()).isEqualTo(newest);
-        assertThat(history.outdated(file(1), file(-1), 0, file(newest))).containsExactly("kept");
-        assertThat(history.outdated(file(0), file(-1), 0, file(newest))).isEmpty();
+        assertThat(history.outdated(file(1), file(-1), 0, file(newest), Set.of()))
+                .containsExactly("kept");
+        assertThat(history.outdated(file(0), file(-1), 0, file(newest), Set.of()))
+                .isEmpty();
     }
 
     private static TreeMap<String, String> file(int value) {

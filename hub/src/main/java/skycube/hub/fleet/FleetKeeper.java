@@ -98,7 +98,8 @@ public final class FleetKeeper {
         }
         return outdated.isEmpty()
                 ? "only an edit asks for a change"
-                : "it is outdated: the cluster has already replaced its value for " + String.join(" and ", outdated);
+                : "it is outdated: the cluster has already replaced its value for " + String.join(" and ", outdated)
+                        + ". If the edit is meant, give a value that the cluster has not had";
     }
 
     public void logWarnings(Now now) {

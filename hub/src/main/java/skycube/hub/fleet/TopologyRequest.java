@@ -2,8 +2,10 @@ package skycube.hub.fleet;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.TopologyRefusedException;
@@ -55,7 +57,30 @@ record TopologyRequest(Fleet last, Fleet file) {
     /** Names the edited values that ask for nothing because the fleet has replaced them. */
     List<String> outdatedIn(Fleet fleet) {
         return fleet.history()
-                .outdated(file.settings(), last.settings(), last.history().count(), fleet.settings());
+                .outdated(
+                        file.settings(),
+                        last.settings(),
+                        last.history().count(),
+                        fleet.settings(),
+                        keepingLessThan(fleet));
+    }
+
+    /** The settings in which the file would delete final answers sooner, or leave more of a site's records uncounted. */
+    private Set<String> keepingLessThan(Fleet fleet) {
+        var settings = new HashSet<String>();
+        if (file.finalsMillis() < fleet.finalsMillis()) {
+            settings.add(Fleet.FINALS);
+        }
+        for (FleetSite wanted : file.sites()) {
+            FleetSite present = fleet.site(wanted.name()).orElse(wanted);
+            if (wanted.since() > present.since()) {
+                settings.add(Fleet.sinceOf(wanted));
+            }
+            if (wanted.until() < present.until()) {
+                settings.add(Fleet.untilOf(wanted));
+            }
+        }
+        return settings;
     }
 
     /** Lists where the file is not what the cluster goes by. A site that is out of service may be left out. */

@@ -44,17 +44,32 @@ class TopologyRequestTest {
     }
 
     @Test
-    void aHubThatMissedAShorterRetentionAndItsReversalAsksForItOnlyAfterAnotherStart() {
+    void aHubThatMissedALongerRetentionAndItsReversalAsksForItOnlyAfterAnotherStart() {
         Fleet usual = fileWith(0, 1);
-        Fleet brief = usual.withFinalsMillis(30_000);
-        Fleet second = brief.founded(0).succeeding(usual.founded(0), 2);
+        Fleet longer = usual.withFinalsMillis(90_000);
+        Fleet second = longer.founded(0).succeeding(usual.founded(0), 2);
         Fleet third = second.withFinalsMillis(usual.finalsMillis()).succeeding(second, 3);
 
-        assertThat(new TopologyRequest(usual, brief).applyTo(third, 0)).isEqualTo(third);
-        assertThat(new TopologyRequest(usual.withHistory(third.history()), brief)
+        assertThat(new TopologyRequest(usual, longer).applyTo(third, 0)).isEqualTo(third);
+        assertThat(new TopologyRequest(usual.withHistory(third.history()), longer)
                         .applyTo(third, 0)
                         .finalsMillis())
-                .isEqualTo(30_000);
+                .isEqualTo(90_000);
+    }
+
+    @Test
+    void anOlderFileNeverShortensTheRetentionOfFinalsButANewValueDoes() {
+        Fleet newer = fileWith(0, 1);
+
+        assertOnlyTheEditAsks(newer.withFinalsMillis(30_000), newer, newer.withFinalsMillis(31_000));
+    }
+
+    @Test
+    void anOlderFileNeverShortensTheServiceOfASiteButANewValueDoes() {
+        Fleet newer = fileServing(10_000, 90_000);
+
+        assertOnlyTheEditAsks(fileServing(10_000, 50_000), newer, fileServing(10_000, 55_000));
+        assertOnlyTheEditAsks(fileServing(20_000, 90_000), newer, fileServing(25_000, 90_000));
     }
 
     @Test
@@ -75,6 +90,22 @@ class TopologyRequestTest {
         assertThatThrownBy(() -> new TopologyRequest(fileIn("europe"), fileIn("emea")).applyTo(full, 1))
                 .isInstanceOf(TopologyRefusedException.class)
                 .hasMessageContaining("256 changes of region");
+    }
+
+    /** The cluster has gone from the older file to the newer, with which this hub last started. */
+    private static void assertOnlyTheEditAsks(Fleet older, Fleet newer, Fleet edited) {
+        Fleet fleet = newer.founded(0).succeeding(older.founded(0), 2);
+        Fleet last = newer.withHistory(fleet.history());
+
+        assertThat(new TopologyRequest(last, older).applyTo(fleet, 0)).isEqualTo(fleet);
+        assertThat(new TopologyRequest(last, older).outdatedIn(fleet)).hasSize(1);
+        assertThat(new TopologyRequest(last, edited).applyTo(fleet, 0).settings())
+                .isEqualTo(edited.settings());
+    }
+
+    private static Fleet fileServing(long since, long until) {
+        var site = new Layout.Site(new Place("fra", "europe"), "east", since, until);
+        return Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of(site)), 60_000);
     }
 
     private static Fleet fileIn(String region) {

@@ -110,7 +110,7 @@ class FleetChangesTest {
     }
 
     @Test
-    void anOutdatedFileDoesNotMoveAnUntilBackButTheSameEditOfTheNewestFileDoes() {
+    void anOutdatedFileNeverMovesAnUntilBackButANewValueDoes() {
         Layout outdated = Topologies.withUntil(founded, "s1", at(200));
         Layout newest = Topologies.withUntil(founded, "s1", at(220));
         restartAndSettle(EAST, outdated);
@@ -122,7 +122,11 @@ class FleetChangesTest {
 
         restartAndSettle(WEST, newest);
         restartAndSettle(WEST, outdated);
-        assertThat(status(EAST, "s1").member().until()).isEqualTo(at(200));
+        assertThat(status(EAST, "s1").member().until()).isEqualTo(at(220));
+        assertThat(warningOf(WEST)).contains("it is outdated", "the until of s1");
+
+        restartAndSettle(WEST, Topologies.withUntil(founded, "s1", at(205)));
+        assertThat(status(EAST, "s1").member().until()).isEqualTo(at(205));
     }
 
     @Test

@@ -79,15 +79,21 @@ final class SettingsRequest {
     }
 
     private void ask(SiteSettings inForce, SettingHistory history, Now now) {
-        List<String> outdated =
-                history.outdated(own.byName(), lastRun.settings.byName(), lastRun.historyCount, inForce.byName());
+        List<String> outdated = history.outdated(
+                own.byName(),
+                lastRun.settings.byName(),
+                lastRun.historyCount,
+                inForce.byName(),
+                own.retentionsShorterThan(inForce));
         SiteSettings wanted =
                 own.differingFrom(lastRun.settings).differingFrom(inForce).without(outdated);
         if (wanted.isEmpty()) {
             grantedAt = OptionalLong.of(history.count());
             if (!outdated.isEmpty()) {
                 LOG.warn(
-                        "This node's topology is outdated: the site has already replaced its value for {}",
+                        "This node's topology is outdated: the site has already replaced its value for {}. An"
+                                + " earlier value never shortens a retention; to do so on purpose, give one that"
+                                + " the site has not had, such as 1439m for 24h",
                         String.join(" and ", outdated));
             }
         } else if (proposal.isDone() && now.since(proposedAt) >= RETRY_MILLIS) {
@@ -105,7 +111,8 @@ final class SettingsRequest {
             LOG.warn(
                     "This node's topology differs from the site's settings: it has {}, and the site goes on with {}. A"
                             + " file asks only for what has changed in it since the node last ran. To get its values,"
-                            + " restart the node once with the site's, and then with the new ones",
+                            + " restart the node once with the site's, and then with the new ones. A shorter retention"
+                            + " must be one that the site has not had",
                     own.differingFrom(inForce),
                     inForce.differingFrom(own));
         }

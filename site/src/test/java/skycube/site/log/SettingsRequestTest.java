@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import skycube.cube.Now;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.log.state.SiteSettings.Key;
@@ -108,16 +110,37 @@ class SettingsRequestTest {
     }
 
     @Test
-    void aNodeThatHasStartedWithTheNewestFileCanGoBackToAnEarlierValue() {
+    void aNodeThatHasStartedWithTheNewestFileCanGoBackToAnEarlierValueThatDeletesNothing() {
         run(USUAL);
-        change(SHORT);
+        change(LENIENT);
         change(USUAL);
         run(USUAL);
-        run(SHORT);
-        assertThat(inForce).isEqualTo(SHORT);
+        run(LENIENT);
+        assertThat(inForce).isEqualTo(LENIENT);
 
         run(USUAL);
         assertThat(inForce).isEqualTo(USUAL);
+
+        run(SHORT);
+        run(USUAL);
+        assertThat(inForce).isEqualTo(USUAL);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RECORDS", "MINUTES", "HOURS"})
+    void anOlderFileNeverShortensARetentionButANewValueDoes(Key retention) {
+        SiteSettings older = USUAL.with(new SiteSettings(Map.of(retention, 20_000L)));
+        SiteSettings edited = USUAL.with(new SiteSettings(Map.of(retention, 21_000L)));
+        run(USUAL);
+        run(older);
+        run(USUAL);
+
+        run(older);
+        run(older);
+        assertThat(inForce).isEqualTo(USUAL);
+
+        run(edited);
+        assertThat(inForce).isEqualTo(edited);
     }
 
     private void change(SiteSettings next) {

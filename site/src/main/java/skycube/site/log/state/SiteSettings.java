@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -89,6 +90,14 @@ public record SiteSettings(Map<Key, Long> millis) {
         var values = new TreeMap<String, String>();
         millis.forEach((key, value) -> values.put(key.inTopology, format(value)));
         return values;
+    }
+
+    /** The names of the retentions that are shorter here than in the other settings. */
+    public Set<String> retentionsShorterThan(SiteSettings other) {
+        return millis.keySet().stream()
+                .filter(key -> key != Key.LATENESS && get(key) < other.get(key))
+                .map(key -> key.inTopology)
+                .collect(Collectors.toSet());
     }
 
     public SiteSettings without(List<String> names) {
