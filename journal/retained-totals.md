@@ -48,8 +48,8 @@ At each site node: the totals above, a file a minute, and a seal every 5 s (24 b
 site answers 507. At each hub: the windows that are not final, as before. A site that is itself cut off keeps its records, and so
 do all sites while a hub and a site are both away.
 
-Two gaps remain. Totals are retained even if they are larger than the records. And a query whose `since` lay beyond the
-records when it was added rests on the roll-up, whose minutes expire on time even if that query's windows are not yet final.
+One gap remains: totals are retained even if they are larger than the records. The roll-up is
+[held as well](minutes-expire-under-since.md).
 
 ## A wrong guess
 

@@ -49,15 +49,16 @@ public record Horizon(
      * that a window as long as the retention does not have every record totalled twice.
      *
      * @param keepFrom records from this time on stay, whatever the retention
-     * @param neededFrom retained totals from this time on stay
+     * @param neededFrom retained totals from this time on stay. So does the roll-up, on which a query rests if its
+     *     {@code since} lay beyond the records.
      */
     public Horizon afterSeal(long sealedBefore, long keepFrom, long neededFrom, Retention retention) {
         long begun = begunAt == 0 ? sealedBefore : begunAt;
         long due = Span.sliceOf(Math.min(keepFrom, sealedBefore - retention.recordsMillis()));
         long records = due >= begun ? Math.max(recordsFrom, due) : recordsFrom;
         long expiredHours = floor(records, HOUR_MILLIS);
-        long minutes = floor(sealedBefore - retention.minutesMillis(), MINUTE_MILLIS);
-        long hours = floor(sealedBefore - retention.hoursMillis(), HOUR_MILLIS);
+        long minutes = floor(Math.min(neededFrom, sealedBefore - retention.minutesMillis()), MINUTE_MILLIS);
+        long hours = floor(Math.min(neededFrom, sealedBefore - retention.hoursMillis()), HOUR_MILLIS);
         long grace = Math.max(LEAST_GRACE_MILLIS, retention.recordsMillis() / 16);
         return new Horizon(
                 begun,

@@ -26,6 +26,7 @@ import skycube.site.views.ExpiredException;
 import skycube.site.views.Look;
 import skycube.site.views.RollUpPendingException;
 import skycube.site.views.SiteCube;
+import skycube.site.views.StaleSnapshotException;
 import skycube.site.views.TooCostlyException;
 import skycube.sql.Plan;
 import skycube.sql.Result;
@@ -124,6 +125,7 @@ final class SqlApi {
         return switch (cause) {
             case ExpiredException e -> new Problem(410, String.valueOf(e.getMessage()));
             case RollUpPendingException e -> new Problem(503, e.getMessage() + "; try another node of the site");
+            case StaleSnapshotException e -> new Problem(503, e.getMessage() + "; ask again");
             case TooCostlyException e -> new Problem(422, String.valueOf(e.getMessage()));
             case RejectedExecutionException e -> new Problem(429, String.valueOf(e.getMessage()));
             case null, default -> new IllegalStateException("a look at the cube failed", cause);

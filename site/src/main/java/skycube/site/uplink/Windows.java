@@ -257,7 +257,7 @@ final class Windows {
         for (Span window : loads.isEmpty() ? List.<Span>of() : List.copyOf(loads.keySet())) {
             finishLoad(window, onGone);
         }
-        splittings.removeIf(one -> finish(one.splits(), one.outbox()::onSplits, _ -> {}));
+        splittings.removeIf(one -> finishSplitting(one, onGone));
         while (mayLoad && !waiting.isEmpty() && loads.size() < PAST_LOADS_AT_ONCE) {
             Span window = waiting.firstKey();
             Outbox outbox = load(window);
@@ -306,6 +306,15 @@ final class Windows {
             forget(outbox);
             if (failure instanceof ExpiredException) {
                 onGone.accept(window);
+            }
+        });
+    }
+
+    /** Totals that have loaded can never become exact once their values have expired. */
+    private boolean finishSplitting(Splitting splitting, Consumer<Span> onGone) {
+        return finish(splitting.splits(), splitting.outbox()::onSplits, failure -> {
+            if (failure instanceof ExpiredException) {
+                onGone.accept(splitting.outbox().window());
             }
         });
     }

@@ -10,6 +10,7 @@ import skycube.site.Records;
 
 /**
  * The cheapest way to one view's totals for a span: the longest panes that fit, then memory, then the standing roll-up.
+ * This class alone decides whether a site can still answer a span.
  *
  * @param gaps the slices that hold records and that none of these has, ascending
  */
@@ -19,11 +20,11 @@ record Cover(List<ChunkSource> sources, List<Long> gaps) {
         Optional<ChunkSource> find(Span span);
     }
 
-    /** Which slices of a span may hold records. Of those that have expired, any may. */
-    record Extent(Span span, long[] occupied, long keptFrom) {
+    /** Which slices of a span may hold records. None before the site began does. Of those that have expired, any may. */
+    record Extent(Span span, long[] occupied, long begunAt, long keptFrom) {
         static Extent of(Span span, Snapshot snapshot, Records records) {
             long[] occupied = snapshot.occupied(span, records);
-            return new Extent(span, occupied, records.keptFrom());
+            return new Extent(span, occupied, records.horizon().begunAt(), records.keptFrom());
         }
 
         boolean isEmpty() {
@@ -32,14 +33,22 @@ record Cover(List<ChunkSource> sources, List<Long> gaps) {
 
         /** The first such slice from that time on, or the span's end. */
         private long next(long time) {
-            if (time < keptFrom) {
-                return time;
+            long sinceBegun = Math.max(time, begunAt);
+            if (sinceBegun < keptFrom) {
+                return Math.min(sinceBegun, span.end());
             }
             int found = Arrays.binarySearch(occupied, time);
             int index = found >= 0 ? found : -found - 1;
             return index < occupied.length ? occupied[index] : span.end();
         }
+
+        /** Whether the piece's totals hold only records of the rest of the span, from that time on. */
+        private boolean fits(Span piece, long from) {
+            return Math.max(piece.start(), begunAt) >= from && piece.end() <= span.end();
+        }
     }
+
+    private static final List<Grain> LONGEST_FIRST = List.of(Grain.HOUR, Grain.MINUTE, Grain.SLICE);
 
     private record Found(ChunkSource source, long end) {}
 
@@ -51,7 +60,8 @@ record Cover(List<ChunkSource> sources, List<Long> gaps) {
         var cover = new Cover(new ArrayList<>(), new ArrayList<>());
         long covered = extent.span.start();
         for (long slice = extent.next(covered); slice < extent.span.end(); slice = extent.next(covered)) {
-            Found found = longestAround(slice, new Span(covered, extent.span.end()), shelves);
+            List<Span> pieces = piecesAround(slice, extent, covered);
+            Found found = slice < extent.keptFrom ? longest(pieces, shelves) : cheapest(pieces, shelves);
             if (found != null) {
                 cover.sources.add(found.source);
             } else if (slice < extent.keptFrom) {
@@ -87,14 +97,32 @@ record Cover(List<ChunkSource> sources, List<Long> gaps) {
         return spans;
     }
 
-    private static @Nullable Found longestAround(long slice, Span uncovered, List<Shelf> shelves) {
+    /** The hour, the minute and the slice around that slice, as far as they fit into what is not covered yet. */
+    private static List<Span> piecesAround(long slice, Extent extent, long covered) {
+        return LONGEST_FIRST.stream()
+                .map(grain -> grain.around(slice))
+                .filter(piece -> extent.fits(piece, covered))
+                .toList();
+    }
+
+    /**
+     * For expired time, where a shorter piece could leave a rest that nothing covers. Pieces nest, so the longest never
+     * does, unless every choice would.
+     */
+    private static @Nullable Found longest(List<Span> pieces, List<Shelf> shelves) {
+        for (Span piece : pieces) {
+            if (cheapest(List.of(piece), shelves) instanceof Found found) {
+                return found;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable Found cheapest(List<Span> pieces, List<Shelf> shelves) {
         for (Shelf shelf : shelves) {
-            for (Grain grain : List.of(Grain.HOUR, Grain.MINUTE, Grain.SLICE)) {
-                Span span = grain.around(slice);
-                boolean fits = uncovered.start() <= span.start() && span.end() <= uncovered.end();
-                Optional<ChunkSource> source = fits ? shelf.find(span) : Optional.empty();
-                if (source.isPresent()) {
-                    return new Found(source.get(), span.end());
+            for (Span piece : pieces) {
+                if (shelf.find(piece).orElse(null) instanceof ChunkSource source) {
+                    return new Found(source, piece.end());
                 }
             }
         }

@@ -77,16 +77,20 @@ final class Reader {
                 .splits();
     }
 
-    /** Each failed attempt rules out a pane, and no file of the roll-up is copied twice, so the attempts end. */
+    /**
+     * Only {@link #cover} may call the span expired. Each failed attempt rules out a pane or some records, and no file of
+     * the roll-up is copied twice, so the attempts end.
+     */
     private <T> T gather(Ask ask, Part part, Supplier<T> empty, BiConsumer<T, Chunk> add) {
         var copied = new Copied();
         while (true) {
             T gathered = empty.get();
+            Cover cover = cover(ask, copied);
             try {
-                read(ask, cover(ask, copied), part, chunk -> add.accept(gathered, chunk));
+                read(ask, cover, part, chunk -> add.accept(gathered, chunk));
                 return gathered;
-            } catch (LostPaneException _) {
-                // Part of the pane may have been counted, so start from nothing.
+            } catch (LostPaneException | ExpiredException _) {
+                // Other totals may stand in for what has just gone. Part of it may have been counted, so start anew.
             }
         }
     }
@@ -112,10 +116,19 @@ final class Reader {
             try {
                 return coverFromOwnFiles(ask);
             } catch (ExpiredException _) {
+                requireFreshSnapshot(ask);
                 if (!retained.copyLacking(ask, copied.retained) && !standing.copyLacking(ask, copied.standing)) {
                     return coverFromOwnFiles(ask); // Another thread may have copied the file meanwhile.
                 }
             }
+        }
+    }
+
+    /** What replaces records is made of whole minutes, so it cannot serve a snapshot from within one of them. */
+    private void requireFreshSnapshot(Ask ask) {
+        long lastMinute = Grain.MINUTE.around(ask.snapshot.sealedBefore()).start();
+        if (ask.span.end() > lastMinute && records.get().keptFrom() > lastMinute) {
+            throw new StaleSnapshotException(ask.span);
         }
     }
 
@@ -125,7 +138,6 @@ final class Reader {
                         .held(ask.view, span.start())
                         .map(chunks -> (_, reader) -> chunks.get().forEach(reader))
                 : Optional.empty();
-        // Retained minutes go first: a slice's pane from elsewhere could leave a rest that nothing covers.
         return Cover.of(
                 extent(ask),
                 List.of(
@@ -135,14 +147,7 @@ final class Reader {
                         standing.shelf(ask.view, ask.snapshot)));
     }
 
-    /** The roll-up's first files begin a little before the site did, and must be used whole. */
-    private long emptyBefore(Span span) {
-        Horizon horizon = records.get().horizon();
-        return span.end() <= horizon.begunAt() ? span.end() : horizon.rollUpFrom();
-    }
-
     private Cover.Extent extent(Ask ask) {
-        long start = Math.clamp(emptyBefore(ask.span), ask.span.start(), ask.span.end());
-        return Cover.Extent.of(new Span(start, ask.span.end()), ask.snapshot, records.get());
+        return Cover.Extent.of(ask.span, ask.snapshot, records.get());
     }
 }

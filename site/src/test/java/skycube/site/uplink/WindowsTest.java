@@ -8,8 +8,10 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Column;
 import skycube.cube.Demand;
 import skycube.cube.Filter;
+import skycube.cube.Name;
 import skycube.cube.Now;
 import skycube.cube.Place;
+import skycube.cube.Range;
 import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.cube.Span;
@@ -19,6 +21,7 @@ import skycube.site.log.state.MemoryRecords;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.MemoryPaneStore;
 import skycube.site.views.SiteCube;
+import skycube.wire.Message.Ask;
 
 class WindowsTest {
     private static final long MINUTE = Horizon.MINUTE_MILLIS;
@@ -67,6 +70,29 @@ class WindowsTest {
         windows.poll(true, _ -> {}, new Now(0, 0));
         assertThat(windows.readySeries()).isEmpty();
         assertThat(windows.lacksSeries(SEALED + 2 * MINUTE)).isFalse();
+    }
+
+    @Test
+    void aWindowWhoseRecordsExpireBetweenItsLoadAndItsSplitIsGone() {
+        var window = new Span(KEPT_FROM + 5_000, KEPT_FROM + MINUTE);
+        var latency = new View.Distribution(Schema.CDN.column("latency_us").orElseThrow(), Filter.ALL);
+        var view = new View(Filter.ALL, List.of(), List.of(View.Measure.RECORDS), List.of(latency));
+        var windows = new Windows(cubeWithExpiredRecords(), view, Schema.CDN);
+        var gone = new ArrayList<Span>();
+        var now = new Now(0, 0);
+        windows.onAsk(new Ask(view.id(), window, true, List.of(), List.of(), List.of()), 0, SEALED, now);
+        windows.poll(true, gone::add, now);
+        runTasks();
+        windows.poll(true, gone::add, now);
+        assertThat(gone).isEmpty();
+
+        records.seal(2, SEALED + MINUTE, new Horizon(START, KEPT_FROM + MINUTE, 0, 0, 0));
+        var range = new Range(0, new Name(new byte[0]), 0, 9);
+        windows.onAsk(new Ask(view.id(), window, false, List.of(), List.of(), List.of(range)), 1, SEALED, now);
+        runTasks();
+        windows.poll(true, gone::add, now);
+
+        assertThat(gone).containsExactly(window);
     }
 
     private SiteCube cubeWithExpiredRecords() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.Horizon;
+import skycube.site.Records;
 import skycube.site.Retention;
 import skycube.site.RollUpSource;
 import skycube.site.log.state.Holdings;
@@ -42,7 +44,10 @@ final class ThreeCubes {
     long neededFrom = Long.MAX_VALUE;
 
     List<Demand> demands = List.of();
-    long sealedBefore = START;
+    long sealedBefore;
+
+    /** It runs once, when a node next scans the records. */
+    Runnable duringNextScan = () -> {};
 
     private final Draws draws = new Draws(new SplittableRandom(1));
     private final Oracle oracle = new Oracle();
@@ -50,6 +55,16 @@ final class ThreeCubes {
     private final TreeMap<Long, Long> lateByTime = new TreeMap<>();
     private final List<Runnable> tasks = new ArrayList<>();
     private long position = 1;
+
+    private final Records watchedRecords = (Records) Proxy.newProxyInstance(
+            Records.class.getClassLoader(), new Class<?>[] {Records.class}, (_, method, arguments) -> {
+                if (method.getName().equals("scan")) {
+                    Runnable once = duringNextScan;
+                    duringNextScan = () -> {};
+                    once.run();
+                }
+                return method.invoke(records, arguments);
+            });
 
     final class Node implements RollUpSource {
         MemoryPaneStore disk = new MemoryPaneStore();
@@ -64,7 +79,7 @@ final class ThreeCubes {
             List<RollUpSource> peers =
                     List.copyOf(nodes.stream().filter(node -> node != this).toList());
             cube = new SiteCube(new SiteCube.Parts(
-                    schema, Oracle.PLACE, () -> records, () -> peers, store, tasks::add, Rig.rollingUp()));
+                    schema, Oracle.PLACE, () -> watchedRecords, () -> peers, store, tasks::add, Rig.rollingUp()));
             cube.follow(this == nodes.getFirst() ? Optional.empty() : Optional.of((_, _, _) -> new byte[0]));
             cube.keepFor(demands);
             cube.retainTotalsWhile(() -> this == nodes.getFirst());
@@ -101,7 +116,11 @@ final class ThreeCubes {
     }
 
     ThreeCubes() {
-        seal(START, 0);
+        this(START);
+    }
+
+    ThreeCubes(long begunAt) {
+        seal(begunAt, 0);
         nodes.forEach(Node::start);
         runTasks();
     }
@@ -151,6 +170,12 @@ final class ThreeCubes {
                 .isEqualTo(lateByTime.subMap(span.start(), span.end()).values().stream()
                         .mapToLong(Long::longValue)
                         .sum());
+    }
+
+    /** The node learns of that query, as when it is added to the catalog. */
+    void demand(Demand demand) {
+        demands = List.of(demand);
+        up().forEach(node -> node.cube.keepFor(demands));
     }
 
     Throwable failureOf(Node node, Span span) {
