@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
@@ -45,6 +46,7 @@ final class Registrar {
     private final Links links;
     private final Answers answers;
     private final Supplier<Now> polledAt;
+    private final DeletionQuorum deletions;
     private final Waits waits = new Waits();
     private final UnconfirmedDeletions unconfirmedDeletions = new UnconfirmedDeletions();
 
@@ -59,6 +61,7 @@ final class Registrar {
         this.links = links;
         this.answers = answers;
         this.polledAt = polledAt;
+        deletions = new DeletionQuorum(links, polledAt);
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
         nextId = parts.random().nextLong();
     }
@@ -109,11 +112,13 @@ final class Registrar {
         }
         // The second machine may know more than this hub did: that the holder is deleted, or that an older one has the
         // name.
-        return waits.await(() -> links.isStoredElsewhere(holder), CONFIRM_MILLIS, now)
+        boolean isNew = holder == wanted;
+        BooleanSupplier knowsDeletions = isNew ? () -> true : deletions.inquire(now);
+        return waits.await(() -> knowsDeletions.getAsBoolean() && links.isStoredElsewhere(holder), CONFIRM_MILLIS, now)
                 .thenApply(stored -> registry.names()
                         .nameOf(holder)
                         .filter(_ -> stored)
-                        .<Registration>map(name -> new Registered(standing(name, holder), holder == wanted))
+                        .<Registration>map(name -> new Registered(standing(name, holder), isNew))
                         .orElseGet(Unconfirmed::new));
     }
 
@@ -156,7 +161,7 @@ final class Registrar {
     }
 
     private CompletableFuture<Deletion> confirm(List<Definition> tombstones, Deletion outcome, Now now) {
-        return waits.await(() -> tombstones.stream().allMatch(links::isStoredElsewhere), CONFIRM_MILLIS, now)
+        return waits.await(() -> tombstones.stream().allMatch(deletions::isConfirmed), CONFIRM_MILLIS, now)
                 .thenApply(stored -> {
                     if (stored) {
                         tombstones.forEach(tombstone -> unconfirmedDeletions.remove(tombstone.id()));

@@ -92,6 +92,10 @@ final class CatalogSender {
         return storedInFull == catalog;
     }
 
+    boolean hasSentAll(Catalog catalog) {
+        return offered == catalog && unsent.isEmpty();
+    }
+
     boolean peerHasStored(Catalog.Entry entry) {
         return storedInFull.has(entry) || storedBesides.has(entry);
     }

@@ -8,6 +8,8 @@ import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.wire.Message.CatalogListing;
 import skycube.wire.Message.CatalogSummary;
+import skycube.wire.Message.ChangesSent;
+import skycube.wire.Message.ChangesWanted;
 import skycube.wire.Message.Definitions;
 import skycube.wire.Message.Hello;
 import skycube.wire.Message.Pulse;
@@ -32,6 +34,12 @@ public final class Session {
     private boolean hasTheirCatalog;
     private long storedMessages;
     private long sentAt;
+
+    /** The numbers of this end's newest {@link ChangesWanted}, and of the newest that the peer has answered. */
+    private long ownRequest;
+
+    private long answeredRequest;
+    private @Nullable ChangesWanted peersRequest;
 
     /** The arguments after the first are those of the {@link Hello}. */
     public Session(Connection connection, String self, long term, Catalog catalog, boolean reachesOtherHub, Now now) {
@@ -73,6 +81,19 @@ public final class Session {
         return hasTheirCatalog && sender.peerHasStoredAll(catalog);
     }
 
+    /** Asks the peer for the latest changes of its catalog, unless a request of that number or a later one has gone. */
+    public void requestChanges(long request, Now now) {
+        if (request > ownRequest) {
+            ownRequest = request;
+            send(new ChangesWanted(request), now);
+        }
+    }
+
+    /** Whether all has arrived that the peer had when that request reached it. */
+    public boolean hasChanges(long request) {
+        return answeredRequest >= request;
+    }
+
     /** What has arrived and is not yet known to be on this end's disk. */
     public List<Catalog.Entry> unstored() {
         return unstored.stream().flatMap(List::stream).toList();
@@ -95,6 +116,8 @@ public final class Session {
             case CatalogListing listing -> sender.onListing(listing);
             case Definitions piece -> onPiece(piece);
             case Stored(long messages) -> sender.onStored(messages);
+            case ChangesWanted wanted -> peersRequest = wanted;
+            case ChangesSent(long request) -> answeredRequest = Math.min(request, ownRequest);
             default -> {
                 return false;
             }
@@ -120,7 +143,11 @@ public final class Session {
      */
     public void offer(Catalog durable, boolean addsNews, Now now) {
         // While the peer's catalog is arriving, most changes are entries that the peer has too.
-        sender.poll(durable, addsNews && hasTheirCatalog, message -> transmit(message, now));
+        sender.poll(durable, (addsNews || peersRequest != null) && hasTheirCatalog, message -> transmit(message, now));
+        if (peersRequest != null && sender.hasSentAll(durable)) {
+            send(new ChangesSent(peersRequest.request()), now);
+            peersRequest = null;
+        }
         if (unanswered != null) {
             send(CatalogDiff.list(greetedWith, unanswered), now);
             unanswered = null;

@@ -25,6 +25,9 @@ record QueryHandlers(Desk desk, Schema schema) {
     private static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since"};
     static final String UNCONFIRMED =
             "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
+    private static final String MAY_BE_DELETED =
+            ". A query that exists already is confirmed by the other hub, or else by"
+                    + " all sites, since it may have just been deleted there";
 
     void put(Call call) throws IOException {
         Setting body = call.json(KEYS);
@@ -38,7 +41,7 @@ record QueryHandlers(Desk desk, Schema schema) {
                         .with("existing", json(holder));
             case Hub.CatalogFull(String detail) ->
                 throw new Problem(422, "the catalog is full: " + detail + ". Delete queries that are no longer needed");
-            case Hub.Unconfirmed() -> throw new Problem(503, UNCONFIRMED);
+            case Hub.Unconfirmed() -> throw new Problem(503, UNCONFIRMED + MAY_BE_DELETED);
         }
     }
 

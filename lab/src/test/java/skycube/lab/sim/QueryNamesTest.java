@@ -108,6 +108,59 @@ class QueryNamesTest {
         assertBothList("q " + FIRST);
     }
 
+    @Test
+    void aQueryThatIsAddedAgainAtOnceAtTheOtherHubLivesOn() {
+        hubs.put(EAST, "q", FIRST);
+        hubs.run(5);
+        hubs.cut(EAST, "west");
+        hubs.run(10);
+        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+
+        putUntilAcknowledged(WEST);
+        hubs.reconnect(EAST);
+
+        assertBothList("q " + FIRST);
+    }
+
+    @Test
+    void aHubThatHearsNobodyWhoStoredADeletionDoesNotAcknowledgeThatQuery() {
+        hubs.put(EAST, "q", FIRST);
+        hubs.run(5);
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.cut(WEST, "s0");
+        hubs.run(20);
+        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+
+        assertThat(hubs.put(WEST, "q", FIRST)).isEqualTo(new Hub.Unconfirmed());
+        hubs.reconnect(EAST);
+        hubs.reconnect(WEST);
+
+        putUntilAcknowledged(WEST);
+        assertBothList("q " + FIRST);
+    }
+
+    @Test
+    void aRepeatedPutNeedsEitherTheOtherHubOrAllSites() {
+        hubs.put(EAST, "q", FIRST);
+        hubs.run(5);
+        long id = idAt(WEST);
+
+        hubs.cut(WEST, "s0");
+        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+        hubs.reconnect(WEST);
+        hubs.machine(EAST).kill();
+        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+
+        assertThat(idAt(WEST)).isEqualTo(id);
+    }
+
+    /** The first try may only find out that the query has been deleted. */
+    private void putUntilAcknowledged(int hub) {
+        if (!(hubs.put(hub, "q", FIRST) instanceof Hub.Registered)) {
+            assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+        }
+    }
+
     /** Leaves east cut off with the older query, and west with the younger. */
     private void clash() {
         hubs.cutOff(EAST);

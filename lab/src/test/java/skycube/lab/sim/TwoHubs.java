@@ -63,7 +63,11 @@ final class TwoHubs {
     }
 
     void cutOff(int hub) {
-        for (String other : othersThan(hub)) {
+        cut(hub, othersThan(hub).toArray(String[]::new));
+    }
+
+    void cut(int hub, String... others) {
+        for (String other : others) {
             world.network().cut(machine(hub).name(), other);
             world.network().cut(other, machine(hub).name());
         }
