@@ -96,28 +96,29 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
     }
 
     private static void report(Row.Value value, String[] labels, Metrics metrics) {
-        Row.Bounded bounded = switch (value) {
-            case Row.Bounded already -> already;
-            case Row.Exact(Number number) -> new Row.Bounded(number, number, number);
-            case Row.Exact _ -> new Row.Bounded(null, null, null);
-        };
-        if (bounded.estimate() != null) {
-            metrics.gauge(
-                    "skycube_answer_value",
-                    "A value of the answer, or its estimate.",
-                    bounded.estimate().doubleValue(),
-                    labels);
-            metrics.gauge(
-                    "skycube_answer_low",
-                    "The truth is at least this.",
-                    or(bounded.low(), Double.NEGATIVE_INFINITY),
-                    labels);
-            metrics.gauge(
-                    "skycube_answer_high",
-                    "The truth is at most this.",
-                    or(bounded.high(), Double.POSITIVE_INFINITY),
-                    labels);
+        switch (value) {
+            case Row.Bounded bounded -> report(bounded, labels, metrics);
+            case Row.Exact(Number number) -> report(new Row.Bounded(number, number, number), labels, metrics);
+            case Row.Exact _ -> {}
         }
+    }
+
+    /** A value has no estimate while all that bears on it is withheld, and its bounds matter most then. */
+    private static void report(Row.Bounded bounded, String[] labels, Metrics metrics) {
+        if (bounded.estimate() instanceof Number estimate) {
+            metrics.gauge(
+                    "skycube_answer_value", "A value of the answer, or its estimate.", estimate.doubleValue(), labels);
+        }
+        metrics.gauge(
+                "skycube_answer_low",
+                "The truth is at least this.",
+                or(bounded.low(), Double.NEGATIVE_INFINITY),
+                labels);
+        metrics.gauge(
+                "skycube_answer_high",
+                "The truth is at most this.",
+                or(bounded.high(), Double.POSITIVE_INFINITY),
+                labels);
     }
 
     /** Rows that would have equal labels, as when SELECT leaves out a group column, are told apart by a number. */

@@ -85,6 +85,30 @@ class AnswerMetricsTest {
                 .contains("skycube_answer_unlisted_high{query=\"q\",column=\"n\"} 20\n");
     }
 
+    @Test
+    void aValueWithoutAnEstimateStillHasItsBounds() throws IOException {
+        var withheld = new Row(List.of(new Row.Bounded(null, 0L, 9_000L)), false);
+        var answer = new Answer(
+                new Span(0, 5_000),
+                "r",
+                false,
+                false,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of("worst"),
+                Answers.listing(withheld),
+                null,
+                List.of(),
+                List.of());
+
+        assertThat(scrape(answer, 10, Long.MAX_VALUE))
+                .contains(
+                        "skycube_answer_low{query=\"q\",column=\"worst\"} 0\n",
+                        "skycube_answer_high{query=\"q\",column=\"worst\"} 9000\n")
+                .doesNotContain("skycube_answer_value");
+    }
+
     private static String scrape(Answer answer, int limit, long maxLength) throws IOException {
         var metrics = new Metrics();
         new AnswerMetrics("q", List.of(), answer).report(limit, maxLength, metrics);
