@@ -1,6 +1,6 @@
 # An example. Copy ca.pem, and a token from `skycube token add prometheus`, beside this file.
 global: {scrape_interval: 15s, evaluation_interval: 15s}
-rule_files: [alerts.yaml]
+rule_files: [answers.yaml, alerts.yaml]
 scrape_configs:
   - job_name: skycube
     scheme: https
@@ -12,5 +12,8 @@ scrape_configs:
     scheme: https
     tls_config: {ca_file: ca.pem}
     authorization: {credentials_file: prometheus.token}
+    # Every job that scrapes a query needs this. answers.yaml then records skycube_answer_* from one of the two hubs.
+    metric_relabel_configs:
+      - {source_labels: [__name__], regex: "(skycube_answer_.+)", target_label: __name__, replacement: "per_hub:$1"}
     static_configs:
       - targets: ["east.example:7000", "west.example:7000"]

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -78,13 +79,7 @@ abstract class PrometheusChecks {
                         stage.secrets().operatorToken(),
                         stage.hub("west").address().getAuthority()));
         String address = "127.0.0.1:" + Ports.take();
-        try (var _ = Program.unpacked(
-                folder,
-                Program.unpack("prometheus"),
-                "usr/bin/prometheus",
-                "--config.file=" + config,
-                "--storage.tsdb.path=" + folder.resolve("data"),
-                "--web.listen-address=" + address)) {
+        try (var _ = startPrometheus(folder, config, address)) {
             var prometheus = new Api("prometheus", URI.create("http://" + address), "none");
             String exact =
                     "skycube_answer_value{column='total'} == ignoring (column) 1000 * skycube_answer_low{column='requests'}"
@@ -102,6 +97,53 @@ abstract class PrometheusChecks {
 
             assertThat(paths).isEqualTo(Stage.PATHS);
         }
+    }
+
+    @Test
+    void theExampleJobCountsEachRowOnceThoughOneTargetIsDownAndTwoAnswer(@TempDir Path folder) throws Exception {
+        String example = Files.readString(DEPLOY.resolve("prometheus.yaml"));
+        String targets = String.join(
+                "\", \"",
+                stage.hub("east").address().getAuthority(),
+                stage.hub("west").address().getAuthority(),
+                "127.0.0.1:" + Ports.take());
+        Path config = Files.writeString(
+                folder.resolve("prometheus.yaml"),
+                example.replaceAll("(?s)  - job_name: skycube\n.*?(?=  - job_name)", "")
+                        .replaceAll("(?m)^ +(scheme|tls_config):.*", "")
+                        .replaceAll("(answers|alerts)\\.yaml(?=[],])", DEPLOY + "/$0")
+                        .replace("15s", "1s")
+                        .replace("/errors/", "/" + Stage.QUERY + "/")
+                        .replace(
+                                "prometheus.token",
+                                stage.secrets().operatorToken().toString())
+                        .replace("east.example:7000\", \"west.example:7000", targets));
+        String address = "127.0.0.1:" + Ports.take();
+        try (var _ = startPrometheus(folder, config, address)) {
+            var prometheus = new Api("prometheus", URI.create("http://" + address), "none");
+            String onceBothAnswer =
+                    "count(skycube_answer_value{column='requests'}) and on () sum(min_over_time(up[3s])) == 2";
+            var rows = new AtomicInteger();
+            Wait.until("rows from both hubs", Stage.PATIENCE, () -> {
+                rows.set(prometheus
+                        .read("/api/v1/query?query=" + URLEncoder.encode(onceBothAnswer, UTF_8))
+                        .at("/data/result/0/value/1")
+                        .asInt());
+                return rows.get() >= Stage.PATHS.size();
+            });
+
+            assertThat(rows).hasValue(Stage.PATHS.size());
+        }
+    }
+
+    private static Program startPrometheus(Path folder, Path config, String address) throws Exception {
+        return Program.unpacked(
+                folder,
+                Program.unpack("prometheus"),
+                "usr/bin/prometheus",
+                "--config.file=" + config,
+                "--storage.tsdb.path=" + folder.resolve("data"),
+                "--web.listen-address=" + address);
     }
 
     private static Set<String> found(String pattern, CharSequence text) {
