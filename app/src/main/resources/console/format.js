@@ -1,6 +1,8 @@
 // Numbers, times and strangers' text, for people.
 
-const digits = roundingMode => new Intl.NumberFormat('en', {maximumSignificantDigits: 5, roundingMode});
+// Only a fraction is ever rounded. Zeros in place of a whole number's digits would pass for its value.
+const digits = roundingMode => new Intl.NumberFormat('en', {
+  maximumSignificantDigits: 5, maximumFractionDigits: 0, roundingPriority: 'morePrecision', roundingMode});
 const [nearest, down, up] = ['halfEven', 'floor', 'ceil'].map(digits);
 
 export const compact = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 4}).format;

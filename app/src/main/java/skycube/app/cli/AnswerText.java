@@ -102,12 +102,15 @@ final class AnswerText {
                 + (ends.get(1).isNull() ? "∞" : text(ends.get(1), RoundingMode.CEILING));
     }
 
+    /** Only a fraction is ever rounded. Zeros in place of a whole number's digits would pass for its value. */
     private static String text(JsonNode value, RoundingMode rounding) {
-        return value.isFloatingPointNumber()
-                ? BigDecimal.valueOf(value.asDouble())
-                        .round(new MathContext(DIGITS, rounding))
-                        .stripTrailingZeros()
-                        .toPlainString()
-                : value.asText();
+        if (!value.isFloatingPointNumber()) {
+            return value.asText();
+        }
+        var number = BigDecimal.valueOf(value.asDouble());
+        int wholeDigits = number.precision() - number.scale();
+        return number.round(new MathContext(Math.max(DIGITS, wholeDigits), rounding))
+                .stripTrailingZeros()
+                .toPlainString();
     }
 }

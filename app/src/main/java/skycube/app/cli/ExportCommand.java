@@ -131,12 +131,23 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
                 .put("window_start", page.at("/window/start").asLong())
                 .put("window_end", page.at("/window/end").asLong());
         while (true) {
-            page.get("rows").forEach(row -> printer.print(window.deepCopy().setAll((ObjectNode) row)));
+            page.get("rows").forEach(row -> printer.print(joined(window, row)));
             if (!page.hasNonNull("cursor")) {
                 return true;
             }
             page = hubs.only(reply.node())
                     .get(path + "&cursor=" + Client.encode(page.get("cursor").asText()));
         }
+    }
+
+    private static ObjectNode joined(ObjectNode window, JsonNode row) {
+        ObjectNode joined = window.deepCopy().setAll((ObjectNode) row);
+        if (joined.size() < window.size() + row.size()) {
+            throw new Failure(
+                    Failure.REFUSED,
+                    "the export adds the columns window_start and window_end, and the query has one of that"
+                            + " name. Add the query again with another alias and a `since`, or read it with `query show --json`");
+        }
+        return joined;
     }
 }

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,29 @@ abstract class CommandChecks {
                         .out())
                 .startsWith("window_start,window_end,domain,path,requests,total\n" + stage.settled)
                 .contains(",plain.example,\"" + Stage.CONTROLS.replace("\"", "\"\"") + "\",");
+    }
+
+    @Test
+    void anExportIsRefusedIfAColumnWouldOverwriteTheWindowsStart() throws Exception {
+        String sql = "SELECT count(*) AS window_start FROM requests";
+        String window = "--window=" + Stage.WINDOW_MILLIS / 1_000 + "s";
+        assertThat(run("query", "add", "clash", sql, window, "--since=" + stage.settled)
+                        .exitCode())
+                .isZero();
+        String[] export = {
+            "export", "--query=clash", "--from=" + stage.settled, "--to=" + (stage.settled + Stage.WINDOW_MILLIS)
+        };
+        Wait.until(
+                "a final",
+                Stage.PATIENCE,
+                () -> !List.of(Failure.NOT_FINAL, Failure.UNAVAILABLE)
+                        .contains(run(export).exitCode()));
+
+        Stage.Ran refused = run(export);
+        run("query", "rm", "clash");
+
+        assertThat(refused.exitCode()).isEqualTo(Failure.REFUSED);
+        assertThat(refused.err()).contains("another alias");
     }
 
     @Test

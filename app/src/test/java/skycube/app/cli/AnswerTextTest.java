@@ -1,0 +1,21 @@
+package skycube.app.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import skycube.app.http.Json;
+
+class AnswerTextTest {
+    @Test
+    void aTableRoundsFractionsAndKeepsEveryDigitOfAWholePart() throws IOException {
+        String table = AnswerText.of(Json.MAPPER.readTree("""
+                {"window": {"start": 0, "end": 5000}, "final": false, "exact": false, "sites": {}, "columns": ["kb"],
+                 "rows": [{"kb": 123456789.0}, {"kb": 7654321.25}, {"kb": 0.123456789},
+                          {"kb": 1234567.5, "_bounds": {"kb": [1234567.25, 1234567.75]}}],
+                 "row_count": 4}"""));
+
+        assertThat(table.lines().skip(2).map(String::strip))
+                .containsSubsequence("123456789", "7654321", "0.123457", "1234567..1234568");
+    }
+}
