@@ -323,6 +323,7 @@ components:
         position: {type: integer}
         saved: {type: integer}
         late: {type: integer}
+        uncounted: {type: integer, description: "If there are any, the saved records that lie outside the site's time in service."}
         sealed_before: {type: integer}
         rejected: {$ref: "#/components/schemas/Rejections"}
         rejected_count: {type: integer}

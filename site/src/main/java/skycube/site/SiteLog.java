@@ -69,6 +69,7 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
     /**
      * The batch is fsynced on two nodes.
      *
+     * @param uncounted how many of the saved records were booked outside the site's time in service. The log leaves it 0.
      * @param parseAgainIn null unless the batch was saved before and the log has dropped its {@code rejected}. Parsing
      *     the body in this context gives that list again.
      */
@@ -76,6 +77,7 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
             long position,
             int saved,
             int late,
+            int uncounted,
             long sealedBefore,
             List<Rejection> rejected,
             int rejectedCount,
@@ -83,15 +85,19 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
             implements Outcome {
         public Receipt(
                 long position, int saved, int late, long sealedBefore, List<Rejection> rejected, int rejectedCount) {
-            this(position, saved, late, sealedBefore, rejected, rejectedCount, null);
+            this(position, saved, late, 0, sealedBefore, rejected, rejectedCount, null);
         }
 
         public Receipt withRejected(List<Rejection> lines) {
-            return new Receipt(position, saved, late, sealedBefore, lines, rejectedCount);
+            return new Receipt(position, saved, late, uncounted, sealedBefore, lines, rejectedCount, null);
+        }
+
+        public Receipt withUncounted(int records) {
+            return new Receipt(position, saved, late, records, sealedBefore, rejected, rejectedCount, parseAgainIn);
         }
 
         public Receipt withoutRejected(ParseContext context) {
-            return new Receipt(position, saved, late, sealedBefore, List.of(), rejectedCount, context);
+            return new Receipt(position, saved, late, uncounted, sealedBefore, List.of(), rejectedCount, context);
         }
     }
 

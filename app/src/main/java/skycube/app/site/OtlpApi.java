@@ -2,11 +2,12 @@ package skycube.app.site;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
 import skycube.cube.ByteWriter;
-import skycube.site.SiteLog;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.ingest.Format;
 
@@ -52,11 +53,11 @@ record OtlpApi(RecordsApi records) {
     }
 
     private static byte[] protobufReply(Receipt receipt) {
-        if (receipt.rejectedCount() == 0) {
+        if (!isPartial(receipt)) {
             return new byte[0];
         }
         var partial = new ByteWriter().oneByte(REJECTED_LOG_RECORDS).varint(receipt.rejectedCount());
-        partial.oneByte(ERROR_MESSAGE).text(firstError(receipt));
+        partial.oneByte(ERROR_MESSAGE).text(message(receipt));
         return new ByteWriter()
                 .oneByte(PARTIAL_SUCCESS)
                 .bytes(partial.toArray())
@@ -65,16 +66,25 @@ record OtlpApi(RecordsApi records) {
 
     private static ObjectNode jsonReply(Receipt receipt) {
         ObjectNode reply = Json.object();
-        if (receipt.rejectedCount() > 0) {
+        if (isPartial(receipt)) {
             reply.putObject("partialSuccess")
                     .put("rejectedLogRecords", Integer.toString(receipt.rejectedCount()))
-                    .put("errorMessage", firstError(receipt));
+                    .put("errorMessage", message(receipt));
         }
         return reply;
     }
 
-    private static String firstError(Receipt receipt) {
-        SiteLog.Rejection first = receipt.rejected().getFirst();
-        return "log record " + first.line() + ": " + first.error();
+    private static boolean isPartial(Receipt receipt) {
+        return receipt.rejectedCount() > 0 || receipt.uncounted() > 0;
+    }
+
+    /** With no rejected records, OTLP's clients take the message for a warning. */
+    private static String message(Receipt receipt) {
+        Stream<String> error =
+                receipt.rejected().stream().limit(1).map(first -> "log record " + first.line() + ": " + first.error());
+        Stream<String> warning = Stream.of(receipt.uncounted())
+                .filter(records -> records > 0)
+                .map(records -> records + " saved records lie outside the site's time in service, and are not counted");
+        return Stream.concat(error, warning).collect(Collectors.joining("; "));
     }
 }

@@ -49,13 +49,14 @@ final class RecordsApi {
     }
 
     static ObjectNode toJson(Receipt receipt) {
-        return Json.object()
+        ObjectNode json = Json.object()
                 .put("position", receipt.position())
                 .put("saved", receipt.saved())
                 .put("late", receipt.late())
                 .put("sealed_before", receipt.sealedBefore())
                 .putPOJO("rejected", receipt.rejected())
                 .put("rejected_count", receipt.rejectedCount());
+        return receipt.uncounted() > 0 ? json.put("uncounted", receipt.uncounted()) : json;
     }
 
     void listRejected(Call call) throws IOException {

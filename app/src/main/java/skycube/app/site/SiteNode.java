@@ -30,15 +30,18 @@ import skycube.cube.Slab;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
 import skycube.site.ingest.Intake;
+import skycube.site.ingest.ServicePeriodCheck;
 import skycube.site.log.ForeignLogException;
 import skycube.site.log.LogConfig;
 import skycube.site.log.ReplicatedLog;
+import skycube.site.log.state.FleetNews;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.FolderPaneStore;
 import skycube.site.views.SiteCube;
 import skycube.wire.Connection;
+import skycube.wire.FleetSite;
 import skycube.wire.FrameCodec;
 import skycube.wire.LinkBudget;
 
@@ -83,13 +86,14 @@ final class SiteNode {
         uplink = new Uplink(uplinkParts(dialer));
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
-        log.refuseRecordsWhile(uplink::schemaConflict);
-        intake = new Intake(schema, log::clockMillis, log::append, HEAP_BYTES / 4);
+        var service = new ServicePeriodCheck(schema, this::member, log::append);
+        intake = new Intake(schema, log::clockMillis, service::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
         repeat("catalog", PAUSE, () -> {
             catalog.refresh();
+            log.note(fleetNews());
             cube.follow(log.leadersPanes());
         });
     }
@@ -102,7 +106,7 @@ final class SiteNode {
         var records = new RecordsApi(node.site().name(), intake, this::role, log::expect);
         var barrier = new ReadBarrier(log, progress);
         var export = new ExportApi(schema, log.records(), barrier);
-        var sql = new SqlApi(schema, () -> catalog.site(node.site().layout()), cube, barrier, pages);
+        var sql = new SqlApi(schema, this::member, log::fleetNews, cube, barrier, pages);
         return new Routes()
                 .health(this::health)
                 .metrics(node, new SiteMetrics(log, cube, intake, loop, uplink)::report)
@@ -111,6 +115,19 @@ final class SiteNode {
                 .add("GET", "/v1/records", Access.OPERATOR, export::export)
                 .add("POST", "/v1/sql", Access.OPERATOR, sql::answer)
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
+    }
+
+    private FleetSite member() {
+        return catalog.site(node.site().layout());
+    }
+
+    /**
+     * A new region holds from at least 10 s after it was proposed, and the uplink notices a silent hub sooner. So while a hub
+     * says that the site has its whole catalog, the site knows its region for all time that is sealed.
+     */
+    private FleetNews fleetNews() {
+        long sealedBefore = log.figures().sealedBefore();
+        return new FleetNews(uplink.knowsAllQueries() ? sealedBefore : 0, uplink.schemaConflict());
     }
 
     private static void repeat(String name, Duration pause, Runnable turn) {
@@ -158,7 +175,7 @@ final class SiteNode {
         Topology.Retention retention = node.topology().retention();
         return new LogConfig(
                 node.name(),
-                node.site().nodes().stream().map(SiteNode::member).toList(),
+                node.site().nodes().stream().map(SiteNode::logMember).toList(),
                 logFolder(node),
                 schema,
                 tls.keys(),
@@ -182,7 +199,7 @@ final class SiteNode {
         Halt.because(cause);
     }
 
-    private static LogConfig.Member member(Topology.SiteNode peer) {
+    private static LogConfig.Member logMember(Topology.SiteNode peer) {
         return new LogConfig.Member(peer.name(), peer.log().host(), peer.log().port());
     }
 

@@ -22,6 +22,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Binding;
 import skycube.hub.Answer;
+import skycube.site.log.state.FleetNews;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.Look;
 import skycube.site.views.RollUpPendingException;
@@ -38,14 +39,22 @@ final class SqlApi {
 
     private final Schema schema;
     private final Supplier<FleetSite> member;
+    private final Supplier<FleetNews> news;
     private final SiteCube cube;
     private final ReadBarrier barrier;
     private final AnswerPages pages;
     private final Semaphore places = new Semaphore(MAX_QUESTIONS, true);
 
-    SqlApi(Schema schema, Supplier<FleetSite> member, SiteCube cube, ReadBarrier barrier, AnswerPages pages) {
+    SqlApi(
+            Schema schema,
+            Supplier<FleetSite> member,
+            Supplier<FleetNews> news,
+            SiteCube cube,
+            ReadBarrier barrier,
+            AnswerPages pages) {
         this.schema = schema;
         this.member = member;
+        this.news = news;
         this.cube = cube;
         this.barrier = barrier;
         this.pages = pages;
@@ -75,12 +84,15 @@ final class SqlApi {
 
     private Answer compute(Plan plan, Span span, long deadline)
             throws InterruptedException, ExecutionException, TimeoutException {
+        // A site that is cut off cannot know whether the hubs have given it another region.
+        boolean knowsPlace = !plan.usesRegion() || span.start() <= news.get().regionsKnownThrough();
         FleetSite site = member.get();
         Place place = site.placeAt(span.start());
         Look look = cube.look(Binding.bind(plan.view(), place), span);
-        if (!plan.covers(place) || !site.existsIn(span)) {
+        boolean isSettled = look.isComplete() && knowsPlace;
+        if (!plan.covers(place)) {
             var nothing = new SiteGroups(plan, place, Partial.empty(plan.view().shape()));
-            return answer(plan, span, List.of(), nothing.evaluate(), look.isComplete());
+            return answer(plan, span, List.of(), List.of(), nothing.evaluate(), isSettled);
         }
 
         var groups = new SiteGroups(plan, place, await(look.load(), deadline));
@@ -89,13 +101,21 @@ final class SqlApi {
             groups.narrow(await(look.split(ranges), deadline));
             result = groups.evaluate();
         }
-        var coverage = new Answer.Coverage(site.name(), look.through(), look.isComplete(), look.late(), Set.of());
-        return answer(plan, span, List.of(coverage), result, look.isComplete());
+        var coverage = new Answer.Coverage(
+                site.name(), look.through(), look.isComplete(), look.late(), Set.of(), site.hasLossIn(span));
+        List<String> writtenOff = site.isWrittenOffIn(span) ? List.of(site.name()) : List.of();
+        return answer(plan, span, List.of(coverage), writtenOff, result, isSettled);
     }
 
-    private Answer answer(Plan plan, Span span, List<Answer.Coverage> sites, Result rows, boolean isSealed) {
+    private Answer answer(
+            Plan plan,
+            Span span,
+            List<Answer.Coverage> sites,
+            List<String> writtenOff,
+            Result rows,
+            boolean isSettled) {
         long through = sites.stream().mapToLong(Answer.Coverage::through).sum();
-        boolean isFinal = rows.exact() && isSealed;
+        boolean isFinal = rows.exact() && isSettled;
         return new Answer(
                 span,
                 "at-" + through,
@@ -103,7 +123,7 @@ final class SqlApi {
                 rows.exact(),
                 sites,
                 List.of(),
-                List.of(),
+                writtenOff,
                 plan.outputs(),
                 rows,
                 rows.unlisted(),

@@ -132,6 +132,15 @@ class NodeSlipsTest {
             assertThat(post(node).body().path("detail").asText()).contains("Export what it has saved");
             assertThat(export(node)).isNotEmpty();
         }
+
+        cluster.link("s0").cut(true);
+        NodeProcess leader = cluster.node(cluster.leaderOf("s0"));
+        leader.kill();
+        leader.start();
+        cluster.awaitHealthy();
+        for (String node : SITE_NODES) {
+            assertThat(post(node).status()).as("after an election, cut off").isEqualTo(503);
+        }
     }
 
     private void awaitFleet() throws Exception {

@@ -15,6 +15,7 @@ import skycube.site.SiteLog;
 import skycube.site.log.raft.EntryId;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
+import skycube.site.log.state.FleetNews;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.Outcomes;
 import skycube.site.log.state.SiteSettings;
@@ -32,6 +33,7 @@ final class Replica {
             long position,
             long sealedBefore,
             Catalog catalog,
+            FleetNews fleetNews,
             LogHistory history,
             long epochTerm,
             SiteSettings settings,
@@ -56,7 +58,16 @@ final class Replica {
     private @Nullable LogState state;
 
     private volatile Summary summary = new Summary(
-            EntryId.NONE, 0, 0, Catalog.EMPTY, LogHistory.EMPTY, 0, SiteSettings.INITIAL, SettingHistory.EMPTY, 0);
+            EntryId.NONE,
+            0,
+            0,
+            Catalog.EMPTY,
+            FleetNews.NONE,
+            LogHistory.EMPTY,
+            0,
+            SiteSettings.INITIAL,
+            SettingHistory.EMPTY,
+            0);
 
     private volatile int producerCount;
 
@@ -150,6 +161,7 @@ final class Replica {
                 from.position(),
                 from.sealedBefore(),
                 from.catalog(),
+                from.fleetNews(),
                 from.history(),
                 from.epochTerm(),
                 from.settings(),

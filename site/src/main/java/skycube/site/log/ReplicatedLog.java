@@ -33,6 +33,7 @@ import skycube.site.log.raft.NodeTls;
 import skycube.site.log.raft.Raft;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
+import skycube.site.log.state.FleetNews;
 import skycube.site.log.state.Holdings;
 import skycube.site.log.state.Outcomes;
 import skycube.site.log.state.RollUpQuorum;
@@ -89,9 +90,9 @@ public final class ReplicatedLog implements SiteLog {
     private final Recovery recovery;
     private final Mender mender;
     private final Loops loops;
-    private volatile Supplier<Optional<String>> reasonToRefuse = Optional::empty;
     private volatile Consumer<Tunnel> tunnelServer = tunnel -> tunnel.close("that node is starting");
     private volatile boolean isDiskFull;
+    private volatile CompletableFuture<?> noting = CompletableFuture.completedFuture(null);
     private volatile CompletableFuture<?> remembering = CompletableFuture.completedFuture(null);
 
     private ReplicatedLog(LogConfig config, Surroundings surroundings) {
@@ -175,11 +176,6 @@ public final class ReplicatedLog implements SiteLog {
         return Files.isDirectory(folder) && FieldAgreement.holdsLog(folder);
     }
 
-    /** While there is a reason, this node refuses batches, also those that the others forward to it as their leader. */
-    public void refuseRecordsWhile(Supplier<Optional<String>> reason) {
-        reasonToRefuse = reason;
-    }
-
     @Override
     public Expected expect() {
         return arrivals.expect(surroundings.now());
@@ -203,6 +199,18 @@ public final class ReplicatedLog implements SiteLog {
         if (!news.isEmpty() && remembering.isDone()) {
             remembering = route(Commands.encode(new Command.Remember(news)));
         }
+    }
+
+    /** Like {@link #remember}, but only a leader is heard. Success shows in {@link #fleetNews}. */
+    public void note(FleetNews news) {
+        if (!fleetNews().with(news).equals(fleetNews()) && leadingTerm().isPresent() && noting.isDone()) {
+            noting = propose(Commands.encode(new Command.NoteFleetNews(news)));
+        }
+    }
+
+    /** Read it before {@link #catalog}, which then has all that it speaks of. */
+    public FleetNews fleetNews() {
+        return replica.summary().fleetNews();
     }
 
     @Override
@@ -433,8 +441,13 @@ public final class ReplicatedLog implements SiteLog {
         return fullDisks()
                 .refusal()
                 .map(reason -> Admission.refuse(Trouble.DISK_FULL, reason))
-                .or(() -> reasonToRefuse.get().map(reason -> Admission.refuse(Trouble.UNAVAILABLE, reason)))
+                .or(() -> schemaConflict().map(reason -> Admission.refuse(Trouble.UNAVAILABLE, reason)))
                 .orElseGet(() -> admission.admit(command, route));
+    }
+
+    /** Once the log holds a fleet, the records are known to fit it. */
+    private Optional<String> schemaConflict() {
+        return fleetNews().schemaConflict().filter(_ -> catalog().fleet().isEmpty());
     }
 
     private CompletableFuture<byte[]> route(byte[] command) {

@@ -202,12 +202,9 @@ public final class Uplink implements Endpoint {
         return knowsAllQueries;
     }
 
-    /**
-     * Says why no hub could ever count this site's records, if a hub has shown so. Once the log holds a fleet, the records
-     * are known to fit it. Any thread may ask.
-     */
+    /** Says why no hub could ever count this site's records, if a hub has shown so. Any thread may ask. */
     public Optional<String> schemaConflict() {
-        return schemaConflict.filter(_ -> parts.catalog().catalog().fleet().isEmpty());
+        return schemaConflict;
     }
 
     private void noteSchema(Catalog.Entry entry) {

@@ -28,6 +28,8 @@ public sealed interface Command {
 
     record Remember(List<Catalog.Entry> entries) implements Command {}
 
+    record NoteFleetNews(FleetNews news) implements Command {}
+
     /** A leader's first command in its term. See {@link skycube.wire.LogHistory}. */
     record BeginEpoch(long term, long id, long startMillis, boolean isOnCopies) implements Command {
         public BeginEpoch(long term, long id, long startMillis) {

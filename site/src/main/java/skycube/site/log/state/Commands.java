@@ -23,6 +23,7 @@ import skycube.wire.Catalog;
  * 6 like 3, for an epoch that begins on copied folders
  * 7 before keepFrom neededFrom
  * 8 asOf keepFrom neededFrom
+ * 9 news     see {@link FleetNews}
  * </pre>
  *
  * An entry of an earlier release has no context.
@@ -46,6 +47,7 @@ public final class Commands {
             case Command.Seal(long before, long keepFrom, long neededFrom) ->
                 out.oneByte(7).varint(before).varint(keepFrom).varint(neededFrom);
             case Command.Remember(List<Catalog.Entry> entries) -> Catalog.write(entries, out.oneByte(2));
+            case Command.NoteFleetNews(FleetNews news) -> news.write(out.oneByte(9));
             case Command.BeginEpoch(long term, long id, long startMillis, boolean isOnCopies) ->
                 out.oneByte(isOnCopies ? 6 : 3).varint(term).fixed(id).signed(startMillis);
             case Command.Configure(SiteSettings changes) -> changes.write(out.oneByte(4));
@@ -57,7 +59,7 @@ public final class Commands {
 
     public static Command decode(Schema schema, byte[] bytes) {
         var in = new ByteReader(bytes);
-        return switch (in.below(9)) {
+        return switch (in.below(10)) {
             case 0 -> readSave(schema, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
             case 2 -> new Command.Remember(Catalog.read(in));
@@ -66,6 +68,7 @@ public final class Commands {
             case 5 -> new Command.Expire(in.varint(), in.varint());
             case 7 -> new Command.Seal(in.varint(), in.varint(), in.varint());
             case 8 -> new Command.Expire(in.varint(), in.varint(), in.varint());
+            case 9 -> new Command.NoteFleetNews(FleetNews.read(in));
             default -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), true);
         };
     }

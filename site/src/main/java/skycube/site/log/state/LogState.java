@@ -25,17 +25,19 @@ import skycube.wire.SettingHistory;
  */
 public final class LogState {
     /** The version of the checkpoint into which {@link #write} writes. */
-    public static final int VERSION = 7;
+    public static final int VERSION = 8;
 
     public static final int OLDEST_VERSION = 4;
     private static final int FIRST_VERSION_WITH_MARKS = 5;
     private static final int FIRST_VERSION_WITH_NAME_DIGESTS = 6;
+    private static final int FIRST_VERSION_WITH_FLEET_NEWS = 8;
 
     private final Archive archive;
     private final Producers producers = new Producers();
     private final Marks marks = new Marks();
     private SiteLog.@Nullable Listener listener;
     private Catalog catalog = Catalog.EMPTY;
+    private FleetNews fleetNews = FleetNews.NONE;
     private LogHistory history = LogHistory.EMPTY;
     private long epochTerm;
     private SiteSettings settings = SiteSettings.INITIAL;
@@ -62,6 +64,7 @@ public final class LogState {
             case Command.Seal(long before, long keepFrom, long neededFrom) -> seal(before, keepFrom, neededFrom);
             case Command.Expire(long asOf, long keepFrom, long neededFrom) -> expire(asOf, keepFrom, neededFrom);
             case Command.Remember(List<Catalog.Entry> entries) -> catalog = catalog.with(entries);
+            case Command.NoteFleetNews(FleetNews news) -> fleetNews = fleetNews.with(news);
             case Command.BeginEpoch epoch -> begin(epoch);
             case Command.Configure(SiteSettings changes) -> configure(settings.with(changes));
         }
@@ -83,6 +86,10 @@ public final class LogState {
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    public FleetNews fleetNews() {
+        return fleetNews;
     }
 
     /** The same object until an epoch begins. */
@@ -111,6 +118,7 @@ public final class LogState {
         Catalog.write(catalog.entries(), out);
         history.write(out.varint(epochTerm));
         marks.write(out);
+        fleetNews.write(out);
     }
 
     public static LogState read(ByteReader in, Archive archive) {
@@ -134,6 +142,9 @@ public final class LogState {
         state.history = LogHistory.read(in);
         if (version >= FIRST_VERSION_WITH_MARKS) {
             state.marks.read(in);
+        }
+        if (version >= FIRST_VERSION_WITH_FLEET_NEWS) {
+            state.fleetNews = FleetNews.read(in);
         }
         return state;
     }

@@ -14,7 +14,7 @@ import skycube.site.log.state.LogState;
  * segments, so it is small however large the cube is.
  *
  * <pre>
- * "SKYCHK" 0 7 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
+ * "SKYCHK" 0 8 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
  * </pre>
  */
 public record Checkpoint(long term, long index, Index records, LogState state) {
