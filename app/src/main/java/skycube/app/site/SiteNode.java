@@ -87,7 +87,7 @@ final class SiteNode {
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
         var service = new ServicePeriodCheck(schema, this::member, log::append);
-        intake = new Intake(schema, log::clockMillis, service::append, HEAP_BYTES / 4);
+        intake = new Intake(schema, log::time, service::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
