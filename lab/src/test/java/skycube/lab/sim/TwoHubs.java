@@ -139,7 +139,11 @@ final class TwoHubs {
     }
 
     void cutOff(int hub) {
-        separate(machine(hub).name(), othersThan(hub));
+        cut(hub, othersThan(hub));
+    }
+
+    void cut(int hub, String... others) {
+        separate(machine(hub).name(), others);
     }
 
     void reconnect(int hub) {
