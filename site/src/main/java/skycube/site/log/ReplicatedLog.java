@@ -114,6 +114,9 @@ public final class ReplicatedLog implements SiteLog {
                 config.listener()::discardFrom);
         hint = new Hint(surroundings.hints(), config.folder());
         copies = new CopyDetector(config.folder());
+        if (copies.isCopy()) {
+            segments.suspectAllAtNextLoad();
+        }
         gate = new Gate(hint, () -> segments.suspectCount() == 0);
         var incarnations = new Incarnations(config.node(), hint);
         membership = new Membership(config.node(), incarnations, gate, peers, surroundings::now);

@@ -193,6 +193,25 @@ class BadDiskTest {
         }
     }
 
+    @Test
+    void aNodeOnACopyIsNotHealthyUntilItHasVerifiedEveryFile() throws Exception {
+        try (var site = new TestSite(folder, "-DcheckpointBytes=1")) {
+            NodeProcess leader = site.leader();
+            NodeProcess restored = site.others(leader).getFirst();
+            site.saveMegabytes(40);
+            site.assertEveryNodeHasEveryReceiptOnce();
+            restored.backUp();
+            restored.kill();
+            restored.restoreBackup();
+            Path oldest = restored.files(RECORDS).getFirst();
+            flipBit(oldest, 5_000_000);
+
+            restored.start();
+            site.await("it to serve", restored::isServing);
+            assertThat(Files.mismatch(oldest, leader.files(RECORDS).getFirst())).isNegative();
+        }
+    }
+
     /** A and B commit five batches while C is down. Then A dies, and B returns on a copy from before them. */
     private static NodeProcess loseAllButOneCopy(TestSite site, NodeProcess a, boolean machineRestarted)
             throws Exception {

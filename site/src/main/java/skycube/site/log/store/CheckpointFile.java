@@ -70,7 +70,7 @@ public final class CheckpointFile {
     /** Slow. The log may be applied meanwhile. */
     public void save(Draft draft) throws IOException {
         folder.sync(draft.chores.unsynced());
-        Disk.replace(file, draft.bytes);
+        replace(draft.bytes);
         folder.delete(draft.chores.expired());
         store.markDone(draft.chores);
         if (draft.kept.isPresent()) {
@@ -86,10 +86,17 @@ public final class CheckpointFile {
         List<Segment.Content> wanted = Checkpoint.decode(bytes, store).records().contents();
         Set<Segment.Content> held = Set.copyOf(store.contents());
         folder.sync(store.writeIndex(new ByteWriter()).unsynced());
+        folder.retireIndex();
         folder.suspect(wanted.stream()
                 .filter(content -> !held.contains(content))
                 .map(Segment.Content::name)
                 .toList());
+        replace(bytes);
+    }
+
+    /** A checkpoint vouches for every file that it names and that has no marker. */
+    private void replace(byte[] bytes) throws IOException {
+        folder.markSuspects();
         Disk.replace(file, bytes);
     }
 }

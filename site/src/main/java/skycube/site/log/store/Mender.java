@@ -56,23 +56,34 @@ public final class Mender {
 
     /** Sees to the suspects. If none comes up in a little while, checks one other segment. */
     public void turn() throws IOException, InterruptedException {
-        List<Long> suspects = folder.awaitSuspects(SCRUB_PAUSE);
-        if (suspects.isEmpty()) {
+        SegmentFolder.Suspects suspects = folder.awaitSuspects(SCRUB_PAUSE);
+        if (suspects.names().isEmpty()) {
             scrubOne();
-        }
-        boolean failed = false;
-        for (long name : suspects) {
-            Optional<Segment.Content> content = store.content(name);
-            if (content.isEmpty() || isSound(folder.file(name), content.get()) || mend(content.get())) {
-                folder.sync(content.isEmpty() ? List.of() : List.of(name));
-                folder.clear(name);
-            } else {
-                failed = true;
-            }
-        }
-        if (failed) {
+        } else if (!clearAll(suspects)) {
             Thread.sleep(RETRY_PAUSE);
         }
+    }
+
+    private boolean clearAll(SegmentFolder.Suspects suspects) throws IOException {
+        boolean isDone = true;
+        for (long name : suspects.names()) {
+            if (!makeSound(name)) {
+                isDone = false;
+            } else if (!folder.clear(name, suspects)) {
+                return false;
+            }
+        }
+        return isDone;
+    }
+
+    /** Returns whether the disk now holds all that the index asks of that segment, which is nothing once it has expired. */
+    private boolean makeSound(long name) throws IOException {
+        Optional<Segment.Content> content = store.content(name);
+        if (content.isPresent() && !isSound(folder.file(name), content.get()) && !mend(content.get())) {
+            return false;
+        }
+        folder.sync(content.isEmpty() ? List.of() : List.of(name));
+        return true;
     }
 
     private void scrubOne() throws IOException {

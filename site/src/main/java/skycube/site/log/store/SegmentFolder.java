@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Disk;
 
 /**
@@ -18,9 +19,16 @@ public final class SegmentFolder {
     private static final String RECORDS = ".records";
     private static final String SUSPECT = ".suspect";
 
+    /** The suspects at one moment, the newest first. A verdict on them counts only while that index is in force. */
+    record Suspects(List<Long> names, @Nullable Object index) {}
+
     private final Path folder;
     private final TreeSet<Long> suspects = new TreeSet<>();
     private final TreeSet<Long> givenUp = new TreeSet<>();
+    /** Stands for the index by which files are judged. It is null while the store's index is not the checkpoint's. */
+    private @Nullable Object indexInForce;
+
+    private boolean suspectsAll;
 
     public SegmentFolder(Path folder) {
         this.folder = folder;
@@ -41,6 +49,11 @@ public final class SegmentFolder {
         notifyAll();
     }
 
+    /** Has every file verified that the next index names, since a folder that was copied may be damaged anywhere. */
+    public synchronized void suspectAllAtNextLoad() {
+        suspectsAll = true;
+    }
+
     Path scratchFile() {
         return folder.resolve("pulled");
     }
@@ -51,16 +64,26 @@ public final class SegmentFolder {
     synchronized void inspect(List<Segment.Content> contents) throws IOException {
         Disk.makeFolder(folder);
         suspects.clear();
-        for (Segment.Content content : contents) {
-            long name = content.name();
-            if (Files.exists(marker(name)) || file(name).toFile().length() < content.length()) {
-                suspect(List.of(name));
-            }
-        }
+        suspect(contents.stream()
+                .filter(content -> suspectsAll || isMarkedOrShort(content))
+                .map(Segment.Content::name)
+                .toList());
         if (!contents.isEmpty()) {
             suspects.add(contents.getLast().name());
         }
+        suspectsAll = false;
+        indexInForce = new Object();
         notifyAll();
+    }
+
+    /** No suspect is cleared from now until {@link #inspect} brings the next index. */
+    synchronized void retireIndex() {
+        indexInForce = null;
+    }
+
+    /** Gives a marker to the suspect that {@link #inspect} left without one, which may not be the newest next time. */
+    synchronized void markSuspects() throws IOException {
+        suspect(List.copyOf(suspects));
     }
 
     synchronized void suspect(List<Long> names) throws IOException {
@@ -78,18 +101,23 @@ public final class SegmentFolder {
         }
     }
 
-    synchronized void clear(long name) throws IOException {
+    /** Returns false, and leaves the suspect, if another index has been adopted since it was listed among those. */
+    synchronized boolean clear(long name, Suspects among) throws IOException {
+        if (indexInForce == null || indexInForce != among.index()) {
+            return false;
+        }
         Files.deleteIfExists(marker(name));
         suspects.remove(name);
         notifyAll();
+        return true;
     }
 
-    /** The newest first. Waits up to that long for there to be any. */
-    synchronized List<Long> awaitSuspects(Duration patience) throws InterruptedException {
+    /** Waits up to that long for there to be any. */
+    synchronized Suspects awaitSuspects(Duration patience) throws InterruptedException {
         if (suspects.isEmpty()) {
             wait(patience.toMillis());
         }
-        return List.copyOf(suspects.descendingSet());
+        return new Suspects(List.copyOf(suspects.descendingSet()), indexInForce);
     }
 
     synchronized boolean awaitCleared(long name, Duration patience) throws InterruptedException {
@@ -129,6 +157,11 @@ public final class SegmentFolder {
                 }
             }
         }
+    }
+
+    private boolean isMarkedOrShort(Segment.Content content) {
+        return Files.exists(marker(content.name()))
+                || file(content.name()).toFile().length() < content.length();
     }
 
     private Path marker(long name) {

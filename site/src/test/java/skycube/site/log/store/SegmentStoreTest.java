@@ -131,6 +131,54 @@ class SegmentStoreTest {
     }
 
     @Test
+    void theIndexFromBeforeAnAdoptedCheckpointClearsNoFileThatTheNewOneNames() throws Exception {
+        var node = new Node("b");
+        extendHistory(new SplittableRandom(9), 500);
+        var source = new Node("a").catchUp().checkpoint();
+
+        node.checkpoints.install(Files.readAllBytes(source.checkpointFile));
+        node.menderFrom(source).turn();
+
+        assertThat(node.segments.suspectCount())
+                .isEqualTo(source.store.contents().size());
+    }
+
+    @Test
+    void aVerdictThatWasBegunBeforeACheckpointWasAdoptedDoesNotCountAfterIt() throws Exception {
+        var random = new SplittableRandom(10);
+        extendHistory(random, 10);
+        var source = new Node("a").catchUp().checkpoint();
+        var node = new Node("b");
+        node.checkpoints.install(Files.readAllBytes(source.checkpointFile));
+        node.checkpoints.load();
+        extendHistory(random, 10);
+        source.catchUp().checkpoint();
+
+        Mender.Source adoptsMeanwhile = (name, offset) -> {
+            node.checkpoints.install(Files.readAllBytes(source.checkpointFile));
+            node.checkpoints.load();
+            return Disk.read(source.segments.file(name), offset, Mender.CHUNK_BYTES);
+        };
+        new Mender(node.store, node.segments, () -> List.of(adoptsMeanwhile)).turn();
+
+        assertThat(node.segments.suspectCount()).isOne();
+    }
+
+    @Test
+    void aDamagedNewestFileStaysSuspectThoughNewerOnesFollowBeforeARestart() throws Exception {
+        var random = new SplittableRandom(11);
+        extendHistory(random, 10);
+        flipBit(new Node("a").catchUp().checkpoint().file(0), 60);
+        extendHistory(random, 500);
+        new Node("a").catchUp().checkpoint();
+
+        var node = new Node("a");
+        node.menderFrom().turn();
+
+        assertThat(node.segments.suspectCount()).isOne();
+    }
+
+    @Test
     void aReaderThatMeetsDamageGoesOnOnceASoundCopyIsFound() throws Exception {
         extendHistory(new SplittableRandom(5), 500);
         var node = new Node("a").catchUp();
