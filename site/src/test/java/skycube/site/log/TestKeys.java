@@ -15,10 +15,10 @@ import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 
 /** A self-signed identity, which trusts only itself. Its certificate names no address. */
-record TestKeys(X509KeyManager keys, X509TrustManager trust) {
+public record TestKeys(X509KeyManager keys, X509TrustManager trust) {
     private static final String PASSWORD = "testing";
 
-    static Path make(Path file) throws IOException, InterruptedException {
+    public static Path make(Path file) throws IOException, InterruptedException {
         var command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString()));
         command.addAll(
@@ -30,7 +30,7 @@ record TestKeys(X509KeyManager keys, X509TrustManager trust) {
         return file;
     }
 
-    static TestKeys load(Path file) throws IOException, GeneralSecurityException {
+    public static TestKeys load(Path file) throws IOException, GeneralSecurityException {
         var store = KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
         var keys = KeyManagerFactory.getInstance("SunX509");
         keys.init(store, PASSWORD.toCharArray());

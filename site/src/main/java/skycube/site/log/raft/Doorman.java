@@ -1,11 +1,9 @@
 package skycube.site.log.raft;
 
 import java.util.concurrent.atomic.AtomicReference;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -23,12 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class Doorman implements ServerInterceptor {
     private final Gate gate;
     private final Envelope envelope;
-    private final Runnable beforeReply;
 
-    Doorman(Envelope envelope, Runnable beforeReply) {
+    Doorman(Envelope envelope) {
         this.gate = envelope.gate();
         this.envelope = envelope;
-        this.beforeReply = beforeReply;
     }
 
     static boolean admits(Gate gate, Object message) {
@@ -65,9 +61,6 @@ final class Doorman implements ServerInterceptor {
         var watched = new SimpleForwardingServerCall<>(call) {
             @Override
             public void sendMessage(R reply) {
-                if (reply instanceof AppendEntriesReplyProto || reply instanceof RequestVoteReplyProto) {
-                    beforeReply.run();
-                }
                 // The sender's successor may have been told this node's mark while the request was under way.
                 if (isCurrent(admitted.get())) {
                     super.sendMessage(reply);

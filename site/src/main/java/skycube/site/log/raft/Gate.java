@@ -26,7 +26,7 @@ public final class Gate {
     private volatile boolean isAside;
     private Mark shown = Mark.NONE;
 
-    /** @param hasAllRecords while it is false, the node follows a leader but has no part in elections */
+    /** @param hasAllRecords while it is false, the node follows a leader but has no part in elections or commits */
     public Gate(Hint hint, BooleanSupplier hasAllRecords) {
         this.hint = hint;
         this.hasAllRecords = hasAllRecords;
@@ -73,6 +73,10 @@ public final class Gate {
         }
     }
 
+    boolean hasAllRecords() {
+        return hasAllRecords.getAsBoolean();
+    }
+
     boolean admitsLeader(long term) {
         Mark known = floor;
         return known != null && !isAside && term >= known.term();
@@ -85,6 +89,6 @@ public final class Gate {
                 && !isAside
                 && last.reaches(known.last())
                 && (isPreVote || term > known.term())
-                && hasAllRecords.getAsBoolean();
+                && hasAllRecords();
     }
 }

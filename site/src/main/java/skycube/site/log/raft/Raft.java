@@ -63,22 +63,27 @@ public final class Raft implements Closeable {
 
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
+    private final User user;
     private final Gate gate;
     private final RaftFolder folder;
     private final Machine machine;
     private final RaftServer server;
     private final RaftServer.Division division;
-    private volatile long syncedTerm;
 
     /** Repairs the folder. Nothing runs before {@link #start}. */
     public Raft(Parts parts, EntryId checkpoint) throws IOException {
+        this(parts, checkpoint, new RaftFolder(parts.folder()));
+    }
+
+    Raft(Parts parts, EntryId checkpoint, RaftFolder folder) throws IOException {
         ExitUtils.disableSystemExit();
 
+        this.folder = folder;
+        user = parts.user();
         gate = parts.gate();
         gate.beforeStart();
-        folder = new RaftFolder(parts.folder());
         folder.prepare(checkpoint, gate.floor().map(Mark::term).orElse(0L));
-        machine = new Machine(parts.user(), folder, checkpoint, this::recordMark);
+        machine = new Machine(user, folder, checkpoint, this::recordMark);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(parts.self().name()))
                 .setGroup(RaftGroup.valueOf(
@@ -198,7 +203,7 @@ public final class Raft implements Closeable {
                 (builder, _) -> builder.protocolNegotiator(
                                 new HandshakeLimit(parts.tls().forRatis()))
                         .addService(parts.service())
-                        .intercept(new Doorman(envelope, this::recordMark))
+                        .intercept(new Doorman(envelope))
                         .intercept(new RecipientCheck(parts.self().name()))
                         .directExecutor()
                         .callExecutor(new Threads(parts.quickMethod())));
@@ -207,17 +212,18 @@ public final class Raft implements Closeable {
 
     private void recordMark() {
         RaftLog log = division.getRaftLog();
+        EntryId flushed = EntryId.of(log.getTermIndex(log.getFlushIndex()));
         long term = division.getInfo().getCurrentTerm();
-        gate.willShow(
-                new Mark(term, EntryId.of(log.getTermIndex(log.getFlushIndex())).max(machine.checkpoint())));
-        if (term != syncedTerm) {
-            try {
-                folder.sync(); // Ratis renames the file that holds the term, but does not sync the rename.
-                syncedTerm = term;
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+        try {
+            folder.syncTerm(term);
+        } catch (IOException e) {
+            // Ratis interrupts the threads of an election or a leadership that has ended, which fails their writes.
+            if (!Thread.currentThread().isInterrupted()) {
+                user.onFailure(e);
             }
+            throw new UncheckedIOException(e);
         }
+        gate.willShow(new Mark(term, flushed.max(machine.checkpoint())));
     }
 
     private static RaftPeer peer(Member member) {

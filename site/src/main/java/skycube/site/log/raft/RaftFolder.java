@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -35,7 +36,7 @@ import skycube.cube.Disk;
  * <p>If one copy of the folder was put over another, their files may meet at an index by chance. Ratis closes a file
  * before it opens the next, and stores a term before any entry of it. A file that breaks either rule is of the other copy.
  */
-final class RaftFolder {
+class RaftFolder {
     private static final Logger LOG = LoggerFactory.getLogger(RaftFolder.class);
 
     /** The sound beginning of a segment file. */
@@ -49,6 +50,7 @@ final class RaftFolder {
     private final Path folder;
     private @Nullable Path openSegment;
     private String openSegmentIdentity = "";
+    private volatile long syncedTerm;
 
     RaftFolder(Path root) {
         this.folder = root.resolve(Settings.GROUP.getUuid().toString()).resolve("current");
@@ -59,21 +61,26 @@ final class RaftFolder {
         EntryId last = keepSoundEntries(checkpoint);
         // The members never change, and their addresses are the topology's to say.
         Files.deleteIfExists(folder.resolve("raft-meta.conf"));
-        // The vote is left out: the gate refuses to vote again in any term that this node may have known.
-        long term = Math.max(
+        storeTerm(Math.max(
                 Math.max(storedTerm().orElse(0), leastTerm),
-                last.max(checkpoint).term());
-        Disk.replace(folder.resolve("raft-meta"), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
+                last.max(checkpoint).term()));
+    }
+
+    /**
+     * Makes sure that the next start finds at least this term. Ratis does not sync the rename of the file that holds it.
+     * And if writing that file fails, Ratis goes on in the new term, whose entries would then pass for another copy's.
+     * Safe for any thread.
+     */
+    void syncTerm(long term) throws IOException {
+        if (term > syncedTerm) {
+            syncNewTerm(term);
+        }
     }
 
     /** The stored term stays. */
     void dropAll() throws IOException {
         drop(segments().reversed().stream().map(LogSegmentPath::getPath).toList(), "the site's log goes on without it");
         sync();
-    }
-
-    void sync() throws IOException {
-        Disk.sync(folder);
     }
 
     /** Ratis syncs a new segment's content but not its name. Call this before each flush, from the flushing thread. */
@@ -88,6 +95,25 @@ final class RaftFolder {
             }
         }
         sync();
+    }
+
+    private synchronized void syncNewTerm(long term) throws IOException {
+        if (storedTerm().orElse(0) < term) {
+            storeTerm(term);
+        } else if (term > syncedTerm) {
+            sync();
+            syncedTerm = term;
+        }
+    }
+
+    /** The vote is left out: the gate refuses to vote again in any term that this node may have known. */
+    private void storeTerm(long term) throws IOException {
+        Disk.replace(folder.resolve("raft-meta"), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
+        syncedTerm = term;
+    }
+
+    private void sync() throws IOException {
+        Disk.sync(folder);
     }
 
     private EntryId keepSoundEntries(EntryId checkpoint) throws IOException {
@@ -162,9 +188,16 @@ final class RaftFolder {
         return sound;
     }
 
-    /** It is synced too: a process that was killed may have left entries in the page cache only. */
+    /**
+     * It is synced too: a process that was killed may have left entries in the page cache only. A file that was open is
+     * first written over with its own bytes, since Linux counts the pages of a sync that failed as written.
+     */
     private Path closeOff(Path file, long start, Sound sound) throws IOException {
         try (var channel = FileChannel.open(file, WRITE)) {
+            var again = ByteBuffer.wrap(Disk.read(file, 0, isOpen(file) ? (int) sound.bytes : 0));
+            while (again.hasRemaining()) {
+                channel.write(again);
+            }
             channel.truncate(sound.bytes).force(true);
         }
         return Files.move(file, folder.resolve("log_" + start + "-" + sound.last.index()), ATOMIC_MOVE);

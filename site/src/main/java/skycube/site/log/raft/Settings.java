@@ -54,6 +54,8 @@ final class Settings {
     }
 
     private static void setLog(RaftProperties properties) {
+        // Requests would wait in a queue outside the log, where votes do not see them. ConfirmationGuard orders them.
+        Log.setAppendEntriesComposeEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY.getSize() + 8));
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));

@@ -33,7 +33,7 @@ import org.apache.ratis.server.leader.LogAppender;
 final class Transport implements GrpcServices {
     static final String GUARD = Guard.class.getName();
 
-    /** @param beforeSend records the node's mark with the gate */
+    /** @param beforeSend stores the node's term, and records its mark with the gate */
     record Guard(Envelope envelope, Runnable beforeSend) {}
 
     /** Ratis makes it by name. */
@@ -49,7 +49,10 @@ final class Transport implements GrpcServices {
             return new GrpcFactory(parameters) {
                 @Override
                 public GrpcServices newRaftServerRpc(RaftServer server) {
-                    return new Transport((GrpcServicesImpl) super.newRaftServerRpc(server), guard);
+                    var confirmations =
+                            new ConfirmationGuard(server, guard.envelope().gate(), guard.beforeSend());
+                    RaftServer guarded = new GuardedServer(server, confirmations).asRaftServer();
+                    return new Transport((GrpcServicesImpl) super.newRaftServerRpc(guarded), guard);
                 }
 
                 @Override

@@ -1,0 +1,213 @@
+package skycube.site.log.raft;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import skycube.site.log.FreePorts;
+import skycube.site.log.LogConfig.Member;
+import skycube.site.log.TestKeys;
+
+/** One real Raft server, whose two peers the test plays over gRPC. They never answer its own calls. */
+final class LoneFollower implements Raft.User, Closeable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final long PEERS_INCARNATION = 7;
+
+    final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    final Raft raft;
+    /** Each flush of the log waits for this, and fails if it does. */
+    volatile CompletableFuture<?> disk = CompletableFuture.completedFuture(null);
+
+    volatile boolean hasAllRecords = true;
+
+    private final ServerSocket peers = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final Hint hint;
+    private final Incarnations incarnations;
+    private final ManagedChannel channel;
+
+    /** One connection of the leader of term 1, which is "a". */
+    final class Feed implements StreamObserver<AppendEntriesReplyProto> {
+        private final BlockingQueue<Optional<AppendEntriesReplyProto>> replies = new LinkedBlockingQueue<>();
+        private final StreamObserver<AppendEntriesRequestProto> requests =
+                RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(this);
+
+        Feed send(long first, long last) {
+            return send(first, last, -1);
+        }
+
+        Feed send(long first, long last, long committed) {
+            var request = AppendEntriesRequestProto.newBuilder()
+                    .setServerRequest(headerFrom("a"))
+                    .setLeaderTerm(1)
+                    .setLeaderCommit(committed);
+            if (first > 0) {
+                request.setPreviousLog(ofFirstTerm(first - 1));
+            }
+            for (long index = first; index <= last; index++) {
+                request.addEntries(LogEntryProto.newBuilder()
+                        .setTerm(1)
+                        .setIndex(index)
+                        .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                                .setClientId(ClientId.randomId().toByteString())));
+            }
+            requests.onNext(request.build());
+            return this;
+        }
+
+        /** The last index that the next reply confirms: -1 if it confirms none, or the call fails. */
+        long confirmed() throws InterruptedException {
+            var reply = replies.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+            return reply.map(AppendEntriesReplyProto::getMatchIndex).orElse(-1L);
+        }
+
+        boolean hasConfirmed() {
+            return replies.stream().flatMap(Optional::stream).anyMatch(reply -> reply.getMatchIndex() >= 0);
+        }
+
+        @Override
+        public void onNext(AppendEntriesReplyProto reply) {
+            replies.add(Optional.of(reply));
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            replies.add(Optional.empty());
+        }
+
+        @Override
+        public void onCompleted() {}
+    }
+
+    LoneFollower(Path folder, TestKeys keys) throws IOException {
+        hint = new Hint(folder.resolve("hints"), folder);
+        var gate = new Gate(hint, () -> hasAllRecords);
+        gate.setFloor(Mark.NONE);
+        incarnations = new Incarnations("self", hint);
+        incarnations.record("a", PEERS_INCARNATION);
+        incarnations.record("b", PEERS_INCARNATION);
+        incarnations.claimAfter(0, 1);
+        incarnations.join();
+        var tls = new NodeTls(keys.keys(), keys.trust());
+        var self = new Member("self", "127.0.0.1", FreePorts.next());
+        var parts = new Raft.Parts(
+                self,
+                List.of(self, peer("a"), peer("b")),
+                folder,
+                tls,
+                gate,
+                incarnations,
+                ServerServiceDefinition.builder("none").build(),
+                RaftServerProtocolServiceGrpc.getReadIndexMethod(),
+                this);
+        raft = new Raft(parts, EntryId.NONE, new RaftFolder(folder) {
+            @Override
+            void syncIfSegmentIsNew() throws IOException {
+                if (!disk.handle((_, failure) -> failure == null).join()) {
+                    throw new IOException("No space left on device");
+                }
+                super.syncIfSegmentIsNew();
+            }
+        });
+        raft.start();
+        channel = tls.channel(self.host(), self.port());
+    }
+
+    Feed feed() {
+        return new Feed();
+    }
+
+    /** Whether "b" gets the vote of term 2, with a log that ends at that index of term 1. */
+    CompletableFuture<Boolean> askForVote(long lastIndex) {
+        var request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(headerFrom("b"))
+                .setCandidateTerm(2)
+                .setCandidateLastEntry(ofFirstTerm(lastIndex))
+                .build();
+        return CompletableFuture.supplyAsync(() -> isGranted(request), Thread::startVirtualThread);
+    }
+
+    void await(String what, Callable<Boolean> condition) throws Exception {
+        for (long deadline = System.nanoTime() + PATIENCE.toNanos(); !condition.call(); Thread.sleep(1)) {
+            if (System.nanoTime() > deadline) {
+                throw new AssertionError("waited in vain for " + what);
+            }
+        }
+    }
+
+    @Override
+    public byte[] apply(EntryId id, byte[] entry) {
+        return entry;
+    }
+
+    @Override
+    public void skip(EntryId id) {}
+
+    @Override
+    public void onFailure(Throwable cause) {
+        failures.add(cause);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (hint;
+                raft;
+                peers) {
+            disk.complete(null);
+            channel.shutdownNow();
+        }
+    }
+
+    private boolean isGranted(RequestVoteRequestProto request) {
+        try {
+            return RaftServerProtocolServiceGrpc.newBlockingStub(channel)
+                    .requestVote(request)
+                    .getServerReply()
+                    .getSuccess();
+        } catch (StatusRuntimeException _) {
+            return false;
+        }
+    }
+
+    private Member peer(String name) {
+        return new Member(name, "127.0.0.1", peers.getLocalPort());
+    }
+
+    private RaftRpcRequestProto headerFrom(String peer) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFromUtf8(peer))
+                .setReplyId(ByteString.copyFromUtf8("self"))
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(Settings.GROUP.toByteString()))
+                .addRepliedCallIds(PEERS_INCARNATION)
+                .addRepliedCallIds(incarnations.claimed())
+                .build();
+    }
+
+    private static TermIndexProto ofFirstTerm(long index) {
+        return TermIndexProto.newBuilder().setTerm(1).setIndex(index).build();
+    }
+}
