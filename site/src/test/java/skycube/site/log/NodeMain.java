@@ -171,6 +171,7 @@ final class NodeMain implements SiteLog.Listener {
                 case "sealed" -> String.valueOf(log.figures().sealedBefore());
                 case "keptFrom" -> String.valueOf(log.records().keptFrom());
                 case "batches" -> batches(Long.parseLong(words[1]));
+                case "disk" -> FaultyDisk.set(Arrays.copyOfRange(words, 1, words.length));
                 case "skew" -> String.valueOf(skewMillis = Long.parseLong(words[1]));
                 case "need" -> String.valueOf(neededFrom = Long.parseLong(words[1]));
                 case "rolledUp" -> String.valueOf(rolledUpBefore = Long.parseLong(words[1]));

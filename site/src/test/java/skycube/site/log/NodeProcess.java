@@ -52,6 +52,7 @@ final class NodeProcess {
     void start() throws IOException {
         Process started = command.start();
         process = started;
+        started.onExit().thenRun(() -> waiting.values().forEach(answer -> answer.complete(SILENCE)));
         Thread.ofPlatform().daemon().start(() -> {
             try {
                 started.inputReader().lines().map(line -> line.split(" ", 2)).forEach(words -> {
@@ -86,6 +87,11 @@ final class NodeProcess {
     void limitFileSize(String bytes) throws IOException, InterruptedException {
         var prlimit = new ProcessBuilder("prlimit", "--pid", String.valueOf(process.pid()), "--fsize=" + bytes + ":");
         assertThat(prlimit.start().waitFor()).isZero();
+    }
+
+    /** See {@link FaultyDisk#set}. It holds until the process ends. */
+    void setDisk(String fault) {
+        assertThat(ask("disk " + fault)).isIn("SET", SILENCE);
     }
 
     boolean isAlive() {

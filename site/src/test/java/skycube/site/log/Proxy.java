@@ -33,13 +33,17 @@ final class Proxy implements Closeable {
         isCut = cut;
     }
 
+    void reset() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
     @Override
     public void close() throws IOException {
         server.close();
         isCut = false;
-        for (Socket socket : sockets) {
-            socket.close();
-        }
+        reset();
     }
 
     private void accept() {

@@ -3,8 +3,6 @@ package skycube.site.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,12 +11,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
@@ -27,11 +23,8 @@ final class TestSite implements AutoCloseable {
     /** No test is about speed. This only ends one that is stuck. */
     private static final Duration PATIENCE = Duration.ofSeconds(120);
 
-    /** Below the ports that the kernel hands out, so that none is taken while its node is down. */
-    private static final AtomicInteger NEXT_PORT = new AtomicInteger(2_000 + new SplittableRandom().nextInt(4_000));
-
     final List<NodeProcess> nodes = new ArrayList<>();
-    final int[] ports = {freePort(), freePort(), freePort()};
+    final int[] ports = {FreePorts.next(), FreePorts.next(), FreePorts.next()};
     private final Proxy[][] proxies = new Proxy[3][3];
     private final Map<Long, Long> positionsByBatch = new ConcurrentSkipListMap<>();
     private final AtomicLong batches = new AtomicLong();
@@ -52,6 +45,13 @@ final class TestSite implements AutoCloseable {
         }
         startAll();
         awaitAllServing();
+    }
+
+    /** Its nodes obey {@link NodeProcess#setDisk}. */
+    static TestSite onFaultyDisks(Path folder, String... options) throws Exception {
+        var all = new ArrayList<>(FaultyDiskAgent.install(folder));
+        all.addAll(List.of(options));
+        return new TestSite(folder, all.toArray(String[]::new));
     }
 
     void startAll() throws IOException {
@@ -77,6 +77,11 @@ final class TestSite implements AutoCloseable {
     /** Stops the calls that one node makes to another, and their replies. */
     void cut(NodeProcess from, NodeProcess to) {
         proxies[from.number][to.number].setCut(true);
+    }
+
+    /** Breaks the connections that one node has made to another. New ones work. */
+    void resetConnections(NodeProcess from, NodeProcess to) throws IOException {
+        proxies[from.number][to.number].reset();
     }
 
     void isolate(NodeProcess node) {
@@ -115,10 +120,14 @@ final class TestSite implements AutoCloseable {
         }
     }
 
-    /** From now on three producers each have a batch due every 200 ms, and send any backlog in order. */
     void startLoad() throws Exception {
+        startLoad(3);
+    }
+
+    /** From now on that many producers each have a batch due every 200 ms, and send any backlog in order. */
+    void startLoad(int producerCount) throws Exception {
         isLoaded.set(true);
-        for (int i = 0; i < 3; i++) {
+        for (int i = 0; i < producerCount; i++) {
             String name = "p" + i;
             producers.add(CompletableFuture.runAsync(
                     () -> produce(name), task -> Thread.ofPlatform().daemon().start(task)));
@@ -166,7 +175,7 @@ final class TestSite implements AutoCloseable {
                 node.folder.resolveSibling("keys.p12"),
                 Files.createDirectories(folder).resolve("keys.p12"));
         int[] seen = ports.clone();
-        seen[node.number] = freePort();
+        seen[node.number] = FreePorts.next();
         return new NodeProcess(node.number, folder, seen, List.of());
     }
 
@@ -258,15 +267,5 @@ final class TestSite implements AutoCloseable {
             positionsByBatch.put(batch, Long.parseLong(reply.split(" ")[1]));
         }
         return reply;
-    }
-
-    private static int freePort() {
-        while (true) {
-            try (var probe = new ServerSocket(NEXT_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
-                return probe.getLocalPort();
-            } catch (IOException _) {
-                // It is in use.
-            }
-        }
     }
 }

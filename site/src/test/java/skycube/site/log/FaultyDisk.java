@@ -1,0 +1,62 @@
+package skycube.site.log;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * The disk of a {@link NodeMain}, whose syncs can be slow, stall or fail. {@link FaultyDiskAgent} sends every sync of the
+ * process here, Ratis's included. As with a real disk, an interrupt does not end a wait.
+ */
+public final class FaultyDisk {
+    private static final AtomicReference<String> FAILING_NAME = new AtomicReference<>();
+    private static volatile long syncMillis;
+    private static volatile CompletableFuture<?> stall = CompletableFuture.completedFuture(null);
+
+    private FaultyDisk() {}
+
+    /** @param fault {@code slow MILLIS}, {@code stall}, {@code sound}, or {@code fail TEXT} for one sync of a path with that text */
+    static synchronized String set(String... fault) {
+        switch (fault[0]) {
+            case "slow" -> syncMillis = Long.parseLong(fault[1]);
+            case "stall" -> stall = stall.isDone() ? new CompletableFuture<>() : stall;
+            case "fail" -> FAILING_NAME.set(fault[1]);
+            case "sound" -> {
+                syncMillis = 0;
+                FAILING_NAME.set(null);
+                stall.complete(null);
+            }
+            default -> throw new IllegalArgumentException(fault[0]);
+        }
+        return "SET";
+    }
+
+    /** Stands in for {@link FileChannel#force}. */
+    public static void force(FileChannel channel, boolean withMetadata) throws IOException {
+        if (syncMillis > 0) {
+            new CompletableFuture<>()
+                    .completeOnTimeout(null, syncMillis, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+        stall.join();
+        String failing = FAILING_NAME.get();
+        if (failing != null && pathOf(channel).contains(failing) && FAILING_NAME.compareAndSet(failing, null)) {
+            System.err.println("The test fails a sync of " + pathOf(channel));
+            throw new IOException("Input/output error");
+        }
+        channel.force(withMetadata);
+    }
+
+    private static String pathOf(FileChannel channel) {
+        try {
+            Field path = channel.getClass().getDeclaredField("path");
+            path.setAccessible(true);
+            return String.valueOf(path.get(channel));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this JDK's file channels do not tell their paths", e);
+        }
+    }
+}
