@@ -1,9 +1,8 @@
 package skycube.app.ship;
 
-import java.util.function.Predicate;
-
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.function.Predicate;
 
 /** The text of a log file, whether or not the file is compressed. */
 interface Content extends Closeable {

@@ -1,7 +1,6 @@
 package skycube.app.ship;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import skycube.app.ship.Match.Kind;

@@ -1,15 +1,15 @@
 package skycube.app.ship;
 
-import org.slf4j.LoggerFactory;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.io.IOException;
 import org.slf4j.Logger;
-import skycube.cube.ByteWriter;
+import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
-import java.util.List;
-import java.nio.file.Path;
+import skycube.cube.ByteWriter;
 
 /**
  * Keeps track of the logs of whose present file no record has been read. No text can lead to such a file once it has been

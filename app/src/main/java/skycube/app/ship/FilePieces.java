@@ -1,12 +1,12 @@
 package skycube.app.ship;
 
-import java.util.List;
-import java.util.stream.Stream;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.Arrays;
-import java.util.Set;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Notices a file that was made of some lines of another, as by {@code grep 404 access.log > access.log.404}. A sample
@@ -31,17 +31,21 @@ final class FilePieces {
      * @param all every file of the logs
      */
     Optional<String> doubtAbout(LogFile file, Match match, byte[] lines, List<LogFile> all) throws IOException {
-        Optional<TimeSpan> times =
-                file.isLive() || !file.hasName() || match.continuesText() ? Optional.empty() : TimeSpan.of(lines, format);
+        Optional<TimeSpan> times = file.isLive() || !file.hasName() || match.continuesText()
+                ? Optional.empty()
+                : TimeSpan.of(lines, format);
         if (times.isEmpty()) {
             return Optional.empty();
         }
         var plainKeys = new HashSet<Long>();
         for (LogFile other : all) {
-            if (other != file && !other.isCompressed() && other.listed().log().equals(file.listed().log())) {
+            if (other != file
+                    && !other.isCompressed()
+                    && other.listed().log().equals(file.listed().log())) {
                 plainKeys.add(other.content().key());
                 if (!isCopyOf(other, match.sameUntil(), lines) && isPieceOf(other, lines, times.get())) {
-                    return Optional.of(doubt(file, "holds lines of " + other.listed().path()));
+                    return Optional.of(
+                            doubt(file, "holds lines of " + other.listed().path()));
                 }
             }
         }
@@ -88,7 +92,8 @@ final class FilePieces {
                 .filter(format::hasRecord)
                 .map(format::withoutTime)
                 .toList();
-        return requests.size() >= LineFormat.CONVINCING_LINES && Set.copyOf(requests).size() == requests.size();
+        return requests.size() >= LineFormat.CONVINCING_LINES
+                && Set.copyOf(requests).size() == requests.size();
     }
 
     private boolean holdsFirstRecord(LogFile file, Stream<byte[]> lines) throws IOException {

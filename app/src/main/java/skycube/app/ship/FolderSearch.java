@@ -1,17 +1,17 @@
 package skycube.app.ship;
 
-import java.nio.file.Files;
-import java.util.Optional;
 import java.io.IOException;
-import java.nio.file.LinkOption;
-import java.util.Set;
-import java.nio.file.FileSystemException;
-import java.util.ArrayList;
-import skycube.cube.Disk;
-import java.util.List;
 import java.nio.channels.FileChannel;
-import java.util.stream.Collectors;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import skycube.cube.Disk;
 
 /** Lists the files in a log's folder and its subfolders, among which a file that has vanished may be. */
 final class FolderSearch {
@@ -74,7 +74,8 @@ final class FolderSearch {
         for (Path logFile : finder.realPathsOf(log)) {
             for (Path path : entriesUnder(folderOf(logFile))) {
                 try {
-                    ListedFile.at(path, log, ListedFile.Role.ROTATED).ifPresent(file -> hits.add(new Hit(logFile, file)));
+                    ListedFile.at(path, log, ListedFile.Role.ROTATED)
+                            .ifPresent(file -> hits.add(new Hit(logFile, file)));
                 } catch (FileSystemException _) {
                     // A file that cannot be examined could not be followed either.
                 }
@@ -109,5 +110,4 @@ final class FolderSearch {
         }
         return entries.subList(0, Math.min(entries.size(), MAX_ENTRIES));
     }
-
 }

@@ -1,14 +1,13 @@
 package skycube.app.ship;
 
-import skycube.app.http.Json;
-import java.time.DateTimeException;
-import java.io.IOException;
-import java.time.OffsetDateTime;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import skycube.app.http.Json;
 
 /** Turns the lines of a log into the lines of JSON that a site takes. */
 interface LineFormat {

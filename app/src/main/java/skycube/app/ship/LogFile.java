@@ -1,10 +1,5 @@
 package skycube.app.ship;
 
-import java.nio.file.Files;
-import java.nio.file.FileSystemException;
-import skycube.cube.Disk;
-import java.nio.file.Path;
-
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.Closeable;
 import java.io.FilterInputStream;
@@ -13,8 +8,12 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
+import skycube.cube.Disk;
 
 /** One open file of a log, which stays readable when it is renamed or deleted. */
 final class LogFile implements Closeable {

@@ -91,7 +91,8 @@ final class LogLocks implements Closeable {
     }
 
     private static Failure followedByAnother(Path log) {
-        return new Failure("another shipper follows " + log + ", so each line would be saved twice. Stop one of the two");
+        return new Failure(
+                "another shipper follows " + log + ", so each line would be saved twice. Stop one of the two");
     }
 
     private long place(ListedFile file) {

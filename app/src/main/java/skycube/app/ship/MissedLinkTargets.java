@@ -1,19 +1,20 @@
 package skycube.app.ship;
 
-import java.util.Comparator;
-import java.nio.file.Files;
-import java.util.Optional;
-import java.math.BigInteger;
-import java.io.IOException;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
-import skycube.cube.Disk;
-import java.util.regex.Pattern;
-import java.util.List;
-import java.util.Arrays;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import skycube.cube.Disk;
 
 /**
  * Finds the files to which a log was a link only while the shipper was stopped. Tools such as cronolog number or date
@@ -83,9 +84,11 @@ final class MissedLinkTargets {
         boolean isNamedAlike = !numbersOf(before).getLast().equals(last)
                 || numbersOf(file.path()).getLast().equals(last);
         boolean endedBetween = modifiedMicros(file) >= from
-                && modifiedMicros(file) <= present.map(MissedLinkTargets::modifiedMicros).orElse(Long.MAX_VALUE);
+                && modifiedMicros(file)
+                        <= present.map(MissedLinkTargets::modifiedMicros).orElse(Long.MAX_VALUE);
         boolean livedBetween = file.createdMicros() >= from
-                && modifiedMicros(file) <= present.map(ListedFile::createdMicros).orElse(Long.MAX_VALUE);
+                && modifiedMicros(file)
+                        <= present.map(ListedFile::createdMicros).orElse(Long.MAX_VALUE);
         if (isNamedAlike && endedBetween) {
             return true;
         }

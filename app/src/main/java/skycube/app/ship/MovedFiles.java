@@ -1,20 +1,14 @@
 package skycube.app.ship;
 
-import java.util.Set;
-
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.ship.FolderSearch.Hit;
-import skycube.cube.Disk;
 
 /**
  * Searches a log's folder and its subfolders for a file that has vanished, as with logrotate's {@code olddir} and
@@ -98,7 +92,9 @@ final class MovedFiles {
                     && hit.modifiedMillis() >= sinceMillis
                     && !followed.contains(hit.file().id())
                     && Files.notExists(hit.folder().resolve(LogFinder.nameOf(hit.logFile())));
-            if (mayBeOurs && isUnread(hit) && decideToSend(hit, "may be a rotated file of " + log + ", or another log's")) {
+            if (mayBeOurs
+                    && isUnread(hit)
+                    && decideToSend(hit, "may be a rotated file of " + log + ", or another log's")) {
                 learn(hit.place(sinceMillis));
                 followed = search.followed();
                 isFound = true;
@@ -108,10 +104,14 @@ final class MovedFiles {
     }
 
     private void follow(Hit found, long sinceMillis) throws IOException {
-        if (found.isBesideLog() && (found.hasRotatedName() || found.file().path().equals(found.logFile()))) {
+        if (found.isBesideLog()
+                && (found.hasRotatedName() || found.file().path().equals(found.logFile()))) {
             return; // A listing in the midst of a rotation has missed it, and the next will not.
         }
-        LOG.info("A file of {} is now {}. Following the files there", found.file().log(), found.file().path());
+        LOG.info(
+                "A file of {} is now {}. Following the files there",
+                found.file().log(),
+                found.file().path());
         RotationPlace place = found.place(sinceMillis);
         if (places.stream().noneMatch(place::isSamePlaceAs)) {
             skipPast(found, place);
@@ -126,7 +126,8 @@ final class MovedFiles {
     private void skipPast(Hit found, RotationPlace place) throws IOException {
         Set<ListedFile.Id> followed = search.followed();
         Optional<Long> foundMillis = firstMillisOf(found);
-        long untilMillis = Math.min(place.sinceMillis(), table.unfinishedSince(found.file().log()));
+        long untilMillis =
+                Math.min(place.sinceMillis(), table.unfinishedSince(found.file().log()));
         for (Hit hit : search.filesAround(found.file().log())) {
             if (hit.folder().equals(found.folder())
                     && place.fits(LogFinder.nameOf(hit.file().path()))
@@ -145,7 +146,8 @@ final class MovedFiles {
         boolean beginsEarlier = TimeSpan.of(firstMillisOf(hit), foundMillis)
                 .filter(gap -> gap.firstMillis() < gap.lastMillis() - ServerRepeats.FLUSH_MILLIS)
                 .isPresent();
-        return beginsEarlier && !decideToSend(hit, "was changed lately, but its lines may be from before its log was followed");
+        return beginsEarlier
+                && !decideToSend(hit, "was changed lately, but its lines may be from before its log was followed");
     }
 
     private boolean decideToSend(Hit hit, String doubt) {
@@ -153,7 +155,8 @@ final class MovedFiles {
     }
 
     private boolean isUnread(Hit hit) throws IOException {
-        return firstMillisOf(hit).isPresent() && !hit.read(table::knowsFirstRecordOf).orElse(true);
+        return firstMillisOf(hit).isPresent()
+                && !hit.read(table::knowsFirstRecordOf).orElse(true);
     }
 
     private Optional<Long> firstMillisOf(Hit hit) throws IOException {
@@ -164,9 +167,8 @@ final class MovedFiles {
         List<RotationPlace> ofLog = places.stream()
                 .filter(old -> old.logName().equals(place.logName()))
                 .toList();
-        Optional<RotationPlace> same = ofLog.stream()
-                .filter(place::isSamePlaceAs)
-                .findFirst();
+        Optional<RotationPlace> same =
+                ofLog.stream().filter(place::isSamePlaceAs).findFirst();
         if (same.isPresent() || ofLog.size() >= MAX_PLACES_PER_LOG) {
             places.remove(same.orElseGet(ofLog::getFirst));
         }

@@ -1,8 +1,8 @@
 package skycube.app.ship;
 
-import java.util.List;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The lines of a file from some offset on, as far as they fit a batch.
@@ -61,6 +61,7 @@ record NextLines(byte[] lines, boolean isAll) {
     private static boolean holdsSameEnd(LogFile file, LogFile other, long length) throws IOException {
         int compared = (int) Math.min(length, FileProgress.KEY_BYTES);
         return Arrays.equals(
-                file.content().read(length - compared, compared), other.content().read(length - compared, compared));
+                file.content().read(length - compared, compared),
+                other.content().read(length - compared, compared));
     }
 }

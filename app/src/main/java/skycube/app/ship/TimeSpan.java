@@ -1,8 +1,8 @@
 package skycube.app.ship;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The times of the first and the last record of some lines. Those between are taken to be roughly in order. */
 record TimeSpan(long firstMillis, long lastMillis) {

@@ -128,9 +128,8 @@ final class UnsentLines {
         }
         long searchedUntil = copied.searchedUntil();
         if (doubt.isPresent() || copy.isPresent()) {
-            boolean isAnotherLog = choice.doubt().isEmpty()
-                    && copy.isEmpty()
-                    && doubts.beginsAlikeByChance(file, match, all);
+            boolean isAnotherLog =
+                    choice.doubt().isEmpty() && copy.isEmpty() && doubts.beginsAlikeByChance(file, match, all);
             if (!isAnotherLog && looksInDoubt.merge(file, 1, Integer::sum) < LOOKS_IN_DOUBT) {
                 file.content().close();
                 return Pause.IN_DOUBT;
@@ -139,7 +138,8 @@ final class UnsentLines {
                 return Pause.BATCH_FULL; // The lines that are not in doubt go first.
             }
             looksInDoubt.remove(file);
-            boolean sends = isAnotherLog || whenUnsure.decide(doubt.or(() -> copy).orElseThrow(), CHOICES);
+            boolean sends =
+                    isAnotherLog || whenUnsure.decide(doubt.or(() -> copy).orElseThrow(), CHOICES);
             searchedUntil = file.isCompressed() ? Long.MAX_VALUE : file.size();
             if (doubt.isPresent() || !sends) {
                 return startOver(sends, searchedUntil, match, file, batch);
@@ -189,7 +189,8 @@ final class UnsentLines {
         var unread = new Match(new FileProgress(match.progress().key(), List.of(), file.inode()), Kind.COMPLETE, 0);
         table.add(unread.progress());
         if (sends) {
-            byte[] lines = NextLines.read(file, 0, BATCH_BYTES, List.of(), format).lines();
+            byte[] lines =
+                    NextLines.read(file, 0, BATCH_BYTES, List.of(), format).lines();
             send(unread, file, lines, searchedUntil, batch);
             return Pause.BATCH_FULL;
         }

@@ -17,7 +17,8 @@ import skycube.cube.ByteWriter;
  * @param places where rotated files have been found, other than beside their logs under the usual names
  * @param emptyLogs the logs of whose present file no record has been read
  */
-record Whereabouts(SortedMap<Path, SortedSet<Path>> logs, List<RotationPlace> places, SortedMap<Path, EmptyLogs.Seen> emptyLogs) {
+record Whereabouts(
+        SortedMap<Path, SortedSet<Path>> logs, List<RotationPlace> places, SortedMap<Path, EmptyLogs.Seen> emptyLogs) {
     Whereabouts() {
         this(new TreeMap<>(), new ArrayList<>(), new TreeMap<>());
     }
@@ -27,7 +28,9 @@ record Whereabouts(SortedMap<Path, SortedSet<Path>> logs, List<RotationPlace> pl
                 logs.entrySet(),
                 log -> out.text(log.getKey().toString()).list(log.getValue(), target -> out.text(target.toString())));
         out.list(places, place -> place.write(out));
-        out.list(emptyLogs.entrySet(), log -> log.getValue().write(out.text(log.getKey().toString())));
+        out.list(
+                emptyLogs.entrySet(),
+                log -> log.getValue().write(out.text(log.getKey().toString())));
     }
 
     byte[] toBytes() {

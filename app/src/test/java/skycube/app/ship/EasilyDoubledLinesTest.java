@@ -1,16 +1,17 @@
 package skycube.app.ship;
 
-import org.junit.jupiter.api.Test;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.file.Files;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Path;
-import static java.nio.file.StandardOpenOption.APPEND;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Saved lines that turn up again where no sample of their text shows it. */
 class EasilyDoubledLinesTest extends TimedLogFixture {
@@ -113,6 +114,8 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
     }
 
     private void grep(String wanted) throws IOException {
-        Files.write(rotated(404), written.stream().filter(line -> line.endsWith(wanted)).toList());
+        Files.write(
+                rotated(404),
+                written.stream().filter(line -> line.endsWith(wanted)).toList());
     }
 }

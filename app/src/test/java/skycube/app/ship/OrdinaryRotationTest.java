@@ -1,13 +1,14 @@
 package skycube.app.ship;
 
-import java.io.IOException;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.BeforeEach;
+
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A health check makes equal lines on both sides of a rotation, which must not stop the shipper. */
 class OrdinaryRotationTest extends TimedLogFixture {

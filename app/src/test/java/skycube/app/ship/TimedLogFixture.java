@@ -1,11 +1,12 @@
 package skycube.app.ship;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import static java.nio.file.StandardOpenOption.APPEND;
 
 /** Writes logs as nginx does, with times in whole seconds. */
 abstract class TimedLogFixture extends ShippingFixture {
