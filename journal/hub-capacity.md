@@ -86,8 +86,7 @@ with the hubs' link at a tenth, and 9.3 and 18.5, with 205 misses, through a hub
 
 ## What is weak
 
-- Only a listing in the order of its keys takes tails. With ORDER BY, HAVING, percentiles, or `site` among its keys, a query
-  that needs every group still fills its board, though at the pace.
+- At first only a listing in the order of its keys took tails, and any other plan killed the hubs. [Now all do](hub-memory.md).
 - The pace is a constant, not a measurement. A slower machine falls back on the sites' link budgets.
 - A sheet with a tail takes no more replies: a site names a group that it has already sent with no records, and the hub
   cannot tell that from a group that it never had. So a site is asked for its tail only when its large groups are exact,

@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,15 +105,22 @@ public final class Slab {
         return larger;
     }
 
-    /** Whether more than half of the heap was still in use after the latest collection. */
+    /**
+     * Whether more than half of the heap was still in use after the latest collection, or old and large objects take two
+     * thirds of it now. Many tables may all double before the next collection.
+     */
     private static boolean isHeapTight() {
-        long live = ManagementFactory.getMemoryPoolMXBeans().stream()
-                .filter(pool -> pool.getType() == MemoryType.HEAP)
-                .map(MemoryPoolMXBean::getCollectionUsage)
-                .filter(Objects::nonNull)
-                .mapToLong(MemoryUsage::getUsed)
-                .sum();
-        return live > Runtime.getRuntime().maxMemory() / 2;
+        long live = 0;
+        long old = 0;
+        for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+            if (pool.getType() == MemoryType.HEAP) {
+                live += pool.getCollectionUsage() instanceof MemoryUsage usage ? usage.getUsed() : 0;
+                // Only the pools that keep objects for long have a threshold.
+                old += pool.isUsageThresholdSupported() ? pool.getUsage().getUsed() : 0;
+            }
+        }
+        long heap = Runtime.getRuntime().maxMemory();
+        return live > heap / 2 || old > heap / 3 * 2;
     }
 
     private static MemorySegment spill(long bytes) {

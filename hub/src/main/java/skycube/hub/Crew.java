@@ -14,7 +14,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Span;
 
@@ -79,13 +78,13 @@ public final class Crew {
 
     /**
      * Does work on one window in the calling thread. If it fails, the result is empty and the failure is reported. A failing
-     * disk or a damaged store is not that window's trouble, and still stops the hub.
+     * disk is not that window's trouble, and still stops the hub. So does a store that finds itself damaged.
      */
     public <R> Optional<R> attempt(Span window, Supplier<R> work) {
         try {
             return Optional.of(work.get());
         } catch (RuntimeException failure) {
-            if (isAboutStore(failure)) {
+            if (isAboutDisk(failure)) {
                 throw failure;
             }
             report(window, failure);
@@ -108,9 +107,7 @@ public final class Crew {
         }
     }
 
-    private static boolean isAboutStore(@Nullable Throwable failure) {
-        return failure instanceof UncheckedIOException
-                || failure instanceof CorruptException
-                || (failure != null && isAboutStore(failure.getCause()));
+    private static boolean isAboutDisk(@Nullable Throwable failure) {
+        return failure instanceof UncheckedIOException || (failure != null && isAboutDisk(failure.getCause()));
     }
 }

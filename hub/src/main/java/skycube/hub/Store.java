@@ -19,6 +19,11 @@ public interface Store {
 
     void sync();
 
+    /** The room that is left on its disk, to which large boards spill too. */
+    default long freeBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Whether it is known to hold all that the hub wrote when it last served, and so to be no old copy. */
     default boolean isKnownCurrent() {
         return false;

@@ -11,6 +11,16 @@ import java.util.function.Predicate;
 public final class MemoryStore implements Store {
     private SortedMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
     private SortedMap<byte[], byte[]> synced = new TreeMap<>(entries);
+    private long freeBytes = Long.MAX_VALUE;
+
+    public void setFreeBytes(long bytes) {
+        freeBytes = bytes;
+    }
+
+    @Override
+    public long freeBytes() {
+        return freeBytes;
+    }
 
     public int size() {
         return entries.size();

@@ -10,6 +10,7 @@ import skycube.cube.Range;
 import skycube.cube.Span;
 import skycube.cube.Split;
 import skycube.cube.View;
+import skycube.cube.aggregate.ExactValues;
 
 /**
  * The cube's upper floor, as the uplink sees it: the totals of the standing queries' views. Every node keeps them, so
@@ -39,6 +40,9 @@ public interface Cube {
      * expired.
      */
     CompletableFuture<Partial> load(View view, Span span);
+
+    /** As {@link #load}, but the view's {@link ExactValues}. The span must be sealed by the latest cut. */
+    CompletableFuture<Partial> loadValues(View view, Span span);
 
     /** One {@link Split#of} for each range, in their order. The span must be sealed by the latest cut. */
     CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges);

@@ -31,6 +31,11 @@ public final class ListedRows implements Rows {
     }
 
     @Override
+    public List<Row> portion(int offset, int limit) {
+        return page(offset, sorted.portionSize(offset, limit));
+    }
+
+    @Override
     public Optional<Listing> listing() {
         return Optional.of(sorted);
     }

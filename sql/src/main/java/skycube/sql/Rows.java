@@ -5,6 +5,8 @@ import java.util.Optional;
 
 /** Rows in their order, a page at a time. Immutable, and safe for any thread. */
 public interface Rows {
+    int PORTION_BYTES = 512 << 10;
+
     int count();
 
     /** About what holding on to them costs. Rows that are read from a disk for each page cost nothing. */
@@ -12,6 +14,14 @@ public interface Rows {
 
     /** Fewer rows than the limit only at the end. */
     List<Row> page(int offset, int limit);
+
+    /**
+     * The beginning of that {@link #page}: at least one row of it, and no more than have about {@link #PORTION_BYTES} of
+     * keys. Strangers choose how long a key is, so a limit on rows alone does not bound memory.
+     */
+    default List<Row> portion(int offset, int limit) {
+        return page(offset, limit);
+    }
 
     /** What the rows are made from, which costs nothing to hand out. Empty if they are not made from memory. */
     default Optional<Listing> listing() {

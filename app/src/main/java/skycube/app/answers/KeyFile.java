@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Keys;
+import skycube.sql.Rows;
 
 /**
  * The keys of one {@link Keys#lineage}, each written once however many revisions have it. In a block, each key is its
@@ -27,7 +28,7 @@ final class KeyFile {
     /** Writes those that it lacks. */
     synchronized void extendTo(Keys keys) throws IOException {
         while (size < keys.size()) {
-            int end = Math.min(keys.size(), size + RowFiles.ROWS_IN_BLOCK);
+            int end = endOfBlockAt(keys, size);
             blocks.append(encode(keys, size, end));
             size = end;
         }
@@ -48,6 +49,16 @@ final class KeyFile {
 
     void delete() {
         blocks.delete();
+    }
+
+    private static int endOfBlockAt(Keys keys, int from) {
+        int end = from;
+        for (long bytes = 0;
+                end < Math.min(keys.size(), from + RowFiles.ROWS_IN_BLOCK) && bytes < Rows.PORTION_BYTES;
+                end++) {
+            bytes += keys.length(end);
+        }
+        return end;
     }
 
     static byte[] encode(Keys keys, int from, int to) {

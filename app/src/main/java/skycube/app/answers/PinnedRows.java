@@ -47,6 +47,14 @@ final class PinnedRows implements Rows {
     }
 
     @Override
+    public List<Row> portion(int offset, int limit) {
+        Rows rows = original.get();
+        return rows != null
+                ? rows.portion(offset, limit)
+                : requireNonNull(files).portion(offset, limit);
+    }
+
+    @Override
     public Optional<Plan> storedUnder() {
         return storedUnder;
     }

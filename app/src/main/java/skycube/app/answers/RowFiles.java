@@ -1,14 +1,19 @@
 package skycube.app.answers;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Keys;
 import skycube.cube.Schema;
+import skycube.sql.BlockedRows;
 import skycube.sql.ListedRows;
 import skycube.sql.Listing;
 import skycube.sql.ListingCodec;
@@ -30,7 +35,7 @@ final class RowFiles {
     private final long keyBytes;
     private final KeyFile keys;
     private final BlockFile totals;
-    private volatile @Nullable BlockFile sorted;
+    private volatile @Nullable Sorted sorted;
 
     RowFiles(CursorFolder folder, Listing listing) throws IOException {
         this.folder = folder;
@@ -72,60 +77,82 @@ final class RowFiles {
     }
 
     List<Row> page(int offset, int limit) {
-        BlockFile file = sorted;
-        return file != null ? read(file, offset, limit) : sortAndPage(offset, limit);
+        return read(rows -> rows.page(offset, limit));
+    }
+
+    /** See {@link Rows#portion}. */
+    List<Row> portion(int offset, int limit) {
+        return read(rows -> rows.portion(offset, limit));
     }
 
     /** Once, when nobody reads any more. */
     void delete() {
         folder.giveBack(keys);
         totals.delete();
-        if (sorted instanceof BlockFile file) {
-            file.delete();
+        if (sorted instanceof Sorted inOrder) {
+            inOrder.file.delete();
         }
     }
 
-    private List<Row> sortAndPage(int offset, int limit) {
-        synchronized (folder.sorting) {
-            if (sorted instanceof BlockFile file) {
-                return read(file, offset, limit);
+    private List<Row> read(Function<Rows, List<Row>> reader) {
+        if (sorted == null) {
+            synchronized (folder.sorting) {
+                if (sorted == null) {
+                    var rows = new ListedRows(codec.decode(keys.read(keyCount, keyBytes), count, totals.from(0)));
+                    keep(rows.listing().orElseThrow());
+                    return reader.apply(rows);
+                }
             }
-            Listing listing = codec.decode(keys.read(keyCount, keyBytes), count, totals.from(0))
-                    .sorted();
-            keep(listing);
-            return listing.page(offset, limit);
         }
+        return reader.apply(requireNonNull(sorted));
     }
 
     private void keep(Listing inOrder) {
         BlockFile file = folder.newFile("sorted");
+        var firstRows = new ArrayList<>(List.of(0));
         try {
-            for (int from = 0; from < count; from += ROWS_IN_BLOCK) {
-                Listing part = inOrder.part(from, from + sizeOfBlockAt(from));
+            for (int from = 0; from < count; from = firstRows.getLast()) {
+                Listing part = inOrder.part(from, from + inOrder.portionSize(from, ROWS_IN_BLOCK));
                 file.append(KeyFile.encode(part.keys(), 0, part.count()));
                 file.append(codec.encode(part, 0, part.count()));
+                firstRows.add(from + part.count());
             }
-            sorted = file;
+            sorted = new Sorted(file, firstRows);
         } catch (IOException _) {
             // The cursor must hold even so. Each page then sorts again.
             file.delete();
         }
     }
 
-    private List<Row> read(BlockFile file, int offset, int limit) {
-        var page = new ArrayList<Row>();
-        Supplier<byte[]> blocks = file.from(2 * (offset / ROWS_IN_BLOCK));
-        for (int next = offset; next < count && page.size() < limit; next = offset + page.size()) {
-            int skipped = next % ROWS_IN_BLOCK;
-            int size = sizeOfBlockAt(next - skipped);
-            byte[] keyBlock = blocks.get();
-            Keys blockKeys = KeyFile.decode(size, keyBlock.length, () -> keyBlock);
-            page.addAll(codec.decode(blockKeys, size, blocks).page(skipped, limit - page.size()));
-        }
-        return page;
-    }
-
     private int sizeOfBlockAt(int from) {
         return Math.min(ROWS_IN_BLOCK, count - from);
+    }
+
+    /** The sorted file. Long keys make for blocks of fewer rows. */
+    private final class Sorted implements BlockedRows {
+        private final BlockFile file;
+        /** Of each block, and then the number of rows. */
+        private final List<Integer> firstRows;
+
+        Sorted(BlockFile file, List<Integer> firstRows) {
+            this.file = file;
+            this.firstRows = firstRows;
+        }
+
+        @Override
+        public int count() {
+            return count;
+        }
+
+        @Override
+        public List<Row> portion(int offset, int limit) {
+            int found = Collections.binarySearch(firstRows, offset);
+            int block = found >= 0 ? found : -found - 2;
+            int size = firstRows.get(block + 1) - firstRows.get(block);
+            Supplier<byte[]> blocks = file.from(2 * block);
+            byte[] keyBlock = blocks.get();
+            Keys blockKeys = KeyFile.decode(size, keyBlock.length, () -> keyBlock);
+            return codec.decode(blockKeys, size, blocks).page(offset - firstRows.get(block), limit);
+        }
     }
 }

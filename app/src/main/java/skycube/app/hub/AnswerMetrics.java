@@ -46,7 +46,7 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
         int wanted = Math.min(limit, answer.rows().count());
         int reported = 0;
         while (reported < wanted && metrics.length() < maxLength) {
-            for (Row row : answer.rows().page(reported, Math.min(PAGE_ROWS, wanted - reported))) {
+            for (Row row : answer.rows().portion(reported, Math.min(PAGE_ROWS, wanted - reported))) {
                 if (metrics.length() < maxLength) {
                     report(row, seen, metrics);
                     reported++;

@@ -51,6 +51,11 @@ final class DiskReserve {
         return isShort ? Optional.of(complaint) : Optional.empty();
     }
 
+    /** How much more may be written before the hub pauses. */
+    long spareBytes() {
+        return Math.max(0, freeBytes.getAsLong() - reserveBytes);
+    }
+
     void awaitRoom() {
         while (shortage().isPresent()) {
             LockSupport.parkNanos(CHECK_INTERVAL.toNanos());

@@ -62,7 +62,9 @@ record HubProcess(HttpServer http) {
 
     private static Hub open(Node node, LinkLoop loop, RocksStore store) {
         try {
-            return new Hub(parts(node, loop, store), Clock.now());
+            var hub = new Hub(parts(node, loop, store), Clock.now());
+            store.onDamage(Halt::because);
+            return hub;
         } catch (TopologyRefusedException e) {
             throw new Failure(String.valueOf(e.getMessage()));
         } catch (CorruptException e) {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -53,6 +54,7 @@ public final class RocksStore implements Store, AutoCloseable {
     private final StoreHint hint;
     private final boolean isKnownCurrent;
     private final WriteOptions unsynced = new WriteOptions();
+    private volatile Consumer<CorruptException> onDamage = _ -> {};
 
     private RocksStore(StoreFolder folder, DiskReserve reserve, Options options, RocksDB database) throws IOException {
         this.folder = folder;
@@ -98,12 +100,17 @@ public final class RocksStore implements Store, AutoCloseable {
         }
     }
 
+    /** The listener hears of damage on whichever thread meets it, which may be a request's, before that thread throws. */
+    void onDamage(Consumer<CorruptException> listener) {
+        onDamage = listener;
+    }
+
     @Override
     public byte @Nullable [] get(byte[] key) {
         try {
             return database.get(stored(key));
         } catch (RocksDBException e) {
-            throw failure(folder, e);
+            throw reported(e);
         }
     }
 
@@ -150,6 +157,11 @@ public final class RocksStore implements Store, AutoCloseable {
         } catch (RocksDBException e) {
             throw failure(folder, e);
         }
+    }
+
+    @Override
+    public long freeBytes() {
+        return reserve.spareBytes();
     }
 
     @Override
@@ -203,8 +215,16 @@ public final class RocksStore implements Store, AutoCloseable {
             }
             entry.status();
         } catch (RocksDBException e) {
-            throw failure(folder, e);
+            throw reported(e);
         }
+    }
+
+    private RuntimeException reported(RocksDBException cause) {
+        RuntimeException failure = failure(folder, cause);
+        if (failure instanceof CorruptException damage) {
+            onDamage.accept(damage);
+        }
+        return failure;
     }
 
     private static byte[] stored(byte[] key) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -166,6 +167,26 @@ class RocksStoreTest {
     }
 
     @Test
+    void damageThatAReaderMeetsIsReportedSoThatTheHubCanStop() throws IOException {
+        Path table = fillAndFind(".sst");
+        var reported = new ArrayList<CorruptException>();
+        try (var store = open(folder);
+                var file = new RandomAccessFile(table.toFile(), "rw")) {
+            store.onDamage(reported::add);
+            long inSecondValue = file.length() * 3 / 4;
+            file.seek(inSecondValue);
+            int sound = file.read();
+            file.seek(inSecondValue);
+            file.write(sound ^ 1);
+
+            assertThatThrownBy(() -> store.get(new byte[] {2})).isInstanceOf(CorruptException.class);
+        }
+
+        assertThat(reported).hasSize(1);
+        assertBeginsAgain();
+    }
+
+    @Test
     void aBackupThatWasCopiedOverALaterStateIsFound(@TempDir Path backup) throws IOException {
         try (var store = open(folder)) {
             put(store, 1);
@@ -318,7 +339,7 @@ class RocksStoreTest {
         var value = new byte[200_000];
         new SplittableRandom(1).nextBytes(value);
         try (var store = open(folder)) {
-            store.write(List.of(new Store.Put(new byte[] {1}, value)));
+            store.write(List.of(new Store.Put(new byte[] {1}, value), new Store.Put(new byte[] {2}, value)));
             store.sync();
         }
         open(folder).close(); // recovery turns the log into a table

@@ -126,6 +126,9 @@ final class Copier {
             copies.remove(copy.key); // This hub has made it meanwhile, and a final answer is never written over.
             return;
         }
+        if (part.bytes().length > 0 && isBeingAssembled(copy)) {
+            return;
+        }
         boolean isHeading = copy.part == 0 && part.bytes().length > 0;
         if (isHeading && Finals.fleetVersionOf(part.bytes()) > fleetVersion) {
             return; // The copy times out, and is tried again when this hub has that version too.
@@ -151,7 +154,9 @@ final class Copier {
     List<Outcome> poll(Now now) {
         List<Outcome> outcomes = storeEnded();
         copies.values()
-                .removeIf(copy -> isLost(copy, now) || copy.topic.queries().isEmpty());
+                .removeIf(copy -> isLost(copy, now)
+                        || copy.topic.queries().isEmpty()
+                        || (copy.part > 0 && isBeingAssembled(copy)));
         replyTimes.removeIf(time -> now.since(time) > RATE_MILLIS);
         while (!wanted.isEmpty() && peer.hasSpareRoom()) {
             FinalWanted request = wanted.remove();
@@ -189,6 +194,11 @@ final class Copier {
                     sites);
         }
         return fits;
+    }
+
+    /** An earlier version may have cut the other hub's answer into other parts, which must not mix with this hub's own. */
+    private static boolean isBeingAssembled(Copy copy) {
+        return copy.topic.questions().get(copy.key.window) instanceof Question question && question.isBeingAssembled();
     }
 
     /** A request that only waits its turn behind others is not lost. */

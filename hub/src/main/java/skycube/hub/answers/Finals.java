@@ -2,24 +2,18 @@ package skycube.hub.answers;
 
 import static java.util.Objects.requireNonNull;
 
-import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Answer.Coverage;
 import skycube.hub.Store;
+import skycube.sql.BlockedRows;
 import skycube.sql.Plan;
 import skycube.sql.Row;
-import skycube.sql.Rows;
-import skycube.wire.Plain;
 
 /**
  * Final answers on disk, by plan and window. Part 0 is the heading and is written last, so an answer is there whole or
@@ -27,13 +21,12 @@ import skycube.wire.Plain;
  *
  * <pre>
  * key     'f', the hour of the window's end, plan, start, end, part
- * part 0  the number of rows; the fleet's version; the sites (name, through, late, data loss)
- * part n  {@value #ROWS_IN_PART} rows, column after column, each value a tag and its bytes, under zstd
+ * part 0  the heading of {@link FinalParts}
+ * part n  its rows
  * part -1 what {@link LossGate} has noted of the window, which thereby expires with the answer
  * </pre>
  */
 final class Finals {
-    static final int ROWS_IN_PART = 2_048;
 
     private static final char TABLE = 'f';
     private static final int NOTE = -1;
@@ -75,26 +68,19 @@ final class Finals {
 
     /** How many parts follow that heading. */
     static int partsAfter(byte[] heading) {
-        return Math.ceilDiv(new ByteReader(heading).below(Integer.MAX_VALUE), ROWS_IN_PART);
+        return FinalParts.Heading.read(heading).parts();
     }
 
     /** The version of the fleet that the answer with that heading was made under. */
     static long fleetVersionOf(byte[] heading) {
-        var in = new ByteReader(heading);
-        in.varint();
-        return in.varint();
+        return FinalParts.Heading.read(heading).fleetVersion();
     }
 
     /** The sites that the answer with that heading covers. */
     static List<String> sitesOf(byte[] heading) {
-        var in = new ByteReader(heading);
-        in.varint();
-        in.varint();
-        return readCoverage(in).stream().map(Coverage::site).toList();
-    }
-
-    private static List<Coverage> readCoverage(ByteReader in) {
-        return in.list(() -> new Coverage(in.text(), in.varint(), true, in.varint(), Set.of(), in.flag()));
+        return FinalParts.Heading.read(heading).sites().stream()
+                .map(Coverage::site)
+                .toList();
     }
 
     void deleteAll() {
@@ -103,15 +89,10 @@ final class Finals {
 
     /** The parts of a whole answer, with the heading last. */
     static List<Store.Change> encode(Plan plan, Answer answer, long fleetVersion) {
-        var parts = new ArrayList<Store.Change>();
-        for (int first = 0; first < answer.rows().count(); first += ROWS_IN_PART) {
-            parts.add(new Store.Put(
-                    key(plan.fingerprint(), answer.window(), 1 + first / ROWS_IN_PART),
-                    partFrom(answer.rows(), first)));
-        }
-        byte[] heading = heading(answer.rows().count(), fleetVersion, answer.sites());
-        parts.add(new Store.Put(key(plan.fingerprint(), answer.window(), 0), heading));
-        return parts;
+        var parts = new FinalParts.Writer(plan, answer.window());
+        parts.add(answer.rows(), 0, Integer.MAX_VALUE);
+        parts.finish(fleetVersion, answer.sites());
+        return parts.take();
     }
 
     void put(Span window, List<Store.Change> encoded) {
@@ -123,21 +104,6 @@ final class Finals {
         store.sync();
     }
 
-    static byte[] heading(int rows, long fleetVersion, List<Coverage> sites) {
-        var out = new ByteWriter().varint(rows).varint(fleetVersion);
-        out.list(
-                sites,
-                site -> out.text(site.site())
-                        .varint(site.through())
-                        .varint(site.late())
-                        .flag(site.dataLoss()));
-        return out.toArray();
-    }
-
-    static byte[] partFrom(Rows rows, int first) {
-        return encode(rows.page(first, ROWS_IN_PART));
-    }
-
     /**
      * Its rows are read when they are asked for.
      *
@@ -146,11 +112,10 @@ final class Finals {
      */
     Optional<Answer> get(Plan plan, Span window, List<String> writtenOff) {
         return Optional.ofNullable(part(plan.fingerprint(), window, 0))
-                .map(ByteReader::new)
-                .map(in -> {
-                    var rows = new StoredRows(plan, window, in.below(Integer.MAX_VALUE));
-                    in.varint(); // the fleet's version
-                    List<Coverage> sites = readCoverage(in);
+                .map(FinalParts.Heading::read)
+                .map(heading -> {
+                    var rows = new StoredRows(plan, window, heading);
+                    List<Coverage> sites = heading.sites();
                     return new Answer(
                             window,
                             Revision.ofFinal(window).text(),
@@ -189,25 +154,20 @@ final class Finals {
         return Math.floorDiv(window.end(), HOUR_MILLIS);
     }
 
-    private final class StoredRows implements Rows {
+    private final class StoredRows implements BlockedRows {
         private final Plan plan;
         private final Span window;
-        private final int count;
+        private final FinalParts.Heading heading;
 
-        StoredRows(Plan plan, Span window, int count) {
+        StoredRows(Plan plan, Span window, FinalParts.Heading heading) {
             this.plan = plan;
             this.window = window;
-            this.count = count;
+            this.heading = heading;
         }
 
         @Override
         public int count() {
-            return count;
-        }
-
-        @Override
-        public long memoryBytes() {
-            return 0;
+            return heading.rows();
         }
 
         @Override
@@ -216,64 +176,24 @@ final class Finals {
         }
 
         @Override
-        public List<Row> page(int offset, int limit) {
-            var page = new ArrayList<Row>();
-            for (int next = offset; next < count && page.size() < limit; next = offset + page.size()) {
-                byte[] part = requireNonNull(
-                        part(plan.fingerprint(), window, 1 + next / ROWS_IN_PART), "the answer has expired");
-                List<Row> rows = decode(part, plan.outputs().size());
-                if (rows.size() <= next % ROWS_IN_PART) {
-                    throw new CorruptException("a final answer has fewer rows than its heading says");
-                }
-                rows.stream()
-                        .skip(next % ROWS_IN_PART)
-                        .limit(limit - page.size())
-                        .forEach(page::add);
+        public List<Row> portion(int offset, int limit) {
+            int number = heading.partOf(offset);
+            byte[] part = requireNonNull(part(plan.fingerprint(), window, 1 + number), "the answer has expired");
+            List<Row> rows = FinalParts.decode(part, plan.outputs().size());
+            int skipped = offset - heading.firstRowOf(number);
+            if (rows.size() <= skipped) {
+                throw new CorruptException("a final answer has fewer rows than its heading says");
             }
-            return page;
+            return rows.stream().skip(skipped).limit(limit).toList();
         }
     }
 
-    private static byte[] key(long plan, Span window, int part) {
+    static byte[] key(long plan, Span window, int part) {
         return prefixOf(hourOf(window))
                 .fixed(plan)
                 .fixed(window.start())
                 .fixed(window.end())
                 .fixed(part)
                 .toArray();
-    }
-
-    private static byte[] encode(List<Row> rows) {
-        var out = new ByteWriter().varint(rows.size());
-        for (int column = 0; column < rows.getFirst().values().size(); column++) {
-            for (Row row : rows) {
-                switch (((Row.Exact) row.values().get(column)).value()) {
-                    case null -> out.oneByte(0);
-                    case String text -> out.oneByte(1).text(text);
-                    case Long integer -> out.oneByte(2).signed(integer);
-                    case Double real -> out.oneByte(3).varint(Long.reverseBytes(Double.doubleToLongBits(real)));
-                    case Object huge -> out.oneByte(4).bytes(((BigInteger) huge).toByteArray());
-                }
-            }
-        }
-        return Plain.compress(out.toArray());
-    }
-
-    private static List<Row> decode(byte[] part, int columns) {
-        var in = new ByteReader(Plain.decompress(part));
-        var values = new Row.Value[in.below(ROWS_IN_PART + 1)][columns];
-        for (int column = 0; column < columns; column++) {
-            for (Row.Value[] row : values) {
-                row[column] = new Row.Exact(
-                        switch (in.below(5)) {
-                            case 0 -> null;
-                            case 1 -> in.text();
-                            case 2 -> (Object) in.signed();
-                            case 3 -> (Object) Double.longBitsToDouble(Long.reverseBytes(in.varint()));
-                            default -> new BigInteger(in.bytes());
-                        });
-            }
-        }
-        return Arrays.stream(values).map(row -> new Row(List.of(row), false)).toList();
     }
 }

@@ -61,6 +61,10 @@ final class Question {
     private @Nullable Shown shown;
     private @Nullable Shown held;
     private @Nullable Holding holding;
+    /** What {@link #shown} and {@link #held} cost. */
+    private long shownBytes;
+
+    private long heldBytes;
     private long shownAt;
     private boolean stale = true;
     private boolean trickled;
@@ -79,6 +83,7 @@ final class Question {
     /** Whether its last evaluation came too early to be final. */
     private boolean isFinalDeferred;
 
+    private boolean isBeingAssembled;
     /** Why the {@link AnswerGate} kept back the result of its last evaluation. */
     private @Nullable String objection;
     /** Whether its last evaluation named a site as missing whose frames are coming. */
@@ -113,6 +118,32 @@ final class Question {
 
     BoardId board() {
         return new BoardId(topic.view(window), window);
+    }
+
+    BoardId mergedBoard() {
+        return topic.mergedBoard(window);
+    }
+
+    boolean isBeingAssembled() {
+        return isBeingAssembled;
+    }
+
+    void setBeingAssembled(boolean isInHand) {
+        isBeingAssembled = isInHand;
+    }
+
+    /** About what the answers that it keeps cost. */
+    long keptBytes() {
+        return (shown == null ? 0 : shownBytes) + (held == null ? 0 : heldBytes);
+    }
+
+    /** Shows the newest answer if it was held back, and then lets go of it. */
+    void evictAnswer(Now now) {
+        if (held != null) {
+            release(now);
+        }
+        shown = null;
+        topic.withdraw(window);
     }
 
     /** By site. */
@@ -167,6 +198,10 @@ final class Question {
 
     long evaluatedAt() {
         return evaluatedAt;
+    }
+
+    boolean isEvaluating() {
+        return evaluating;
     }
 
     boolean isHeld() {
@@ -240,6 +275,13 @@ final class Question {
         close(new Hub.NotYet("this hub failed to evaluate that window, as its log tells; ask the other hub"));
     }
 
+    /** There is no answer that readers may have before the final one, for that reason. */
+    void onAnswerWithheld(String reason, Now now) {
+        rest(workMillis, now);
+        evictAnswer(now);
+        close(new Hub.NotYet(reason));
+    }
+
     /** @param workMillis about how long it took */
     void onEvaluated(Shown result, Evaluation.Roll roll, Blur blur, boolean isBehindBacklog, long workMillis, Now now) {
         rest(workMillis, now);
@@ -257,6 +299,7 @@ final class Question {
         holding.onEvaluated(blur, held == null || !held.revision().covers(result.revision()), isBehindBacklog, now);
         Shown latest = held != null ? held : shown;
         held = latest == null ? result : result.remembering(latest);
+        heldBytes = result.memoryBytes();
         if (holding.isOver(now)) {
             release(now);
         }
@@ -423,6 +466,7 @@ final class Question {
     private void release(Now now) {
         Shown result = requireNonNull(held);
         shown = result;
+        shownBytes = heldBytes;
         held = null;
         holding = null;
         shownAt = now.elapsed();

@@ -28,6 +28,10 @@ final class Showcase {
         byStart.put(answer.window().start(), new Item(answer, now));
     }
 
+    void remove(long start) {
+        byStart.remove(start);
+    }
+
     void clear() {
         byStart.clear();
     }

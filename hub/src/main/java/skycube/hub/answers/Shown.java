@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.sql.Rows;
 
 /**
  * An answer, with what it takes to tell whether it may follow another hub's.
@@ -16,6 +17,13 @@ import skycube.hub.Hub;
 record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSince) {
     static Shown ofFinal(Answer answer) {
         return new Shown(answer, Revision.ofFinal(answer.window()), true, Now.LONG_AGO);
+    }
+
+    /** What keeping it costs, beside the keys, which it shares with its board. */
+    long memoryBytes() {
+        Rows rows = answer.rows();
+        return rows.memoryBytes()
+                - rows.listing().map(listing -> listing.keys().memoryBytes()).orElse(0L);
     }
 
     Shown remembering(Shown earlier) {

@@ -63,7 +63,7 @@ final class Topics {
     }
 
     Stream<Topic> ofBoard(BoardId board) {
-        return ofView(board.view()).stream().filter(topic -> topic.view(board.window()) == board.view());
+        return ofView(board.view()).stream().filter(topic -> topic.restsOn(board));
     }
 
     int views() {

@@ -32,11 +32,14 @@ public final class Refinement {
     private static final int MOST_NAMES = 4_000;
 
     private static final int MOST_RANGES = 20_000;
+    /** Of one round's splits. They are held until the sites have replied. */
+    private static final int MOST_NAME_BYTES = 2 << 20;
 
     private final Plan plan;
     private final Evidence evidence;
     private final Focus focus;
     private final Map<String, Draft> drafts = new TreeMap<>();
+    private long nameBytes;
 
     private record Draft(List<Sieve> sieves, Set<Name> groups, Set<Range> ranges) {}
 
@@ -157,7 +160,7 @@ public final class Refinement {
         int firstSlot = plan.view().measures().size();
         int ranges = 0;
         for (int row : plan.percentiles().isEmpty() ? new int[0] : focus.candidates()) {
-            for (int i = 0; i < plan.percentiles().size() && ranges < MOST_RANGES; i++) {
+            for (int i = 0; i < plan.percentiles().size() && ranges < MOST_RANGES && nameBytes < MOST_NAME_BYTES; i++) {
                 long low = groups.low()[firstSlot + i][row];
                 long high = groups.high()[firstSlot + i][row];
                 if (low < high
@@ -178,6 +181,7 @@ public final class Refinement {
             return 0;
         }
         Name name = evidence.name(row);
+        nameBytes += name.bytes().length;
         int bucket = Buckets.of(low);
         for (Witness witness : witnesses) {
             for (Piece piece : Percentiles.pieces(

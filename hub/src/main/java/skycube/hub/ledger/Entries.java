@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Keys;
 import skycube.hub.Store;
 
@@ -36,15 +37,17 @@ final class Entries {
         return bytes;
     }
 
-    /** Fills the keys. The visitor gets each entry's site, and must read its whole body. */
+    /**
+     * Fills the keys. The visitor gets each entry's site, and must read its whole body.
+     *
+     * @throws CorruptException only if the store is damaged
+     */
     void load(Store store, BiConsumer<String, ByteReader> visitor) {
         store.scan(id.key(TABLE).toArray(), (_, value) -> {
-            for (var in = new ByteReader(value); in.remaining() > 0; ) {
-                String site = in.text();
-                for (int left = in.count(); left > 0; left--) {
-                    keys.add(in.bytes());
-                }
-                visitor.accept(site, in);
+            try {
+                read(new ByteReader(value), visitor);
+            } catch (CorruptException unreadable) {
+                throw new IllegalStateException("the stored totals of " + id + " cannot be replayed", unreadable);
             }
             values++;
             bytes += value.length;
@@ -70,5 +73,15 @@ final class Entries {
         values = 0;
         bytes = 0;
         return new Store.Delete(id.key(TABLE).toArray());
+    }
+
+    private void read(ByteReader in, BiConsumer<String, ByteReader> visitor) {
+        while (in.remaining() > 0) {
+            String site = in.text();
+            for (int left = in.count(); left > 0; left--) {
+                keys.add(in.bytes());
+            }
+            visitor.accept(site, in);
+        }
     }
 }

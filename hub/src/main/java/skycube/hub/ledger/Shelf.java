@@ -3,9 +3,11 @@ package skycube.hub.ledger;
 import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Shape;
+import skycube.hub.Crew;
 import skycube.hub.Store;
 import skycube.wire.Plain;
 
@@ -31,22 +34,27 @@ final class Shelf {
         Board board;
         /** Whether facts were thrown away, so that having no sheet no longer means having no records. */
         boolean wasCleared;
+        /** Whether a failure threw them away, while answers still rested on them. */
+        boolean hasLostFacts;
 
         long usedAt;
     }
 
     private final Store store;
+    private final Crew crew;
     private final Map<BoardId, Slot> slots = new ConcurrentHashMap<>();
     private long now;
 
-    Shelf(Store store, Now start) {
+    Shelf(Store store, Crew crew, Now start) {
         this.store = store;
+        this.crew = crew;
         now = start.elapsed();
         store.scan(new byte[] {INDEX}, (key, value) -> {
             var in = new ByteReader(value);
             Slot slot = slots.computeIfAbsent(BoardId.ofKey(key), _ -> new Slot());
             slot.wasCleared = in.flag();
             slot.shape = in.flag() ? Plain.readShape(in) : null;
+            slot.hasLostFacts = in.remaining() > 0 && in.flag();
             slot.usedAt = now;
         });
         // Every site will be waiting by the time that these are first needed.
@@ -58,10 +66,13 @@ final class Shelf {
     @Nullable
     Board find(BoardId id) {
         Slot slot = slots.get(id);
-        if (slot == null || slot.shape == null) {
+        if (slot == null) {
             return null;
         }
         synchronized (slot) {
+            if (slot.shape == null) {
+                return null;
+            }
             if (slot.board == null) {
                 slot.board = load(id, slot.shape);
             }
@@ -71,13 +82,15 @@ final class Shelf {
     }
 
     Board findOrAdd(BoardId id, Shape shape, List<Store.Change> changes) {
-        Slot slot = slots.computeIfAbsent(id, _ -> new Slot());
-        if (slot.shape == null) {
-            slot.shape = shape;
-            slot.board = new Board(id, shape);
-            changes.add(index(id, slot));
+        if (find(id) instanceof Board board) {
+            return board;
         }
-        return requireNonNull(find(id));
+        Slot slot = slots.computeIfAbsent(id, _ -> new Slot());
+        slot.shape = shape;
+        slot.board = new Board(id, shape);
+        slot.usedAt = now;
+        changes.add(index(id, slot));
+        return slot.board;
     }
 
     /** Changes every board in turn, and leaves in memory only those that were there. */
@@ -93,6 +106,21 @@ final class Shelf {
 
     boolean isInMemory(BoardId id) {
         return slots.get(id) instanceof Slot slot && slot.board != null;
+    }
+
+    List<Board> inMemory() {
+        return slots.values().stream()
+                .map(slot -> slot.board)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    boolean hasHistograms(BoardId id) {
+        return slots.get(id) instanceof Slot slot && slot.shape != null && slot.shape.distributions() > 0;
+    }
+
+    boolean hasLostFacts(BoardId id) {
+        return slots.get(id) instanceof Slot slot && slot.hasLostFacts;
     }
 
     boolean wasCleared(BoardId id) {
@@ -112,8 +140,7 @@ final class Shelf {
     void discard(BoardId id, boolean remember, List<Store.Change> changes) {
         Slot old = slots.remove(id);
         if (old != null && old.shape != null) {
-            changes.add(new Store.Delete(id.key(Entries.TABLE).toArray()));
-            changes.add(new Store.Delete(id.key(Run.TABLE).toArray()));
+            deleteFacts(id, changes);
         }
         if (!remember) {
             changes.add(new Store.Delete(id.key(INDEX).toArray()));
@@ -123,9 +150,20 @@ final class Shelf {
         cleared.wasCleared = true;
         cleared.usedAt = now;
         slots.put(id, cleared);
-        if (old == null || old.shape != null) {
+        if (old == null || old.shape != null || old.hasLostFacts) {
             changes.add(index(id, cleared));
         }
+    }
+
+    /** Throws away a board that answers still rest on, and remembers that. */
+    void discardAsLost(BoardId id, List<Store.Change> changes) {
+        Slot slot = requireNonNull(slots.get(id));
+        slot.shape = null;
+        slot.board = null;
+        slot.wasCleared = true;
+        slot.hasLostFacts = true;
+        deleteFacts(id, changes);
+        changes.add(index(id, slot));
     }
 
     /** Lets go of the boards that were used longest ago. All their entries must have been written. */
@@ -144,17 +182,29 @@ final class Shelf {
         }
     }
 
-    /** Entries that cannot be replayed would fail again after each start, so they count as damage. */
-    private Board load(BoardId id, Shape shape) {
+    /**
+     * Null if the entries cannot be replayed, although the store found them sound. That is a bug, which the other hub
+     * would meet too, and at each start. So it costs this board and not the store.
+     */
+    private @Nullable Board load(BoardId id, Shape shape) {
         var board = new Board(id, shape);
         try {
             board.load(store);
-        } catch (UncheckedIOException | CorruptException e) {
-            throw e;
-        } catch (RuntimeException e) {
-            throw new CorruptException("the stored totals of " + id + " cannot be replayed: " + e, e);
+            return board;
+        } catch (UncheckedIOException | CorruptException ofDiskOrStore) {
+            throw ofDiskOrStore;
+        } catch (RuntimeException failure) {
+            crew.report(id.window(), failure);
+            var changes = new ArrayList<Store.Change>();
+            discardAsLost(id, changes);
+            store.write(changes);
+            return null;
         }
-        return board;
+    }
+
+    private static void deleteFacts(BoardId id, List<Store.Change> changes) {
+        changes.add(new Store.Delete(id.key(Entries.TABLE).toArray()));
+        changes.add(new Store.Delete(id.key(Run.TABLE).toArray()));
     }
 
     private static Store.Put index(BoardId id, Slot slot) {
@@ -162,6 +212,7 @@ final class Shelf {
         if (slot.shape != null) {
             Plain.write(slot.shape, out);
         }
-        return new Store.Put(id.key(INDEX).toArray(), out.toArray());
+        return new Store.Put(
+                id.key(INDEX).toArray(), out.flag(slot.hasLostFacts).toArray());
     }
 }

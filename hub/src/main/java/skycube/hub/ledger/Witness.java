@@ -40,6 +40,11 @@ public record Witness(
         return sheet == null ? Tail.NONE : sheet.tail();
     }
 
+    /** Whether its sheet and its tail together have every record of the sealed window. */
+    public boolean hasSentAll() {
+        return isComplete() && (caps() == null || tail().isWhole());
+    }
+
     public long @Nullable [] caps() {
         return sheet == null ? null : sheet.caps();
     }

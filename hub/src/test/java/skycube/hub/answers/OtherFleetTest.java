@@ -44,7 +44,8 @@ final class OtherFleetTest {
         finals.putLastingHeading(
                 PLAN.fingerprint(),
                 AFTER_WRITE_OFF,
-                Finals.heading(0, 1, List.of(new Coverage("fra", 9, true, 0, Set.of(), false))));
+                FinalParts.beginHeading(0, 1, List.of(new Coverage("fra", 9, true, 0, Set.of(), false)))
+                        .toArray());
         Shown answer = Shown.ofFinal(topic.finalAnswer(AFTER_WRITE_OFF, finals).orElseThrow());
 
         assertThat(answer.asFinalAfter(revision("fra", 9))).isInstanceOf(Hub.Found.class);

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -26,6 +27,7 @@ import skycube.cube.Span;
 import skycube.cube.Split;
 import skycube.cube.View;
 import skycube.cube.aggregate.Binding;
+import skycube.cube.aggregate.ExactValues;
 import skycube.cube.aggregate.SliceTally;
 import skycube.cube.aggregate.Splitter;
 import skycube.lab.load.Feed;
@@ -154,19 +156,32 @@ public final class LightCube implements Cube, Feed {
         long[] seconds = seconds(span, position).toArray();
         return CompletableFuture.supplyAsync(
                 () -> {
-                    Reel.Track track = track(view);
                     var splitter = new Splitter(ranges);
-                    for (long second : seconds) {
-                        Optional.ofNullable(track.values()[Reel.pick(order, second)])
-                                .ifPresent(splitter::add);
-                        flood(second, track.floodShare())
-                                .flatMap(batch -> Reel.tally(Reel.aggregator(List.of(track)), batch)
-                                        .getFirst())
-                                .ifPresent(tally -> splitter.add(tally.toChunk().values()));
-                    }
+                    readValues(view, seconds, splitter::add);
                     return splitter.splits();
                 },
                 loader);
+    }
+
+    @Override
+    public CompletableFuture<Partial> loadValues(View view, Span span) {
+        long[] seconds = seconds(span, position).toArray();
+        return load(view, span).thenApply(totals -> {
+            var values = new ExactValues(view, totals);
+            readValues(view, seconds, values::add);
+            return values.cells();
+        });
+    }
+
+    private void readValues(View view, long[] seconds, Consumer<byte[]> reader) {
+        Reel.Track track = track(view);
+        for (long second : seconds) {
+            Optional.ofNullable(track.values()[Reel.pick(order, second)]).ifPresent(reader);
+            flood(second, track.floodShare())
+                    .flatMap(batch ->
+                            Reel.tally(Reel.aggregator(List.of(track)), batch).getFirst())
+                    .ifPresent(tally -> reader.accept(tally.toChunk().values()));
+        }
     }
 
     @Override

@@ -5,21 +5,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Cells;
-import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Partial;
 import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.hub.Store;
+import skycube.hub.ledger.Board;
 import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.Timeline;
+import skycube.sql.Row;
 import skycube.wire.Report;
 
 /** One hub gets totals of one window that pass its checks, and that it then fails on. */
@@ -29,6 +35,8 @@ class WindowFailureTest {
                 percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes) AS p,
                 percentile_disc(0.9) WITHIN GROUP (ORDER BY status) AS s
             FROM requests GROUP BY domain""";
+
+    private static final long LONG_MILLIS = 120_000;
 
     private final List<Span> failures = new ArrayList<>();
     private UnaryOperator<Partial> spoil = totals -> totals;
@@ -92,17 +100,94 @@ class WindowFailureTest {
         assertSameFinals(spoilt.start());
     }
 
-    /** A real hub sets its store aside for a {@link CorruptException}, and would meet any other at each start. */
+    /** Both hubs have the same entries, so a bug that made them set their stores aside would cost every final answer. */
     @Test
-    void aStoredWindowThatCannotBeReplayedCountsAsDamage() {
+    void aStoredWindowThatCannotBeReplayedIsRefusedUntilItIsFinalAndCostsNothingElse() {
         begin(totals -> totals);
-        hubs.run(20);
+        long start = beginLongWindow();
+        Answer before = ((Hub.Found) read(EAST, spoilt.start())).answer();
+        List<Row> rows = before.rows().page(0, 1_000);
         hubs.machine(EAST).kill();
         doesReplayFail = true;
 
-        assertThatThrownBy(hubs.machine(EAST)::start)
-                .isInstanceOf(CorruptException.class)
-                .hasRootCauseMessage("a bug in replaying");
+        hubs.machine(EAST).start();
+        doesReplayFail = false;
+        hubs.run(10);
+
+        assertThat(((Hub.Found) read(EAST, spoilt.start())).answer().rows().page(0, 1_000))
+                .isEqualTo(rows);
+        assertIsRefusedUntilFinal(start);
+    }
+
+    @Test
+    void anOpenWindowWhoseTotalsAFailureHasCostDoesNotRegressAlsoAcrossARestart() {
+        begin(totals -> totals);
+        long start = beginLongWindow();
+        spoilt = new Span(start, start + LONG_MILLIS);
+        spoil = totals -> failures.isEmpty() ? new Partial(totals.groups(), List.of()) : totals;
+        hubs.run(10);
+
+        assertThat(failures).contains(spoilt);
+        assertThat(read(EAST, "long", start)).isInstanceOf(Hub.NotYet.class);
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
+        hubs.run(10);
+        assertIsRefusedUntilFinal(start);
+    }
+
+    @Test
+    void aTableThatCannotSpillStopsTheHubAndCostsNoTotals() {
+        begin(totals -> totals);
+        long start = beginLongWindow();
+        Answer before = ((Hub.Found) read(EAST, "long", start)).answer();
+        spoilt = new Span(start, start + LONG_MILLIS);
+        spoil = WindowFailureTest::failingToSpill;
+
+        assertThatThrownBy(() -> hubs.run(10)).hasStackTraceContaining("cannot spill");
+        spoil = totals -> totals;
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
+        hubs.run(10);
+
+        assertThat(failures).isEmpty();
+        assertThat(((Hub.Found) read(EAST, "long", start)).answer().sites()).hasSameSizeAs(before.sites());
+    }
+
+    /** Totals that pass the hub's checks of a frame, and fail when the ledger reads them. */
+    private static Partial failingToSpill(Partial totals) {
+        return new Partial(totals.groups(), new AbstractList<>() {
+            @Override
+            public Cells get(int index) {
+                if (StackWalker.getInstance()
+                        .walk(frames ->
+                                frames.anyMatch(frame -> frame.getClassName().equals(Board.class.getName())))) {
+                    throw new UncheckedIOException("cannot spill", new IOException("no inode is free"));
+                }
+                return totals.histograms().get(index);
+            }
+
+            @Override
+            public int size() {
+                return totals.histograms().size();
+            }
+        });
+    }
+
+    /** Returns the start of a window of the query "long", which is open, and has all three sites in its answer. */
+    private long beginLongWindow() {
+        var request = new Hub.Request(
+                "long", P90, LONG_MILLIS, LONG_MILLIS, 5_000, false, OptionalLong.of(Timeline.EPOCH), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+        hubs.run(30);
+        assertThat(((Hub.Found) read(EAST, "long", Timeline.EPOCH)).answer().sites())
+                .hasSize(3);
+        return Timeline.EPOCH;
+    }
+
+    private void assertIsRefusedUntilFinal(long start) {
+        assertThat(read(EAST, "long", start)).isInstanceOf(Hub.NotYet.class);
+        hubs.run(90);
+        assertSameFinals("long", start);
     }
 
     /** The hub stores the extra columns, and reads them back as a second histogram, of a group that does not exist. */
@@ -149,8 +234,12 @@ class WindowFailureTest {
     }
 
     private void assertSameFinals(long start) {
-        Answer east = ((Hub.Found) read(EAST, start)).answer();
-        Answer west = ((Hub.Found) read(WEST, start)).answer();
+        assertSameFinals("p90", start);
+    }
+
+    private void assertSameFinals(String query, long start) {
+        Answer east = ((Hub.Found) read(EAST, query, start)).answer();
+        Answer west = ((Hub.Found) read(WEST, query, start)).answer();
         assertThat(east.isFinal() && west.isFinal()).isTrue();
         assertThat(east.rows().page(0, 1_000))
                 .isNotEmpty()
@@ -158,6 +247,10 @@ class WindowFailureTest {
     }
 
     private Hub.Lookup read(int at, long start) {
-        return hubs.call(at, (hub, now) -> hub.answer("p90", start, null, now));
+        return read(at, "p90", start);
+    }
+
+    private Hub.Lookup read(int at, String query, long start) {
+        return hubs.call(at, (hub, now) -> hub.answer(query, start, null, now));
     }
 }

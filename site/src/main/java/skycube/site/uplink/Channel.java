@@ -15,6 +15,7 @@ import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.aggregate.ExactValues;
 import skycube.site.Cube;
 import skycube.wire.Message.Steer;
 import skycube.wire.Report;
@@ -45,11 +46,22 @@ final class Channel {
     private long wantedBytes;
 
     Channel(Cube cube, long idOnLink, View view, Schema schema) {
+        this(idOnLink, view, new Windows(cube, view, schema));
+    }
+
+    private Channel(long idOnLink, View view, Windows windows) {
         this.view = view;
         this.idOnLink = idOnLink;
+        this.windows = windows;
         idInCube = view.id();
         shape = view.shape();
-        windows = new Windows(cube, view, schema);
+    }
+
+    /** Reports the {@link ExactValues} of that view's sealed windows, when a hub asks. It is in no cut, and is never due. */
+    static Channel ofExactValues(Cube cube, long idOnLink, View view, Schema schema) {
+        View values = ExactValues.viewOf(view);
+        return new Channel(
+                idOnLink, values, new Windows(cube, values, schema, window -> cube.loadValues(view, window)));
     }
 
     boolean reports(View wanted) {
@@ -93,7 +105,7 @@ final class Channel {
     }
 
     boolean isDue(Now now) {
-        return cadence.isDue(now);
+        return windows.hasDemands() && cadence.isDue(now);
     }
 
     boolean isInCut() {

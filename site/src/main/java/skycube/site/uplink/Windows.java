@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -70,6 +71,7 @@ final class Windows {
 
     private final Cube cube;
     private final View view;
+    private final Function<Span, CompletableFuture<Partial>> loader;
     private final Shape shape;
     private final Coarsener coarsener;
     private final List<Followed> followed = new ArrayList<>();
@@ -81,6 +83,11 @@ final class Windows {
     private List<Demand> demanded = List.of();
 
     Windows(Cube cube, View view, Schema schema) {
+        this(cube, view, schema, window -> cube.load(view, window));
+    }
+
+    Windows(Cube cube, View view, Schema schema, Function<Span, CompletableFuture<Partial>> loader) {
+        this.loader = loader;
         this.cube = cube;
         this.view = view;
         this.shape = view.shape();
@@ -201,6 +208,10 @@ final class Windows {
             awaited |= one.series.has(window);
         }
         return !awaited;
+    }
+
+    boolean hasDemands() {
+        return !demanded.isEmpty();
     }
 
     /** Whether past windows are waiting to be loaded. */
@@ -342,7 +353,7 @@ final class Windows {
     }
 
     private Outbox load(Span window) {
-        loads.put(window, cube.load(view, window));
+        loads.put(window, loader.apply(window));
         return outbox(window);
     }
 

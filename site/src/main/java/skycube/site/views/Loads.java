@@ -52,6 +52,13 @@ final class Loads {
         return result;
     }
 
+    CompletableFuture<Partial> loadValues(BoundView view, Span span, Snapshot snapshot) {
+        var result = new CompletableFuture<Partial>();
+        var ask = new Reader.Ask(view, span, snapshot, result::isDone);
+        start(ask, sealed, result, () -> reader.exactValues(ask));
+        return result;
+    }
+
     CompletableFuture<List<Split>> split(BoundView view, Span span, Snapshot snapshot, List<Range> ranges) {
         var result = new CompletableFuture<List<Split>>();
         var ask = new Reader.Ask(view, span, snapshot, result::isDone);

@@ -13,7 +13,9 @@ import skycube.cube.Partial;
 import skycube.cube.Range;
 import skycube.cube.Span;
 import skycube.cube.Split;
+import skycube.cube.View;
 import skycube.cube.aggregate.Chunk;
+import skycube.cube.aggregate.ExactValues;
 import skycube.cube.aggregate.Splitter;
 import skycube.site.Horizon;
 import skycube.site.Records;
@@ -70,6 +72,19 @@ final class Reader {
                 throw new TooCostlyException(partial.size());
             }
         });
+    }
+
+    Partial exactValues(Ask ask) {
+        View view = ask.view.view();
+        Partial totals = isEmpty(ask) ? Partial.empty(view.shape()) : totals(ask, Long.MAX_VALUE);
+        return totals.size() == 0
+                ? new ExactValues(view, totals).cells()
+                : gather(
+                                ask,
+                                Part.VALUES,
+                                () -> new ExactValues(view, totals),
+                                (values, chunk) -> values.add(chunk.values()))
+                        .cells();
     }
 
     List<Split> splits(Ask ask, List<Range> ranges) {

@@ -230,6 +230,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     @Override
+    public CompletableFuture<Partial> loadValues(View view, Span span) {
+        return loads.loadValues(bind(view), span, latestCut);
+    }
+
+    @Override
     public CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges) {
         return loads.split(bind(view), span, latestCut, List.copyOf(ranges));
     }

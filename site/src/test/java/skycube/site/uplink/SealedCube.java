@@ -44,6 +44,11 @@ record SealedCube(Map<Span, Partial> windows) implements Cube {
     }
 
     @Override
+    public CompletableFuture<Partial> loadValues(View view, Span span) {
+        throw new AssertionError("the view has no percentile");
+    }
+
+    @Override
     public void keep(Set<View> views) {}
 
     @Override

@@ -1,0 +1,86 @@
+package skycube.hub.answers;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import skycube.cube.Now;
+import skycube.hub.Hub;
+import skycube.hub.ledger.Board;
+
+/**
+ * Bounds the heap that evaluations take. Each makes arrays as long as its board, which unlike the board cannot spill to
+ * disk. Those under way share a sixth of the heap, and the answers that are kept for readers share a quarter.
+ */
+final class EvaluationBudget {
+    /** For each row: its places in the order, and the lists of rows that HAVING and LIMIT make. */
+    private static final long ROW_BYTES = 48;
+    /** For each total or percentile of a group: its two bounds. */
+    private static final long SLOT_BYTES = 16;
+    /** An evaluation that takes no more than this fraction of the room never waits. */
+    private static final int SMALL_DIVISOR = 1_024;
+
+    private final long workBytes;
+    private final long keptBytes;
+    private final Map<Question, Long> inWork = new HashMap<>();
+    private long bytesInWork;
+
+    EvaluationBudget(Hub.Capacity capacity) {
+        workBytes = capacity.heapBytes() / 6;
+        keptBytes = capacity.heapBytes() / 4;
+    }
+
+    /** About the most that an evaluation of that question holds. */
+    static long bytesOf(Question question, Board board) {
+        Topic topic = question.topic();
+        long slotBytes =
+                SLOT_BYTES * (topic.shape().width() + topic.plan().percentiles().size());
+        long keys = board.keys().size();
+        long finalBytes = board.isOpen() ? 0 : Math.min(board.keys().keyBytes(), Evaluation.MAX_KEY_BYTES_AT_ONCE);
+        if (!topic.groupsByLocation()) {
+            return finalBytes + keys * (slotBytes + ROW_BYTES);
+        }
+        long panelKeys = keys * topic.panelsIn(question.window());
+        return finalBytes
+                + panelKeys * slotBytes
+                + Math.min(panelKeys, board.groupsOfAllSites()) * (slotBytes + ROW_BYTES);
+    }
+
+    /** Whether an evaluation of that size can never be made. */
+    boolean isTooLarge(long bytes) {
+        return bytes > workBytes;
+    }
+
+    /** Takes the room for an evaluation, if it may begin now. A large one need not wait until all others have ended. */
+    boolean reserve(Question question, long bytes) {
+        boolean hasRoom = bytes <= workBytes / SMALL_DIVISOR || bytesInWork <= workBytes / 2;
+        if (hasRoom) {
+            inWork.put(question, bytes);
+            bytesInWork += bytes;
+        }
+        return hasRoom;
+    }
+
+    /** Takes back the room of the evaluations that have ended. */
+    void reclaim() {
+        inWork.keySet().removeIf(question -> !question.isEvaluating() || !question.isOpen());
+        bytesInWork = inWork.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Has the questions with the largest answers forget them until the rest fit. A reader then has one made again. */
+    void trim(Collection<Topic> topics, Now now) {
+        Supplier<Stream<Question>> questions =
+                () -> topics.stream().flatMap(topic -> topic.questions().values().stream());
+        long excess = questions.get().mapToLong(Question::keptBytes).sum() - keptBytes;
+        while (excess > 0) {
+            Question largest = questions
+                    .get()
+                    .max(Comparator.comparingLong(Question::keptBytes))
+                    .orElseThrow();
+            excess -= largest.keptBytes();
+            largest.evictAnswer(now);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+package skycube.hub.answers;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Span;
+import skycube.hub.Answer.Coverage;
+import skycube.hub.Store;
+import skycube.sql.Plan;
+import skycube.sql.Row;
+import skycube.sql.Rows;
+import skycube.wire.Plain;
+
+/**
+ * The stored form of a final answer: a heading, and the rows in parts. A part ends at {@value #MOST_ROWS} rows, or sooner
+ * once its text has {@link Rows#PORTION_BYTES}. That depends on the rows alone, so both hubs make the same parts.
+ *
+ * <pre>
+ * heading  the number of rows; the fleet's version; the sites (name, through, late, data loss); and only if some part
+ *          has ended sooner, each part's number of rows
+ * part     the number of rows, then column after column, each value a tag and its bytes; under zstd
+ * </pre>
+ */
+final class FinalParts {
+    static final int MOST_ROWS = 2_048;
+
+    /** @param firstRows of each part; null if all but the last have {@link #MOST_ROWS} */
+    record Heading(
+            int rows,
+            long fleetVersion,
+            List<Coverage> sites,
+            @Nullable IntList firstRows) {
+        static Heading read(byte[] bytes) {
+            var in = new ByteReader(bytes);
+            int rows = in.below(Integer.MAX_VALUE);
+            long fleetVersion = in.varint();
+            List<Coverage> sites =
+                    in.list(() -> new Coverage(in.text(), in.varint(), true, in.varint(), Set.of(), in.flag()));
+            return new Heading(rows, fleetVersion, sites, in.remaining() == 0 ? null : readFirstRows(in));
+        }
+
+        int parts() {
+            return firstRows == null ? Math.ceilDiv(rows, MOST_ROWS) : firstRows.size();
+        }
+
+        /** The part that has that row, counted from 0. */
+        int partOf(int row) {
+            if (firstRows == null) {
+                return row / MOST_ROWS;
+            }
+            int found = Collections.binarySearch(firstRows, row);
+            return found >= 0 ? found : -found - 2;
+        }
+
+        int firstRowOf(int part) {
+            return firstRows == null ? part * MOST_ROWS : firstRows.getInt(part);
+        }
+
+        private static IntList readFirstRows(ByteReader in) {
+            var firstRows = new IntArrayList();
+            for (int left = in.count(), row = 0; left > 0; left--) {
+                firstRows.add(row);
+                row += in.below(MOST_ROWS + 1);
+            }
+            return firstRows;
+        }
+    }
+
+    /** Makes the parts of one answer as its rows come. Any one thread at a time may use it. */
+    static final class Writer {
+        private final long plan;
+        private final Span window;
+        private final IntList sizes = new IntArrayList();
+        private final List<Row> pending = new ArrayList<>();
+        private final List<Store.Change> made = new ArrayList<>();
+        private long pendingBytes;
+        private int rows;
+
+        Writer(Plan plan, Span window) {
+            this.plan = plan.fingerprint();
+            this.window = window;
+        }
+
+        /** How many rows it has been given. */
+        int rows() {
+            return rows;
+        }
+
+        /** Adds the source's rows from that one on, and returns where it stopped: at the end, or after so many portions. */
+        int add(Rows source, int from, int portions) {
+            int next = from;
+            for (int left = portions; left > 0 && next < source.count(); left--) {
+                List<Row> portion = source.portion(next, MOST_ROWS);
+                portion.forEach(this::add);
+                next += portion.size();
+            }
+            return next;
+        }
+
+        /** Makes the last part and the heading. */
+        void finish(long fleetVersion, List<Coverage> sites) {
+            boolean isRegular = sizes.intStream().allMatch(size -> size == MOST_ROWS);
+            if (!pending.isEmpty()) {
+                endPart();
+            }
+            ByteWriter out = beginHeading(rows, fleetVersion, sites);
+            if (!isRegular) {
+                out.list(sizes, size -> out.varint(size));
+            }
+            made.add(new Store.Put(Finals.key(plan, window, 0), out.toArray()));
+        }
+
+        /** What has been made since the last call, in the order in which it must be stored. */
+        List<Store.Change> take() {
+            List<Store.Change> taken = List.copyOf(made);
+            made.clear();
+            return taken;
+        }
+
+        private void add(Row row) {
+            rows = Math.incrementExact(rows);
+            pending.add(row);
+            for (Row.Value value : row.values()) {
+                pendingBytes += ((Row.Exact) value).value() instanceof String text ? text.length() : 0;
+            }
+            if (pending.size() == MOST_ROWS || pendingBytes >= Rows.PORTION_BYTES) {
+                endPart();
+            }
+        }
+
+        private void endPart() {
+            sizes.add(pending.size());
+            made.add(new Store.Put(Finals.key(plan, window, sizes.size()), encode(pending)));
+            pending.clear();
+            pendingBytes = 0;
+        }
+    }
+
+    private FinalParts() {}
+
+    /** That is the whole heading, unless some part has ended early. */
+    static ByteWriter beginHeading(int rows, long fleetVersion, List<Coverage> sites) {
+        var out = new ByteWriter().varint(rows).varint(fleetVersion);
+        return out.list(
+                sites,
+                site -> out.text(site.site())
+                        .varint(site.through())
+                        .varint(site.late())
+                        .flag(site.dataLoss()));
+    }
+
+    static List<Row> decode(byte[] part, int columns) {
+        var in = new ByteReader(Plain.decompress(part));
+        var values = new Row.Value[in.below(MOST_ROWS + 1)][columns];
+        for (int column = 0; column < columns; column++) {
+            for (Row.Value[] row : values) {
+                row[column] = new Row.Exact(
+                        switch (in.below(5)) {
+                            case 0 -> null;
+                            case 1 -> in.text();
+                            case 2 -> (Object) in.signed();
+                            case 3 -> (Object) Double.longBitsToDouble(Long.reverseBytes(in.varint()));
+                            default -> new BigInteger(in.bytes());
+                        });
+            }
+        }
+        return Arrays.stream(values).map(row -> new Row(List.of(row), false)).toList();
+    }
+
+    private static byte[] encode(List<Row> rows) {
+        var out = new ByteWriter().varint(rows.size());
+        for (int column = 0; column < rows.getFirst().values().size(); column++) {
+            for (Row row : rows) {
+                switch (((Row.Exact) row.values().get(column)).value()) {
+                    case null -> out.oneByte(0);
+                    case String text -> out.oneByte(1).text(text);
+                    case Long integer -> out.oneByte(2).signed(integer);
+                    case Double real -> out.oneByte(3).varint(Long.reverseBytes(Double.doubleToLongBits(real)));
+                    case Object huge -> out.oneByte(4).bytes(((BigInteger) huge).toByteArray());
+                }
+            }
+        }
+        return Plain.compress(out.toArray());
+    }
+}

@@ -1,0 +1,105 @@
+package skycube.hub.ledger;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import skycube.hub.Hub;
+import skycube.hub.Store;
+
+/**
+ * Decides which boards are <em>full</em>. Sites withhold the small groups of a full board while its window is open, and
+ * afterwards those go into {@link Tail}s on disk. A board stays full until it is discarded.
+ *
+ * <p>There are two limits. That on groups sees a flood coming, from what the sites withhold. That on bytes holds for
+ * whatever the first misses: many windows of middling size, long keys, a small disk.
+ */
+final class BoardBudget {
+    /** A board counts as large from this fraction of a limit on. */
+    private static final int LARGE_DIVISOR = 16;
+    /** A board that no site is pressed on is no flood's, and is full only when all boards hold this many times as much. */
+    private static final long CALM_FACTOR = 4;
+    /** All boards may double at once, and the tables that they leave behind stay on the disk for a while. */
+    private static final int DISK_DIVISOR = 4;
+    /** Withholding from a smaller board would save nothing worth having. */
+    private static final long SMALL_BYTES = 1 << 18;
+
+    private final Hub.Capacity capacity;
+    private final Store store;
+    private final Shelf shelf;
+    private final Set<BoardId> full = new TreeSet<>();
+
+    BoardBudget(Hub.Capacity capacity, Store store, Shelf shelf) {
+        this.capacity = capacity;
+        this.store = store;
+        this.shelf = shelf;
+    }
+
+    Set<BoardId> full() {
+        return Collections.unmodifiableSet(full);
+    }
+
+    void markFull(BoardId id) {
+        full.add(id);
+    }
+
+    void onDiscarded(BoardId id) {
+        full.remove(id);
+    }
+
+    /** @param copies how many copies of a board's totals the answers that rest on it hold */
+    void onGrown(List<Board> grown, ToIntFunction<BoardId> copies) {
+        List<Board> suspects = grown.stream()
+                .filter(board -> !full.contains(board.id()))
+                .filter(board -> hasManyGroups(board) || board.memoryBytes() > SMALL_BYTES)
+                .toList();
+        if (!suspects.isEmpty()) {
+            List<Board> all = shelf.inMemory();
+            limitGroups(suspects, all, copies);
+            limitBytes(suspects, all);
+        }
+    }
+
+    /**
+     * A large board may have the room that the other large boards, and the copies of them all, have left. What one has
+     * taken beyond all the room is not charged to the others, or it would fill every board until its tails have come.
+     */
+    private void limitGroups(List<Board> suspects, List<Board> all, ToIntFunction<BoardId> copies) {
+        long limit = capacity.boardKeys();
+        long held = all.stream()
+                .filter(this::hasManyGroups)
+                .mapToLong(board -> Math.min(board.keys().size(), limit) * copies.applyAsInt(board.id()))
+                .sum();
+        for (Board board : suspects) {
+            long shared = board.isPressed() ? limit : CALM_FACTOR * limit;
+            long room = Math.min(limit, shared - Math.max(0, held - board.keys().size()));
+            if (hasManyGroups(board) && board.outgrows(room)) {
+                full.add(board.id());
+            }
+        }
+    }
+
+    /**
+     * Once the boards that are open or large take too much together, those above an equal share are full. The others
+     * have stopped growing, and leave memory when it is short.
+     */
+    private void limitBytes(List<Board> suspects, List<Board> all) {
+        long limit = Math.min(capacity.heapBytes() / 2, store.freeBytes() / DISK_DIVISOR);
+        Predicate<Board> counts = board -> board.isOpen() || board.memoryBytes() > limit / LARGE_DIVISOR;
+        LongSummaryStatistics held =
+                all.stream().filter(counts).mapToLong(Board::memoryBytes).summaryStatistics();
+        if (held.getSum() > limit) {
+            suspects.stream()
+                    .filter(counts)
+                    .filter(board -> board.memoryBytes() > limit / held.getCount())
+                    .forEach(board -> full.add(board.id()));
+        }
+    }
+
+    private boolean hasManyGroups(Board board) {
+        return board.keys().size() > capacity.boardKeys() / LARGE_DIVISOR;
+    }
+}

@@ -1,0 +1,21 @@
+package skycube.hub.ledger;
+
+import skycube.cube.Cells;
+
+/** Reads exact groups in the order of their keys, a lot at a time. Any one thread at a time may use it. */
+public interface GroupReader {
+    int GROUPS_IN_LOT = 65_536;
+    int KEY_BYTES_IN_LOT = 4 << 20;
+
+    /**
+     * The next lot, which is empty only at the end.
+     *
+     * @throws java.util.NoSuchElementException if the board has been thrown away meanwhile
+     */
+    Cells next();
+
+    /** Whether the lot has no room for another group. */
+    static boolean isFull(Cells lot) {
+        return lot.size() >= GROUPS_IN_LOT || lot.keys().keyBytes() >= KEY_BYTES_IN_LOT;
+    }
+}

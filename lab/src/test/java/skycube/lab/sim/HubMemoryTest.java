@@ -1,0 +1,143 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.Fault.Kind.FLOOD;
+import static skycube.lab.sim.Fault.Kind.KILL_HUB;
+import static skycube.lab.sim.Fault.Kind.KILL_LEADER;
+import static skycube.lab.sim.judge.Question.Order.DESC;
+
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Keys;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.Timeline;
+import skycube.sql.Listing;
+
+/**
+ * Floods at hubs with little memory. The simulator checks every answer against the records, and that every window
+ * becomes final. An answer that is not final keeps all its board's keys, so those show how far the board has grown.
+ */
+class HubMemoryTest {
+    /** All three sites get 100 new names a second, from second 60 to second 120. */
+    private static final int FLOOD_NAMES = 18_000;
+
+    private static final Question LISTING = Question.by("domain", Value.HITS, Value.ERROR_RATE);
+    private static final Question HAVING = LISTING.havingAtLeast(1);
+    private static final Question PERCENTILES = Question.by("domain", Value.P99, Value.P50, Value.P90_ERROR_BYTES);
+    private static final Hub.Capacity FEW_GROUPS = new Hub.Capacity(5_000, 2_000_000);
+
+    static Stream<Question> plans() {
+        return Stream.of(
+                new Question(
+                        LISTING.keys(), LISTING.values(), LISTING.where(), Optional.empty(), DESC, OptionalInt.empty()),
+                HAVING,
+                Question.by("site domain", Value.HITS),
+                PERCENTILES,
+                Question.by("domain region", Value.P50, Value.HITS).first(9_000, DESC));
+    }
+
+    @ParameterizedTest
+    @MethodSource("plans")
+    @Execution(CONCURRENT)
+    void aFloodStaysOffTheBoardWhateverThePlanAndIsAllInTheFinalAnswer(Question plan) {
+        var run = Recording.of(flooded(StandingQuery.of(plan, 60)), hubsOf(FEW_GROUPS));
+
+        assertThat(mostKeys(run)).isLessThan(FLOOD_NAMES / 2);
+        assertThat(mostFinalRows(run)).isGreaterThanOrEqualTo(plan.limit().orElse(FLOOD_NAMES * 9 / 10));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void percentilesThatAreMergedOnDiskOutlastAHubsCrashAndAChangeOfLeader() {
+        Scenario scenario = flooded(StandingQuery.of(PERCENTILES, 60))
+                .with(KILL_LEADER, 0, 135, 5, 0)
+                .with(KILL_HUB, 0, 140, 5, 0);
+
+        var run = Recording.of(scenario, hubsOf(new Hub.Capacity(5_000, 6_000)));
+
+        assertThat(mostFinalRows(run)).isGreaterThan(FLOOD_NAMES * 9 / 10);
+    }
+
+    /** As a hub does that an earlier version let grow until it died at each start. */
+    @ParameterizedTest
+    @ValueSource(strings = {"count(*)", "percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes)"})
+    void aHubThatStartsOnABoardTooLargeToEvaluateRefusesThatWindowUntilItHasMergedIt(String value) {
+        var capacity = new AtomicReference<>(Hub.Capacity.USUAL);
+        var hubs = new TwoHubs(hubs(parts -> Tampering.replace(parts, Hub.Capacity.class, capacity.get())));
+        String sql = "SELECT domain, " + value + " AS v FROM requests GROUP BY domain ORDER BY v";
+        var request = new Hub.Request("q", sql, 60_000, 60_000, 5_000, false, OptionalLong.of(Timeline.EPOCH), "test");
+        hubs.call(TwoHubs.EAST, (hub, now) -> hub.register(request, now));
+        hubs.run(10);
+        assertThat(read(hubs, TwoHubs.EAST)).isInstanceOf(Hub.Found.class);
+
+        capacity.set(new Hub.Capacity(6_000_000, 2_000_000, 600));
+        hubs.machine(TwoHubs.EAST).kill();
+        hubs.machine(TwoHubs.EAST).start();
+        hubs.run(15);
+        assertThat(read(hubs, TwoHubs.EAST)).isInstanceOf(Hub.NotYet.class);
+
+        hubs.run(40); // Less than it takes to ask the other hub for a copy.
+        Answer merged = ((Hub.Found) read(hubs, TwoHubs.EAST)).answer();
+        Answer evaluated = ((Hub.Found) read(hubs, TwoHubs.WEST)).answer();
+        assertThat(merged.isFinal()).isTrue();
+        assertThat(merged.rows().page(0, 10))
+                .isNotEmpty()
+                .isEqualTo(evaluated.rows().page(0, 10));
+    }
+
+    private static Hub.Lookup read(TwoHubs hubs, int at) {
+        return hubs.call(at, (hub, now) -> hub.answer("q", Timeline.EPOCH, null, now));
+    }
+
+    private static Scenario flooded(StandingQuery query) {
+        return Scenario.calm(new Load(20, 30, 1.1, false, 12), query)
+                .with(FLOOD, 0, 60, 60, 100)
+                .with(FLOOD, 1, 60, 60, 100)
+                .with(FLOOD, 2, 60, 60, 100);
+    }
+
+    private static Seams hubsOf(Hub.Capacity capacity) {
+        return hubs(parts -> Tampering.replace(parts, Hub.Capacity.class, capacity));
+    }
+
+    private static Seams hubs(UnaryOperator<Hub.Parts> change) {
+        return new Seams() {
+            @Override
+            public Hub.Parts hub(Hub.Parts parts) {
+                return change.apply(parts);
+            }
+        };
+    }
+
+    private static int mostKeys(Recording run) {
+        return run.seen().stream()
+                .flatMap(seen -> seen.answer().rows().listing().stream())
+                .map(Listing::keys)
+                .mapToInt(Keys::size)
+                .max()
+                .orElseThrow();
+    }
+
+    private static int mostFinalRows(Recording run) {
+        return run.seen().stream()
+                .map(Recording.Seen::answer)
+                .filter(Answer::isFinal)
+                .mapToInt(answer -> answer.rows().count())
+                .max()
+                .orElseThrow();
+    }
+}
