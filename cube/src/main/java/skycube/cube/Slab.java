@@ -1,8 +1,5 @@
 package skycube.cube;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
@@ -12,24 +9,21 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A fixed run of zeroed bytes. Small slabs live on the heap. Large ones spill, and so do middling ones once the heap is
- * half full: they map a deleted file in the folder that the property {@value #SPILL_FOLDER} names, so no number of keys
+ * half full: they map a file of the {@link Spill}, so no number of keys
  * can fill the heap, and the operating system keeps in memory only what it has room for.
  */
 public final class Slab {
-    public static final String SPILL_FOLDER = "skycube.spill";
 
     private static final long MAX_HEAP_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 1 << 28);
     /** Below this, a mapping would cost more than it saves. */
     private static final long SMALL_BYTES = 1 << 18;
+
+    private static final long MAX_ARRAY_BYTES = 1 << 30;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
@@ -37,8 +31,11 @@ public final class Slab {
     private final MemorySegment segment;
 
     Slab(long bytes) {
-        heap = bytes <= SMALL_BYTES || (bytes <= MAX_HEAP_BYTES && !isHeapTight()) ? new byte[(int) bytes] : null;
-        segment = heap != null ? MemorySegment.ofArray(heap) : spill(bytes);
+        boolean prefersHeap = bytes <= SMALL_BYTES || (bytes <= MAX_HEAP_BYTES && !isHeapTight(0));
+        MemorySegment mapped = prefersHeap ? null : spill(bytes);
+        byte[] array = mapped == null ? new byte[(int) bytes] : null;
+        heap = array;
+        segment = mapped != null ? mapped : MemorySegment.ofArray(array);
     }
 
     long size() {
@@ -109,9 +106,9 @@ public final class Slab {
      * Whether more than half of the heap was still in use after the latest collection, or old and large objects take two
      * thirds of it now. Many tables may all double before the next collection.
      */
-    private static boolean isHeapTight() {
-        long live = 0;
-        long old = 0;
+    private static boolean isHeapTight(long moreBytes) {
+        long live = moreBytes;
+        long old = moreBytes;
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             if (pool.getType() == MemoryType.HEAP) {
                 live += pool.getCollectionUsage() instanceof MemoryUsage usage ? usage.getUsed() : 0;
@@ -123,18 +120,15 @@ public final class Slab {
         return live > heap / 2 || old > heap / 3 * 2;
     }
 
-    private static MemorySegment spill(long bytes) {
+    /** Null if the disk has no room and the heap has. */
+    private static @Nullable MemorySegment spill(long bytes) {
         try {
-            Path folder = Path.of(System.getProperty(SPILL_FOLDER, System.getProperty("java.io.tmpdir")));
-            try (var file = FileChannel.open(
-                    Files.createTempFile(folder, "skycube", ".spill"),
-                    StandardOpenOption.READ,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.DELETE_ON_CLOSE)) {
-                return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, Arena.ofAuto());
+            return Spill.inUse().map(bytes);
+        } catch (Spill.NoRoomException e) {
+            if (bytes > MAX_ARRAY_BYTES || isHeapTight(bytes)) {
+                throw e;
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot spill " + bytes + " bytes", e);
+            return null;
         }
     }
 }

@@ -1,7 +1,6 @@
 package skycube.app.hub;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -11,7 +10,6 @@ import skycube.app.NodeOptions;
 import skycube.app.OverwriteDetector;
 import skycube.app.Subcommand;
 import skycube.app.security.Identity;
-import skycube.cube.Slab;
 import skycube.wire.FrameCodec;
 
 @Command(name = "hub", description = "Run a hub.")
@@ -26,9 +24,7 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         var warmUp = WarmUp.start(() -> FrameRehearsal.run(FrameCodec.STANDARD), WARM_UP_LIMIT);
         Node node = options.open(Identity.Role.HUB);
-        System.setProperty(
-                Slab.SPILL_FOLDER,
-                Files.createDirectories(node.data().path().resolve("spill")).toString());
+
         HubProcess hub = HubProcess.start(node, warmUp);
         OverwriteDetector.watch(node.data());
         hub.http().join();

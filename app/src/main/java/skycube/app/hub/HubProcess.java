@@ -1,6 +1,7 @@
 package skycube.app.hub;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
@@ -15,6 +16,7 @@ import skycube.app.http.HttpServer;
 import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
 import skycube.cube.CorruptException;
+import skycube.cube.Spill;
 import skycube.hub.Hub;
 import skycube.hub.Store;
 import skycube.wire.FrameCodec;
@@ -30,6 +32,7 @@ record HubProcess(HttpServer http) {
             Halt.because(cause);
         });
         var reserve = DiskReserve.of(node.data().path());
+        new Spill(Files.createDirectories(node.data().path().resolve("spill")), reserve::spareBytes).install();
         Hub hub = recover(node, loop, reserve);
         warmUp.await();
         var addresses = node.topology().hub(node.name());

@@ -26,7 +26,8 @@ import skycube.app.security.Tls;
 import skycube.app.topology.Topology;
 import skycube.cube.Place;
 import skycube.cube.Schema;
-import skycube.cube.Slab;
+import skycube.cube.Spill;
+import skycube.site.NodeDisk;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
 import skycube.site.ingest.Intake;
@@ -36,6 +37,7 @@ import skycube.site.log.LogConfig;
 import skycube.site.log.ReplicatedLog;
 import skycube.site.log.state.FleetNews;
 import skycube.site.log.state.SiteSettings;
+import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.FolderPaneStore;
@@ -74,8 +76,9 @@ final class SiteNode {
     SiteNode(Node node) throws IOException {
         this.node = node;
         schema = node.topology().schema();
-        System.setProperty(
-                Slab.SPILL_FOLDER, Files.createDirectories(folder("spill")).toString());
+        var disk = new NodeDisk(node.data().path());
+        var spill = new Spill(Files.createDirectories(folder("spill")), disk::bytesForSpill);
+        spill.install();
         cube = new SiteCube(cubeParts());
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());
@@ -83,7 +86,7 @@ final class SiteNode {
         catalog = new CompiledCatalog(log, schema, place(), cube::keepFor);
         TlsDialer dialer = node.dialer(loop);
         log.serveTunnelsWith(new TunnelServer(dialer)::serve);
-        uplink = new Uplink(uplinkParts(dialer));
+        uplink = new Uplink(uplinkParts(dialer, new OutboxBudget(HEAP_BYTES, spill::capacityBytes)));
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
         var service = new ServicePeriodCheck(schema, this::member, log::append);
@@ -91,6 +94,7 @@ final class SiteNode {
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
+        repeat("panes", Duration.ofSeconds(1), () -> cube.freeDisk(disk.bytesToFree()));
         repeat("catalog", PAUSE, () -> {
             catalog.refresh();
             log.note(fleetNews());
@@ -203,7 +207,7 @@ final class SiteNode {
         return new LogConfig.Member(peer.name(), peer.log().host(), peer.log().port());
     }
 
-    private Uplink.Parts uplinkParts(TlsDialer dialer) {
+    private Uplink.Parts uplinkParts(TlsDialer dialer, OutboxBudget outboxes) {
         return new Uplink.Parts(
                 node.topology().layout(),
                 node.site().layout(),
@@ -217,7 +221,8 @@ final class SiteNode {
                 FrameCodec.STANDARD,
                 new LinkBudget(),
                 new SecureRandom(),
-                HEAP_BYTES / 8);
+                HEAP_BYTES / 8,
+                outboxes);
     }
 
     private SortedMap<String, Connection.Dialer> tunnelDialers() {

@@ -34,8 +34,15 @@ final class Bookmarks {
 
     private boolean slowed;
 
-    boolean isSlowed() {
-        return slowed;
+    /**
+     * Whether the site reports that window less often than was asked. One that it has left out for want of room comes
+     * only after its seal.
+     */
+    boolean isSlowed(Span window, long sealedBefore) {
+        List<Mark> its = marks.stream().filter(mark -> mark.open.has(window)).toList();
+        boolean wasDropped = its.stream().anyMatch(mark -> mark.chain.equals(reporter));
+        boolean wasPassedOver = !reported.isEmpty() && window.end() > sealedBefore;
+        return slowed || ((wasDropped || wasPassedOver) && its.stream().noneMatch(this::isReported));
     }
 
     OptionalLong through(Span window) {
@@ -60,13 +67,19 @@ final class Bookmarks {
     }
 
     /**
-     * Returns the earliest start of a window whose coverage has grown, or the greatest long if there is none. A site
+     * Returns the earliest start of a window whose coverage has grown or that is left out from now on, or the greatest long if there is none. A site
      * without traffic stays at its position, and its coverage grows only in time.
      *
      * @param latest the site's position at {@code cutAt}
      */
     long advance(Chain chain, Report report, long latest, long cutAt) {
-        long grownFrom = Long.MAX_VALUE;
+        long grownFrom = marks.stream()
+                .filter(mark -> isReported(mark)
+                        && mark.chain.equals(chain)
+                        && !report.series().contains(mark.series))
+                .mapToLong(mark -> mark.open.first())
+                .min()
+                .orElse(Long.MAX_VALUE);
         for (Series series : report.series()) {
             Mark old = marks.stream()
                     .filter(mark -> mark.chain.equals(chain) && mark.series.equals(series))

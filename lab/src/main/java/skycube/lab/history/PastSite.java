@@ -30,6 +30,7 @@ import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.CheckpointFile;
 import skycube.site.log.store.SegmentFolder;
 import skycube.site.log.store.SegmentStore;
+import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.MemoryPaneStore;
@@ -113,7 +114,8 @@ final class PastSite implements CatalogKeeper {
                 FrameCodec.STANDARD,
                 new LinkBudget(),
                 new SplittableRandom(site.name().hashCode()),
-                MEMORY_BYTES));
+                MEMORY_BYTES,
+                OutboxBudget.UNLIMITED));
     }
 
     @Override

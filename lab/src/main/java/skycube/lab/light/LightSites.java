@@ -33,6 +33,7 @@ import skycube.lab.load.ReceiptFile;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Query;
 import skycube.site.CatalogKeeper;
+import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
@@ -100,7 +101,8 @@ public final class LightSites implements AutoCloseable {
                 FrameCodec.STANDARD,
                 new LinkBudget(),
                 new SecureRandom(),
-                UPLINK_MEMORY_BYTES)));
+                UPLINK_MEMORY_BYTES,
+                OutboxBudget.UNLIMITED)));
         cubes.put(site.name(), cube);
     }
 

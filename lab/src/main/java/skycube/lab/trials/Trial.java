@@ -17,6 +17,7 @@ import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
 import skycube.lab.traffic.Query;
 import skycube.site.CatalogKeeper;
+import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
@@ -79,7 +80,8 @@ final class Trial implements Seams {
                 parts.codec(),
                 setup.design().control(timeline::now),
                 parts.random(),
-                UPLINK_MEMORY_BYTES);
+                UPLINK_MEMORY_BYTES,
+                OutboxBudget.UNLIMITED);
     }
 
     private Plan plan(Query query) {

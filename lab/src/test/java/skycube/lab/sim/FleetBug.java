@@ -32,7 +32,8 @@ enum FleetBug implements Seams {
                     parts.codec(),
                     parts.budget(),
                     parts.random(),
-                    parts.memoryBytes());
+                    parts.memoryBytes(),
+                    parts.outboxes());
         }
     },
     /** It then makes them again, and after a write-off they come out otherwise. */

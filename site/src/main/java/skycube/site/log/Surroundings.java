@@ -1,11 +1,11 @@
 package skycube.site.log;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import skycube.cube.HintFolder;
 import skycube.cube.Now;
+import skycube.site.NodeDisk;
 
 /**
  * What the log takes from its machine, which a fault test replaces.
@@ -19,10 +19,10 @@ record Surroundings(
     private static final long MEGABYTE = 1 << 20;
 
     static Surroundings real(Path folder) {
-        long reserve = Math.clamp(folder.toFile().getTotalSpace() / 20, 64 * MEGABYTE, 1024 * MEGABYTE);
+
         return new Surroundings(
                 System::currentTimeMillis,
-                () -> folder.toFile().getUsableSpace() < reserve && Files.exists(folder),
+                new NodeDisk(folder)::isFull,
                 HintFolder.usual(),
                 32 * MEGABYTE,
                 Math.min(64 * MEGABYTE, Runtime.getRuntime().maxMemory() / 32));

@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.cube.Partial;
@@ -42,6 +45,9 @@ final class Channel {
     private boolean continuous;
 
     private boolean hasNewSeries;
+    /** Whether the last report named a series. The hubs ask for none of its windows until a report goes without it. */
+    private boolean hasReportedSeries;
+
     private long position;
     private long wantedBytes;
 
@@ -108,6 +114,18 @@ final class Channel {
         return windows.hasDemands() && cadence.isDue(now);
     }
 
+    /** About what its open windows will hold after the next refresh. */
+    long openBytes() {
+        return bytesAfterRefresh(windows.all().stream().filter(outbox -> !outbox.isSealed()))
+                .sum();
+    }
+
+    /** The part of that which they hold only because they overlap. */
+    long overlapBytes() {
+        LongSummaryStatistics bytes = bytesAfterRefresh(windows.overlapping()).summaryStatistics();
+        return bytes.getCount() == 0 ? 0 : bytes.getSum() - bytes.getMax();
+    }
+
     boolean isInCut() {
         return continuous;
     }
@@ -144,6 +162,7 @@ final class Channel {
 
     void refresh(Cube.Cut cut, long maxBytes, Draft draft, Now now) {
         cadence.onReport(windows.all().stream().anyMatch(outbox -> outbox.isPressed() && !outbox.isSealed()), now);
+        windows.unfollowIfSealHasLeapt(cut.sealedBefore());
         int maxCells = refreshPrice.cellsWithin(maxBytes);
         List<Block> blocks = handOutIncrements(maxCells);
         position = cut.position();
@@ -164,6 +183,15 @@ final class Channel {
         return report(new ArrayList<>(), chosen, maxCells, topUpPrice, draft, now);
     }
 
+    /** A window that withholds something is taken to withhold what is pending as well. */
+    private LongStream bytesAfterRefresh(Stream<Outbox> outboxes) {
+        long pendingBytes = pending.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(Partial::memoryBytes)
+                .sum();
+        return outboxes.mapToLong(outbox -> outbox.memoryBytes() + (outbox.withheldGroups() > 0 ? pendingBytes : 0));
+    }
+
     private long report(List<Block> blocks, List<Outbox> chosen, int maxCells, Price price, Draft draft, Now now) {
         // A report speaks for every window of its series, so it cannot leave out one that has changed.
         List<Series> series = windows.readySeries();
@@ -173,9 +201,10 @@ final class Channel {
                 .filter(windows::isReportable)
                 .toList();
         hasNewSeries = false;
-        if (series.isEmpty() && named.isEmpty()) {
+        if (series.isEmpty() && named.isEmpty() && !hasReportedSeries) {
             return 0;
         }
+        hasReportedSeries = !series.isEmpty();
         var statuses = new ArrayList<Status>();
         for (Outbox outbox : named.stream()
                 .sorted(Comparator.comparingInt(Outbox::withheldGroups))

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
 import skycube.cube.Demand;
 import skycube.cube.Now;
+import skycube.cube.Spill;
 import skycube.site.CatalogKeeper;
 import skycube.site.Cube;
 import skycube.wire.Catalog;
@@ -73,7 +74,8 @@ public final class Uplink implements Endpoint {
             FrameCodec codec,
             LinkControl budget,
             RandomGenerator random,
-            long memoryBytes) {}
+            long memoryBytes,
+            OutboxBudget outboxes) {}
 
     /** For metrics. Rates are in bytes a second. */
     public record Stats(long bytesSent, long framesSent, long chainsBegun, long linkRate, long backlogBytes) {}
@@ -169,8 +171,14 @@ public final class Uplink implements Endpoint {
         knowsAllQueries = lines.stream().anyMatch(HubLine::knowsAllQueries);
         shareCatalog(catalog, now);
         renewChain(leading.getAsLong(), now);
-        if (broadcast != null) {
-            send(broadcast.feed(), broadcast.delivery(), now);
+        try {
+            if (broadcast != null) {
+                send(broadcast.feed(), broadcast.delivery(), now);
+            }
+        } catch (Spill.NoRoomException e) {
+            // Only the chain's own tables are half changed, and the site can go on saving records without them.
+            LOG.warn("Beginning the chain anew, since neither heap nor disk has room for it: {}", e.toString());
+            var _ = discardOrders(now);
         }
     }
 

@@ -45,6 +45,7 @@ import skycube.wire.Message.Steer;
 final class Windows {
     private static final Logger LOG = LoggerFactory.getLogger(Windows.class);
     private static final int PAST_LOADS_AT_ONCE = 3;
+    private static final long LONGEST_LEAP_MILLIS = 600_000;
 
     private static final class Followed {
         final Series demanded;
@@ -80,6 +81,7 @@ final class Windows {
     private final SortedMap<Span, CompletableFuture<Partial>> loads = new TreeMap<>();
     private final SortedMap<Span, List<Ask>> waiting = new TreeMap<>();
     private final List<Splitting> splittings = new ArrayList<>();
+    private final Thinning thinning = new Thinning();
     private List<Demand> demanded = List.of();
 
     Windows(Cube cube, View view, Schema schema) {
@@ -112,19 +114,21 @@ final class Windows {
 
     /** A series is followed until the last window that is demanded of it has been sealed and reported. */
     private void dropUndemanded() {
-        if (followed.removeIf(one -> demanded.stream()
-                .noneMatch(
-                        demand -> hasSameRhythm(demand.windows(), one.series) && one.open.first() < demand.until()))) {
+        if (followed.removeIf(one -> wanted().noneMatch(
+                        wanted -> hasSameRhythm(wanted.windows(), one.series) && one.open.first() < wanted.until()))) {
             forgetUnfollowed();
         }
     }
 
     /** What is left of each demand that still has a window which is not sealed. */
     private List<Series> unsealed(long sealedBefore) {
-        return demanded.stream()
-                .flatMap(demand -> Stream.of(demand.windows().endingAfter(sealedBefore))
-                        .filter(rest -> rest.first() < demand.until()))
+        return wanted().flatMap(wanted -> Stream.of(wanted.windows().endingAfter(sealedBefore))
+                        .filter(rest -> rest.first() < wanted.until()))
                 .toList();
+    }
+
+    private Stream<Thinning.Wanted> wanted() {
+        return demanded.stream().flatMap(thinning::wantedOf);
     }
 
     /** Whether some demand is not followed yet. */
@@ -156,6 +160,57 @@ final class Windows {
         List.copyOf(outboxes.values()).stream()
                 .filter(outbox -> !outbox.isSealed())
                 .forEach(this::forget);
+    }
+
+    /** After a stop of days, following would make an outbox for every window in between. The hubs ask for a few at a time. */
+    void unfollowIfSealHasLeapt(long sealedBefore) {
+        if (followed.stream()
+                .anyMatch(
+                        one -> sealedBefore - one.open.window(one.open.first()).end() > LONGEST_LEAP_MILLIS)) {
+            unfollow();
+        }
+    }
+
+    /** The outboxes of the open windows that overlap others of their series. */
+    Stream<Outbox> overlapping() {
+        return followed.stream()
+                .filter(one -> Thinning.overlaps(one.series))
+                .flatMap(one -> all().stream().filter(outbox -> one.open.has(outbox.window())))
+                .distinct();
+    }
+
+    /** Of the windows that have begun, goes on following only some that do not overlap. */
+    void leaveOutOverlapping(long sealedBefore) {
+        thinning.leaveOutOverlappingBefore(sealedBefore);
+        followed.removeIf(one -> Thinning.overlaps(one.series));
+        forgetUnfollowed();
+    }
+
+    /** Follows none of the windows that have begun. */
+    void leaveOutOpen(long sealedBefore) {
+        thinning.leaveOutAllBefore(sealedBefore);
+        unfollow();
+    }
+
+    long queuedBytes() {
+        return queued().stream().mapToLong(Outbox::memoryBytes).sum();
+    }
+
+    void forgetQueued() {
+        queued().forEach(this::forget);
+    }
+
+    /** The sealed windows whose seal has been reported, but for the one that was used last. */
+    private List<Outbox> queued() {
+        return all().stream()
+                .filter(outbox -> outbox.isSealed() && !outbox.isChanged() && outbox.withheldGroups() > 0)
+                .sorted(Comparator.comparingLong(Outbox::usedAt).reversed())
+                .skip(1)
+                .toList();
+    }
+
+    boolean isLoading() {
+        return !loads.isEmpty();
     }
 
     void close() {

@@ -284,6 +284,16 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         }
     }
 
+    /**
+     * Deletes the oldest panes of the views until that many bytes are free or none is left. They would otherwise expire
+     * only by the seals, which full disks stop. Safe for any thread.
+     */
+    public void freeDisk(long bytes) {
+        if (bytes > 0) {
+            panes.deleteOldest(bytes);
+        }
+    }
+
     public Stats stats() {
         return new Stats(
                 kept.distinct().size(),

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -159,6 +160,17 @@ final class ViewPanes {
     void expire(long sealedBefore) {
         panes.deleteIf(pane -> pane.writtenAt() + LEAST_LIFE.toMillis() <= sealedBefore
                 && pane.span().end() + retentionMillis(Grain.of(pane.span())) <= sealedBefore);
+    }
+
+    void deleteOldest(long bytes) {
+        var oldest = new HashSet<Panes.Pane>();
+        long left = bytes;
+        for (var all = panes.all().iterator(); left > 0 && all.hasNext(); ) {
+            Panes.Pane pane = all.next();
+            oldest.add(pane);
+            left -= pane.bytes();
+        }
+        panes.deleteIf(oldest::contains);
     }
 
     /** Slices outlast an outage of four times the promised one. Minutes and hours outlast the longest window. */

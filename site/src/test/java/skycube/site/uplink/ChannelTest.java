@@ -2,18 +2,22 @@ package skycube.site.uplink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import skycube.cube.Demand;
 import skycube.cube.Filter;
 import skycube.cube.Key;
 import skycube.cube.Now;
 import skycube.cube.Partial;
 import skycube.cube.Schema;
+import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.site.Cube;
 import skycube.wire.FrameCodec;
 import skycube.wire.Message.Ask;
 import skycube.wire.Sieve;
@@ -40,6 +44,20 @@ final class ChannelTest {
         assertThat(groupsSent(channel, SECOND)).isEqualTo(200_000);
 
         assertThat(frameBytes).allSatisfy(bytes -> assertThat(bytes).isLessThan((int) (1.5 * BYTES_PER_SECOND)));
+    }
+
+    @Test
+    void aSealThatLeapsByDaysMakesNoOutboxForTheWindowsInBetween() {
+        var channel = new Channel(new SealedCube(Map.of(FIRST, flood(0, 0))), VIEW.id(), VIEW, Schema.CDN);
+        channel.demand(List.of(new Demand(VIEW, new Series(60_000, 60_000, 0), 5_000, true, 0, true)), 0);
+
+        for (long sealedBefore : new long[] {0, Duration.ofDays(3).toMillis()}) {
+            var draft = new Draft(encoder, 0, BYTES_PER_SECOND, BYTES_PER_SECOND);
+            channel.refresh(new Cube.Cut(1, sealedBefore, Map.of()), BYTES_PER_SECOND, draft, NOW);
+        }
+
+        assertThat(channel.windows().all()).isEmpty();
+        assertThat(channel.windows().lacksSeries(Duration.ofDays(3).toMillis())).isFalse();
     }
 
     /** Asks for the whole window, and tops it up in frames that are meant to take half a second. */

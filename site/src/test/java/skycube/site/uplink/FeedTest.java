@@ -104,7 +104,8 @@ final class FeedTest {
                 FrameCodec.STANDARD,
                 new LinkBudget(),
                 random,
-                Long.MAX_VALUE));
+                Long.MAX_VALUE,
+                OutboxBudget.UNLIMITED));
         var demand = new Demand(VIEW, new Series(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
         feed.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
         var ask = new Ask(VIEW.id(), WINDOW, false, List.of(Sieve.OPEN), List.of(), List.of());

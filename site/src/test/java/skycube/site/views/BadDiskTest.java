@@ -95,6 +95,23 @@ class BadDiskTest {
     }
 
     @Test
+    void aDiskThatIsShortLosesItsOldestPanesWithoutASealAndTheyAreComputedAgain() {
+        var rig = new Rig(Rig.plain());
+        rig.cube.keep(Set.of(VIEW));
+        rig.fillSlices(3, draws);
+        long bytes = rig.cube.stats().paneBytes();
+        long scanned = rig.scannedSlices();
+
+        rig.cube.freeDisk(1);
+
+        assertThat(rig.cube.stats().paneBytes()).isPositive().isLessThan(bytes);
+        rig.assertLoads(VIEW, new Span(START + 5_000, START + 15_000));
+        assertThat(rig.scannedSlices()).isEqualTo(scanned);
+        rig.assertLoads(VIEW, SLICE);
+        assertThat(rig.scannedSlices()).isEqualTo(scanned + 1);
+    }
+
+    @Test
     void recordsAreHeldBackWhileTheStandingRollUpCannotBeWritten() {
         var rig = new Rig(Rig.rollingUp());
         rig.on(rig.tasks::add, new FullDisk()).fillSlices(25, draws);

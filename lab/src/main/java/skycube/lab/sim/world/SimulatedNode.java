@@ -25,6 +25,7 @@ import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.SiteClock;
+import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.MemoryPaneStore;
@@ -106,7 +107,8 @@ public final class SimulatedNode implements CatalogKeeper {
                 FrameCodec.STANDARD,
                 new LinkBudget(),
                 random.split(),
-                memoryBytes);
+                memoryBytes,
+                OutboxBudget.UNLIMITED);
         machine.boot(
                 () -> world.seams().endpoint(uplink = new Uplink(world.seams().uplink(parts))));
         cube.retainTotalsWhile(() -> uplink != null && uplink.knowsAllQueries());

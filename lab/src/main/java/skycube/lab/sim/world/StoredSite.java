@@ -21,6 +21,7 @@ import skycube.site.log.state.Command;
 import skycube.site.log.state.Holdings;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.SiteSettings;
+import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.SiteCube;
 import skycube.sql.Plan;
@@ -172,7 +173,8 @@ public final class StoredSite implements CatalogKeeper {
                         FrameCodec.STANDARD,
                         new LinkBudget(),
                         random.split(),
-                        memoryBytes)));
+                        memoryBytes,
+                        OutboxBudget.UNLIMITED)));
         node.cube().retainTotalsWhile(uplink::knowsAllQueries);
         machine.boot(() -> uplink);
         world.network().wake();

@@ -1,0 +1,112 @@
+package skycube.cube;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * The disk to which large {@link Slab}s spill, as mapped files that are already deleted. A file is written in full before
+ * it is mapped, since a mapping that meets a full disk kills the process. Its room comes back when the collector finds
+ * its slab unused. Safe for any thread.
+ */
+public final class Spill {
+    /** The disk has no room for a slab. Nothing was changed. */
+    public static final class NoRoomException extends UncheckedIOException {
+        NoRoomException(long bytes, IOException cause) {
+            super("cannot spill " + bytes + " bytes", cause);
+        }
+    }
+
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
+    /** While the disk has plenty of room, a collection is forced only at every so many checks. */
+    private static final int CHECKS_PER_COLLECTION = 12;
+    /** Mappings end on another thread, shortly after the collection. */
+    private static final Duration UNMAPPING_TIME = Duration.ofMillis(100);
+
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(1 << 18).asReadOnlyBuffer();
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    private static volatile Spill inUse =
+            new Spill(Path.of(System.getProperty("java.io.tmpdir")), () -> Long.MAX_VALUE);
+
+    private final Path folder;
+    private final LongSupplier spareBytes;
+    private final AtomicLong mappedBytes = new AtomicLong();
+
+    /** @param spareBytes how much more of the folder's disk the spill may take */
+    public Spill(Path folder, LongSupplier spareBytes) {
+        this.folder = folder;
+        this.spareBytes = spareBytes;
+    }
+
+    static Spill inUse() {
+        return inUse;
+    }
+
+    /** From now on the process's slabs spill here, and a thread sees to it that unused ones give their room back. */
+    public void install() {
+        inUse = this;
+        Thread.ofPlatform().name("spill").daemon().start(() -> {
+            for (long check = 1; ; check++) {
+                LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
+                if (isCollectionDue(check)) {
+                    System.gc();
+                }
+            }
+        });
+    }
+
+    /** What it has taken, and may yet take. */
+    public long capacityBytes() {
+        return mappedBytes.get() + spareBytes.getAsLong();
+    }
+
+    /** Large tables are old objects, and a node that is idle or has stepped aside might never collect those by itself. */
+    boolean isCollectionDue(long check) {
+        long mapped = mappedBytes.get();
+        return mapped > 0 && (check % CHECKS_PER_COLLECTION == 0 || 2 * mapped > spareBytes.getAsLong());
+    }
+
+    /** Zeroed bytes. */
+    MemorySegment map(long bytes) {
+        if (bytes > spareBytes.getAsLong() && bytes <= capacityBytes()) {
+            System.gc();
+            LockSupport.parkNanos(UNMAPPING_TIME.toNanos());
+        }
+        try {
+            if (bytes > spareBytes.getAsLong()) {
+                throw new IOException("the disk of " + folder + " is nearly full");
+            }
+            MemorySegment segment = mapNewFile(bytes);
+            mappedBytes.addAndGet(bytes);
+            CLEANER.register(segment.scope(), () -> mappedBytes.addAndGet(-bytes));
+            return segment;
+        } catch (IOException e) {
+            throw new NoRoomException(bytes, e);
+        }
+    }
+
+    private MemorySegment mapNewFile(long bytes) throws IOException {
+        try (var file = FileChannel.open(
+                Files.createTempFile(folder, "skycube", ".spill"),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE)) {
+            for (long left = bytes; left > 0; ) {
+                left -= file.write(ZEROS.slice(0, (int) Math.min(left, ZEROS.capacity())));
+            }
+            return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, Arena.ofAuto());
+        }
+    }
+}

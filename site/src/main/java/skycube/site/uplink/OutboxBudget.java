@@ -1,0 +1,52 @@
+package skycube.site.uplink;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * Bounds what all outboxes hold, on the heap and in the spill. All of it can be loaded again, so the views that hold the
+ * most give some up, in this order: open windows that overlap, sealed windows that wait their turn, and all open windows.
+ */
+public final class OutboxBudget {
+    public static final OutboxBudget UNLIMITED = new OutboxBudget(Long.MAX_VALUE, () -> Long.MAX_VALUE);
+
+    private final long heapBytes;
+    private final LongSupplier spillBytes;
+
+    /** @param spillBytes all the room that there is for spill, used or not */
+    public OutboxBudget(long heapBytes, LongSupplier spillBytes) {
+        this.heapBytes = heapBytes;
+        this.spillBytes = spillBytes;
+    }
+
+    void enforce(Collection<Channel> channels, long sealedBefore) {
+        // A table that doubles takes three times its size for a moment.
+        long room = heapBytes / 8 + spillBytes.getAsLong() / 3;
+        shed(
+                channels,
+                Channel::overlapBytes,
+                Math.min(heapBytes, room / 2),
+                windows -> windows.leaveOutOverlapping(sealedBefore));
+        shed(channels, channel -> channel.windows().queuedBytes(), room / 2, Windows::forgetQueued);
+        shed(channels, Channel::openBytes, room, windows -> windows.leaveOutOpen(sealedBefore));
+    }
+
+    private static void shed(
+            Collection<Channel> channels, ToLongFunction<Channel> bytesOf, long limit, Consumer<Windows> giveUp) {
+        long excess = channels.stream().mapToLong(bytesOf).sum() - limit;
+        if (excess <= 0) {
+            return;
+        }
+        for (Channel channel : channels.stream()
+                .sorted(Comparator.comparingLong(bytesOf).reversed())
+                .toList()) {
+            if (excess > 0) {
+                excess -= bytesOf.applyAsLong(channel);
+                giveUp.accept(channel.windows());
+            }
+        }
+    }
+}
