@@ -165,6 +165,8 @@ paths:
       responses:
         "200":
           description: Events named `answer`, each an Answer's first page, and `deleted` if the query ends.
+          headers:
+            Skycube-Unfinished-From: {description: All windows that start before this were final when the stream began., schema: {type: integer}}
           content: {text/event-stream: {}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/queries/{name}/metrics:

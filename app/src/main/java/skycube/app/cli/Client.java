@@ -18,6 +18,7 @@ import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Failure;
 import skycube.app.http.Json;
+import skycube.app.http.SiteHeader;
 
 /** Asks nodes that can each give the same answer. It stays with one while that serves, and otherwise tries the next. */
 final class Client {
@@ -51,9 +52,15 @@ final class Client {
     private final List<URI> nodes;
     private final String token;
     private final @Nullable SSLSocketFactory tls;
+    private final @Nullable String site;
     private int current;
 
     Client(List<URI> nodes, String token, @Nullable SSLSocketFactory tls) {
+        this(nodes, token, tls, null);
+    }
+
+    private Client(List<URI> nodes, String token, @Nullable SSLSocketFactory tls, @Nullable String site) {
+        this.site = site;
         this.nodes = nodes;
         this.token = token;
         this.tls = tls;
@@ -73,7 +80,12 @@ final class Client {
     }
 
     Client only(URI node) {
-        return new Client(List.of(node), token, tls);
+        return new Client(List.of(node), token, tls, site);
+    }
+
+    /** Hubs and the nodes of other sites refuse its requests, so a wrong address cannot give another's answer. */
+    Client meantFor(String name) {
+        return new Client(nodes, token, tls, name);
     }
 
     JsonNode get(String path) {
@@ -136,6 +148,9 @@ final class Client {
         connection.setReadTimeout(silenceMillis);
         connection.setRequestMethod(method);
         connection.setRequestProperty("Authorization", "Bearer " + token);
+        if (site != null) {
+            connection.setRequestProperty(SiteHeader.NAME, site);
+        }
         return connection;
     }
 }

@@ -64,7 +64,8 @@ final class ClusterOptions {
     }
 
     Client site(String name) {
-        return client(topology -> topology.site(name).nodes().stream().map(Topology.SiteNode::http));
+        return client(topology -> topology.site(name).nodes().stream().map(Topology.SiteNode::http))
+                .meantFor(name);
     }
 
     /** A client for each node of each site, by their names. It is empty unless the command goes by a topology. */

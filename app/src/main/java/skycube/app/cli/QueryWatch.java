@@ -9,12 +9,14 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.util.HashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import skycube.app.Failure;
 import skycube.app.http.Json;
+import skycube.app.topology.Times;
 
 /**
  * Follows a query through the loss of hubs. Before it opens a stream at any hub, it asks that hub for each open window
@@ -36,6 +38,8 @@ final class QueryWatch {
     private final TreeMap<Long, String> open = new TreeMap<>();
 
     private final TreeSet<Long> finals = new TreeSet<>();
+    /** The oldest window whose final may yet have to be shown. A hub may not have shown that window at all. */
+    private OptionalLong owedFrom = OptionalLong.empty();
 
     QueryWatch(Client hubs, String query, int limit, Consumer<String> remark) {
         this.hubs = hubs.each();
@@ -88,8 +92,11 @@ final class QueryWatch {
     }
 
     private void follow(Client hub, Predicate<JsonNode> reader) {
-        String from = !open.isEmpty() ? "&from=" + open.firstKey() : !finals.isEmpty() ? "&from=" + finals.last() : "";
+        String from = owedFrom.isPresent() ? "&from=" + skipShown(hub, owedFrom.getAsLong()) : "";
         Client.Reply reply = hub.send("GET", path + "/stream?limit=" + limit + from, null, SILENCE_MILLIS);
+        if (owedFrom.isEmpty() && reply.headers().apply("Skycube-Unfinished-From") instanceof String start) {
+            owedFrom = OptionalLong.of(Long.parseLong(start));
+        }
         try (var lines = new BufferedReader(new InputStreamReader(reply.body(), UTF_8))) {
             for (String line; (line = lines.readLine()) != null; ) {
                 if (line.equals("event: deleted")) {
@@ -104,6 +111,16 @@ final class QueryWatch {
         } catch (IOException e) {
             throw new Failure(Failure.UNAVAILABLE, reply.node() + ": " + e.getMessage());
         }
+    }
+
+    /** The first window from that one on whose final has not been shown. */
+    private long skipShown(Client hub, long start) {
+        long slide = Times.duration(hub.get(path).get("slide").asText());
+        long first = finals.size() < FINALS_REMEMBERED ? start : Math.max(start, finals.first());
+        while (finals.contains(first)) {
+            first += slide;
+        }
+        return first;
     }
 
     private boolean offer(JsonNode answer, Predicate<JsonNode> reader) {

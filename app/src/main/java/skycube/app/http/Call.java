@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -142,7 +143,16 @@ public final class Call {
      */
     public OutputStream stream(String contentType) {
         replyHeader("Content-Type", contentType);
+        if (canBreakOff()) {
+            // Jetty would end a connection's last reply by closing it, which looks the same as breaking it off.
+            replyHeader("Transfer-Encoding", "chunked");
+        }
         return Content.Sink.asOutputStream(response);
+    }
+
+    /** Whether the client could tell a {@link #stream} that was broken off from a whole one. HTTP/1.0 has no means. */
+    public boolean canBreakOff() {
+        return request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1;
     }
 
     /** Breaks the connection, and so wakes a blocked write. Any thread may call it. */

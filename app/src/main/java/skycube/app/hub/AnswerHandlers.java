@@ -16,6 +16,7 @@ import skycube.app.http.Call;
 import skycube.app.http.HttpLimits;
 import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
+import skycube.app.http.SiteHeader;
 import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.hub.Answer;
@@ -129,6 +130,7 @@ final class AnswerHandlers {
     }
 
     void lookBack(Call call) throws IOException, InterruptedException {
+        SiteHeader.requireNone(call);
         pages.reply(call, null, () -> answer(LookBack.read(call)), this::answer);
     }
 

@@ -35,7 +35,9 @@ final class EventStream {
         this.limit = limit;
         this.pages = pages;
         this.mailbox = mailbox;
-        call.replyHeader("Cache-Control", "no-store").replyHeader("X-Accel-Buffering", "no");
+        call.replyHeader("Cache-Control", "no-store")
+                .replyHeader("X-Accel-Buffering", "no")
+                .replyHeader("Skycube-Unfinished-From", Long.toString(mailbox.unfinishedFrom()));
         this.out = new BufferedOutputStream(call.stream("text/event-stream"), 16 << 10);
     }
 

@@ -29,11 +29,21 @@ final class Mailbox implements Hub.Follower {
     private final LinkedHashMap<Span, Letter> waiting = new LinkedHashMap<>();
     private volatile boolean open = true;
     private volatile boolean ended;
+    private volatile long unfinishedFrom;
 
     /** @param disconnect must not block */
     Mailbox(LongSupplier elapsed, Runnable disconnect) {
         this.elapsed = elapsed;
         this.disconnect = disconnect;
+    }
+
+    @Override
+    public void onBegin(long start) {
+        unfinishedFrom = start;
+    }
+
+    long unfinishedFrom() {
+        return unfinishedFrom;
     }
 
     @Override

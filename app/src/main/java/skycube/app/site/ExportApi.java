@@ -8,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
+import skycube.app.http.SiteHeader;
 import skycube.cube.Batch;
 import skycube.cube.Booked;
 import skycube.cube.Column;
@@ -22,18 +23,27 @@ final class ExportApi {
 
     private static final int WRITE_BYTES = 64 << 10;
 
+    private final String site;
     private final Schema schema;
     private final Records saved;
     private final ReadBarrier barrier;
     private final Semaphore places = new Semaphore(MAX_EXPORTS);
 
-    ExportApi(Schema schema, Records saved, ReadBarrier barrier) {
+    ExportApi(String site, Schema schema, Records saved, ReadBarrier barrier) {
+        this.site = site;
         this.schema = schema;
         this.saved = saved;
         this.barrier = barrier;
     }
 
     void export(Call call) throws IOException, InterruptedException {
+        SiteHeader.requireSite(call, site);
+        if (!call.canBreakOff()) {
+            throw new Problem(
+                    505,
+                    "an export needs HTTP/1.1, or one that broke off would look whole. In nginx, set"
+                            + " `proxy_http_version 1.1`");
+        }
         long from = required(call, "from");
         long to = required(call, "to");
         if (from > to) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
 import skycube.app.http.Problem;
+import skycube.app.http.SiteHeader;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Receipt;
@@ -78,7 +79,7 @@ final class RecordsApi {
     Receipt take(Call call, Function<String, Format> formats) throws IOException {
         InputStream body = call.bodyStream();
         try (var _ = expect.get()) {
-            requireThisSite(call.header("Skycube-Site"));
+            SiteHeader.requireSite(call, site);
             var request = new Intake.Request(
                     body, formats.apply(mediaType(call)), encodingOf(call), sequenceOf(call), call.peer());
             requireServing.run(); // Until it serves, a node does not know the site's time, by which lines are judged.
@@ -87,14 +88,6 @@ final class RecordsApi {
             throw afterDraining(body, new Problem(statusOf(e.reason()), String.valueOf(e.getMessage())));
         } catch (Problem problem) {
             throw afterDraining(body, problem);
-        }
-    }
-
-    /** Another site would not recognise a batch that this one has saved, so a producer may say which site it means. */
-    private void requireThisSite(@Nullable String meant) {
-        if (meant != null && !meant.equals(site)) {
-            throw new Problem(421, "Skycube-Site: this node belongs to " + site + ", and has saved nothing")
-                    .with("site", site);
         }
     }
 

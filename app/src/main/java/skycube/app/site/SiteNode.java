@@ -105,7 +105,7 @@ final class SiteNode {
     Routes routes() {
         var records = new RecordsApi(node.site().name(), intake, this::role, log::expect);
         var barrier = new ReadBarrier(log, progress);
-        var export = new ExportApi(schema, log.records(), barrier);
+        var export = new ExportApi(node.site().name(), schema, log.records(), barrier);
         var sql = new SqlApi(schema, this::member, log::fleetNews, cube, barrier, pages);
         return new Routes()
                 .health(this::health)

@@ -16,6 +16,7 @@ import skycube.app.answers.AnswerPages;
 import skycube.app.answers.LookBack;
 import skycube.app.http.Call;
 import skycube.app.http.Problem;
+import skycube.app.http.SiteHeader;
 import skycube.cube.Partial;
 import skycube.cube.Place;
 import skycube.cube.Schema;
@@ -61,6 +62,7 @@ final class SqlApi {
     }
 
     void answer(Call call) throws IOException, InterruptedException {
+        SiteHeader.requireSite(call, member.get().name());
         pages.reply(call, null, () -> answer(LookBack.read(call)));
     }
 

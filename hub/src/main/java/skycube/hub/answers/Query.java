@@ -187,6 +187,7 @@ final class Query {
     void follow(Hub.Follower follower, OptionalLong from, @Nullable Revision after, long time) {
         var subscription = new Subscription(follower, windows().startingFrom(from.orElse(time + 1)), time, after);
         subscriptions.add(subscription);
+        follower.onBegin(neededFrom());
         if (from.isEmpty()) {
             newestFinal(time).ifPresent(answer -> subscription.show(Shown.ofFinal(answer)));
             topic.questions().values().stream()

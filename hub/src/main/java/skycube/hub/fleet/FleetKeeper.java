@@ -132,9 +132,20 @@ public final class FleetKeeper {
                     return links.line(site)
                             .fork()
                             .map(fork -> fleet.with(present.with(fork.asLoss(agreedBy))))
-                            .orElse(fleet);
+                            .orElseGet(() -> unchangedIfHeard(fleet, present));
                 },
                 now);
+    }
+
+    /** A repeated request finds its loss accepted. An earlier loss must not pass for that while the site has yet to report. */
+    private Fleet unchangedIfHeard(Fleet fleet, FleetSite site) {
+        if (!site.losses().isEmpty() && !links.hasCatalogOf(site.name())) {
+            throw new TopologyRefusedException(
+                    ("this hub does not hear %s, so it cannot tell whether there is a new loss."
+                                    + " Start the site's nodes, and ask a hub whose status calls it REFUSED")
+                            .formatted(site.name()));
+        }
+        return fleet;
     }
 
     public void onMessage(Message.AboutFleet message, Now now) {

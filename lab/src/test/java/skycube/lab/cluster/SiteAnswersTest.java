@@ -99,6 +99,12 @@ class SiteAnswersTest {
         Reply refusal = save(System.currentTimeMillis());
         assertThat(refusal.status()).isEqualTo(503);
         assertThat(refusal.body().path("detail").asText()).contains("written off");
+
+        cluster.nodesOf("s0").forEach(NodeProcess::kill);
+        Wait.until(
+                "the earlier loss to stop passing for a new one",
+                PATIENCE,
+                () -> post(east, "/v1/sites/s0/accept-loss", Map.of()).status() == 409);
     }
 
     private JsonNode ask(String sql, long slice) throws IOException, InterruptedException {

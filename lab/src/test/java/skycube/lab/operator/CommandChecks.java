@@ -1,14 +1,21 @@
 package skycube.lab.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +100,53 @@ abstract class CommandChecks {
                         .out())
                 .startsWith("window_start,window_end,domain,path,requests,total\n" + stage.settled)
                 .contains(",plain.example,\"" + Stage.CONTROLS.replace("\"", "\"\"") + "\",");
+    }
+
+    @Test
+    void aQuestionForOneSiteIsRefusedWhereItsUrlLeadsElsewhere() {
+        String from = "--from=" + stage.settled;
+        String hub = "--url=" + stage.hub("east").address();
+        String otherSite = "--url=" + stage.hub("s0-1").address();
+
+        assertThat(run("sql", COUNT, "--site=s1", from, hub).err()).contains("is a hub");
+        assertThat(run("sql", COUNT, "--site=s1", from, otherSite).err()).contains("belongs to s0");
+        assertThat(run("export", "--site=s1", from, otherSite).err()).contains("belongs to s0");
+    }
+
+    @Test
+    void anExportMarksItsEndOnAConnectionThatCloses() throws Exception {
+        assertThat(headOfExport("HTTP/1.1")).contains(" 200 ", "Transfer-Encoding: chunked");
+        assertThat(headOfExport("HTTP/1.0")).contains(" 505 ");
+    }
+
+    @Test
+    void aStreamSaysFromWhereItsWindowsAreNotFinal() throws Exception {
+        String head = head("east", "/v1/queries/" + Stage.QUERY + "/stream HTTP/1.1");
+
+        assertThat(Long.parseLong(head.replaceFirst("(?s).*Skycube-Unfinished-From: (\\d+).*", "$1")))
+                .isPositive()
+                .isLessThanOrEqualTo(System.currentTimeMillis() + Stage.WINDOW_MILLIS);
+    }
+
+    private String headOfExport(String version) throws IOException {
+        return head("s0-1", "/v1/records?from=%d&to=%d %s".formatted(stage.settled, stage.settled + 5_000, version));
+    }
+
+    private String head(String node, String request) throws IOException {
+        URI address = stage.hub(node).address();
+        try (var socket = new Socket(address.getHost(), address.getPort())) {
+            socket.getOutputStream()
+                    .write("GET %s\r\nHost: test\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n"
+                            .formatted(
+                                    request,
+                                    Files.readString(stage.secrets().operatorToken())
+                                            .strip())
+                            .getBytes(UTF_8));
+            return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+                    .lines()
+                    .takeWhile(line -> !line.isEmpty())
+                    .collect(Collectors.joining("\n"));
+        }
     }
 
     @Test
