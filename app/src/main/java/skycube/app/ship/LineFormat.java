@@ -2,8 +2,12 @@ package skycube.app.ship;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import skycube.app.http.Json;
 
 /** Turns the lines of a log into the lines of JSON that a site takes. */
 interface LineFormat {
@@ -21,6 +25,19 @@ interface LineFormat {
         return lines >= CONVINCING_LINES || !WHOLE_SECOND.matcher(time).matches();
     }
 
+    /** The meaning of what {@link #timeOf} gives, if it has one. */
+    static Optional<Long> millisOf(String time) {
+        String text = time.strip().replace("\"", "");
+        try {
+            return Optional.of(
+                    text.matches("\\d{1,18}")
+                            ? Long.parseLong(text)
+                            : OffsetDateTime.parse(text).toInstant().toEpochMilli());
+        } catch (DateTimeException | ArithmeticException _) {
+            return Optional.empty();
+        }
+    }
+
     byte[] toJsonLines(byte[] lines);
 
     /** Whether a site might save one of these lines. It saves none without a time, such as a header or a blank line. */
@@ -34,5 +51,19 @@ interface LineFormat {
                 .results()
                 .findFirst()
                 .map(found -> found.group(1));
+    }
+
+    /** What equal requests have in common. */
+    default String withoutTime(byte[] line) {
+        return TIME.matcher(new String(toJsonLines(line), ISO_8859_1)).replaceFirst("");
+    }
+
+    /** Whether the line is a whole record as it stands, with or without a line feed. */
+    default boolean isWholeRecord(byte[] line) {
+        try {
+            return Json.MAPPER.readTree(toJsonLines(line)).has("ts");
+        } catch (IOException _) {
+            return false;
+        }
     }
 }

@@ -8,8 +8,12 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
+import skycube.cube.Disk;
 
 /** One open file of a log, which stays readable when it is renamed or deleted. */
 final class LogFile implements Closeable {
@@ -42,6 +46,20 @@ final class LogFile implements Closeable {
 
     boolean hasName() {
         return hasName;
+    }
+
+    /** Whether it was not deleted. Java cannot ask that of an open file, so this looks among the process's descriptors. */
+    boolean isInSomeFolder() throws IOException {
+        for (Path descriptor : Disk.list(Path.of("/proc/self/fd"))) {
+            try {
+                if (ListedFile.Id.of(descriptor).equals(listed.id())) {
+                    return (Integer) Files.getAttribute(descriptor, "unix:nlink") > 0;
+                }
+            } catch (FileSystemException _) {
+                // That descriptor has been closed since.
+            }
+        }
+        return false;
     }
 
     long inode() {

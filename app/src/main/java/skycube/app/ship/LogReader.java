@@ -1,6 +1,5 @@
 package skycube.app.ship;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,8 +24,11 @@ final class LogReader {
     private final Map<LogFile, Finished> finished = new HashMap<>();
     private int turn;
 
-    /** @param isCaughtUp whether every file was read to its end */
-    record Batch(byte[] lines, boolean isCaughtUp) {}
+    /**
+     * @param isCaughtUp whether every file was read to its end
+     * @param hasDoubt whether a file was left unread because its lines may be saved already
+     */
+    record Batch(LinesRead lines, List<LogFile> files, boolean isCaughtUp, boolean hasDoubt) {}
 
     /** A file had nothing more to give when it looked like this. */
     private record Finished(long fingerprint, boolean wasLive, boolean hadName, FileProgress progress) {
@@ -42,13 +44,12 @@ final class LogReader {
     }
 
     Batch read() throws IOException {
-        List<LogFile> all = files.look();
-        finished.keySet().retainAll(new HashSet<>(all));
-        reader.retainOnly(all);
-        var lines = new ByteArrayOutputStream();
+        List<LogFile> all = look();
+        var lines = new LinesRead();
         boolean isCaughtUp = true;
         boolean isFull = false;
         boolean isBehind = false;
+        boolean hasDoubt = false;
         for (LogFile file : inTurn(all)) {
             if (!isFinished(file)) {
                 files.keepOpen(file);
@@ -57,13 +58,32 @@ final class LogReader {
                 Outcome outcome = mustWait ? Pause.LATER : read(file, all, lines);
                 isFull |= outcome == Pause.BATCH_FULL;
                 isBehind |= outcome == Pause.LATER;
+                hasDoubt |= outcome == Pause.IN_DOUBT;
                 isCaughtUp &= outcome instanceof AtEnd;
             }
         }
-        return new Batch(lines.toByteArray(), isCaughtUp);
+        return new Batch(lines, all, isCaughtUp, hasDoubt);
     }
 
-    private Outcome read(LogFile file, List<LogFile> all, ByteArrayOutputStream lines) throws IOException {
+    /** Reads nothing, but keeps every file open that has more to give. */
+    void holdUnread() throws IOException {
+        var unread = new ArrayList<LogFile>();
+        for (LogFile file : look()) {
+            if (!isFinished(file)) {
+                unread.add(file);
+            }
+        }
+        files.hold(unread);
+    }
+
+    private List<LogFile> look() throws IOException {
+        List<LogFile> all = files.look();
+        finished.keySet().retainAll(new HashSet<>(all));
+        reader.retainOnly(all);
+        return all;
+    }
+
+    private Outcome read(LogFile file, List<LogFile> all, LinesRead lines) throws IOException {
         Outcome outcome = reader.readInto(lines, file, all);
         if (outcome instanceof AtEnd(FileProgress progress)) {
             finished.put(file, new Finished(file.fingerprint(), file.isLive(), file.hasName(), progress));
