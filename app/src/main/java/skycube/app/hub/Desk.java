@@ -33,26 +33,35 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
 
     /** @param expectedMillis how long the hub may take by design */
     <T> T await(long expectedMillis, Question<CompletableFuture<T>> question) {
-        requireRoom();
+        requireRunning();
         return join(
                 loop.submit(now -> put(question, now)).thenCompose(reply -> reply), expectedMillis + PATIENCE_MILLIS);
     }
 
     /** The answer, if it is at hand. This does not wait for the loop. */
     Optional<Answer> peek(String name, long start) {
-        requireRoom();
+        requireRunning();
         return hub.peek(name, start, Clock.now());
     }
 
     /** The one question that a hub answers while it is catching up. */
     Hub.Status status() {
-        requireRoom();
+        requireRunning();
         return join(loop.submit(hub::status), PATIENCE_MILLIS);
     }
 
-    /** A hub that is paused for a full disk is 503 at once, so that its clients turn to the other. */
-    private void requireRoom() {
-        reserve.shortage().ifPresent(why -> {
+    /** Why the hub's thread stands still, if it does. This does not wait for that thread. */
+    Optional<String> standstill() {
+        return reserve.shortage()
+                .or(() -> hub.isStalled(Clock.now())
+                        ? Optional.of(
+                                "this hub has stood still for some seconds, perhaps for its disk; ask the other hub")
+                        : Optional.empty());
+    }
+
+    /** A hub that stands still is 503 at once, so that its clients turn to the other. */
+    void requireRunning() {
+        standstill().ifPresent(why -> {
             throw new Problem(503, why);
         });
     }

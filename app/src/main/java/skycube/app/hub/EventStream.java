@@ -41,10 +41,12 @@ final class EventStream {
         this.out = new BufferedOutputStream(call.stream("text/event-stream"), 16 << 10);
     }
 
-    void run() throws IOException, InterruptedException {
+    /** @param requireRunning it throws if the hub stands still, since heartbeats would then keep the reader from the other */
+    void run(Runnable requireRunning) throws IOException, InterruptedException {
         List<Span> due = List.of();
         do {
             call.bearer(); // throws once the token is revoked
+            requireRunning.run();
             boolean wasRefused = false;
             for (Span window : due) {
                 wasRefused |= !send(window);

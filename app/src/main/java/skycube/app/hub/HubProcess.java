@@ -71,7 +71,7 @@ record HubProcess(HttpServer http) {
         }
     }
 
-    private static Hub.Parts parts(Node node, LinkLoop loop, Store store) {
+    static Hub.Parts parts(Node node, LinkLoop loop, Store store) {
         var runtime = Runtime.getRuntime();
         var workers = Executors.newFixedThreadPool(
                 Math.clamp(runtime.availableProcessors() - 1, 2, 15),

@@ -25,6 +25,7 @@ import skycube.app.Web;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.Answers;
 import skycube.app.http.HttpServer;
+import skycube.app.http.Problem;
 import skycube.app.http.Routes;
 import skycube.hub.Answer;
 
@@ -33,6 +34,7 @@ class EventStreamTest {
     private final AtomicLong elapsed = new AtomicLong();
     private final CompletableFuture<Mailbox> following = new CompletableFuture<>();
     private final CompletableFuture<Boolean> handlerEnded = new CompletableFuture<>();
+    private volatile boolean isHubStalled;
     private HttpServer server;
     private BufferedReader reader;
     private Mailbox mailbox;
@@ -45,7 +47,7 @@ class EventStreamTest {
         server = cluster.open("east").serve(new Routes().add("GET", "/stream", Routes.Access.OPERATOR, call -> {
                     following.complete(new Mailbox(elapsed::get, call::disconnect));
                     try {
-                        new EventStream(call, "q", 100_000, pages, following.join()).run();
+                        new EventStream(call, "q", 100_000, pages, following.join()).run(this::requireRunning);
                     } finally {
                         handlerEnded.complete(true);
                     }
@@ -100,6 +102,20 @@ class EventStreamTest {
         assertThat(mailbox.isOpen()).isFalse();
         handlerEnded.get();
         assertThatThrownBy(() -> reader.transferTo(Writer.nullWriter())).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aStreamEndsInsteadOfSendingHeartbeatsForAHubThatStandsStill() throws Exception {
+        isHubStalled = true;
+
+        handlerEnded.get();
+        assertThatThrownBy(() -> reader.transferTo(Writer.nullWriter())).isInstanceOf(IOException.class);
+    }
+
+    private void requireRunning() {
+        if (isHubStalled) {
+            throw new Problem(503, "it stands still");
+        }
     }
 
     @Test

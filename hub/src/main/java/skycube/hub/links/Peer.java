@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
@@ -15,12 +17,15 @@ import skycube.wire.LinkControl;
 import skycube.wire.Message;
 import skycube.wire.Message.Taken;
 import skycube.wire.Session;
+import skycube.wire.TopologyRefusedException;
 
 /**
  * The other hub. The hub with the lesser name dials. The relay is budgeted like any thin link: what does not
  * fit is dropped rather than queued, and the sites are told to send to both hubs for as long as that lasts.
  */
 public final class Peer {
+    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+
     /** What may wait on the link, in time at its present rate. All sites' frames come within the same moment. */
     private static final long QUEUE_MILLIS = 1_500;
 
@@ -41,6 +46,7 @@ public final class Peer {
     private final Connection.Dialer dialer;
     private final LinkBudget budget = new LinkBudget();
     private final List<Sent> inFlight = new ArrayList<>();
+    private final DuplicateHubCheck duplicates = new DuplicateHubCheck();
     private Optional<String> name = Optional.empty();
     private @Nullable Dialing dialing;
     private long leastRoom = LEAST_ROOM_BYTES;
@@ -129,10 +135,30 @@ public final class Peer {
             return dialing.sessionOn(connection);
         }
         if (session == null || session.connection() != connection) {
-            hangUp(now);
+            if (session != null) {
+                duplicates.onDisplaced(session, now);
+            }
             use(new Session(connection, self, 0, catalog, false, now));
         }
         return session;
+    }
+
+    /**
+     * Takes the messages that bear on whether two processes run as one hub, and returns whether this was one.
+     *
+     * @throws TopologyRefusedException if the other hub says that this process is the second
+     */
+    boolean checkForDuplicate(Connection from, Message message, Now now) {
+        if (message instanceof Message.Refused(String reason) && dialing != null) {
+            throw new TopologyRefusedException(reason);
+        }
+        boolean isTaken = duplicates.owns(from);
+        if (duplicates.showsDuplicate(from, message) && session != null) {
+            LOG.warn("Two processes run as the hub {}. The one that connected later is told to stop", from.peer());
+            duplicates.refuse(session, now);
+            use(null);
+        }
+        return isTaken;
     }
 
     void onBulk(int bytes, long arrivedAt) {
@@ -170,6 +196,7 @@ public final class Peer {
     }
 
     void poll(Catalog catalog, Now now) {
+        duplicates.poll(now);
         if (dialing != null) {
             dialing.poll(0, catalog, false, now);
             use(dialing.session());

@@ -2,6 +2,7 @@ package skycube.hub.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
@@ -10,8 +11,10 @@ import skycube.cube.Span;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
 import skycube.wire.Layout;
+import skycube.wire.Message;
 import skycube.wire.Message.FinalPart;
 import skycube.wire.Message.Taken;
+import skycube.wire.Messages;
 
 final class PeerTest {
     private static final int BYTES = 10;
@@ -35,6 +38,36 @@ final class PeerTest {
         assertThat(peer.relays(now)).isTrue();
     }
 
+    @Test
+    void aSecondProcessOfTheOtherHubIsToldToStopAndTakesNoPart() {
+        var first = new LiveLink();
+        var second = new LiveLink();
+        peer.sessionOn(first, Catalog.EMPTY, now);
+        peer.sessionOn(second, Catalog.EMPTY, now);
+
+        assertThat(first.sent.getLast()).isInstanceOf(Message.ChangesWanted.class);
+        var reply = new Message.ChangesSent(((Message.ChangesWanted) first.sent.getLast()).request());
+        peer.checkForDuplicate(first, reply, now);
+
+        assertThat(second.sent.getLast()).isInstanceOf(Message.Refused.class);
+        assertThat(peer.isUp()).isFalse();
+        assertThat(peer.checkForDuplicate(second, new Message.Pulse(), now)).isTrue();
+    }
+
+    @Test
+    void aRestartedHubIsNotTakenForASecondProcessThoughMessagesOfItsLastRunStillArrive() {
+        var before = new LiveLink();
+        var after = new LiveLink();
+        peer.sessionOn(before, Catalog.EMPTY, now);
+        peer.sessionOn(after, Catalog.EMPTY, now);
+
+        assertThat(peer.checkForDuplicate(before, new Message.ChangesSent(1), now))
+                .isTrue();
+
+        assertThat(peer.session().connection()).isSameAs(after);
+        assertThat(after.sent).noneMatch(Message.Refused.class::isInstance);
+    }
+
     private void trickleFor(int seconds, long takenPerSecond) {
         peer.sessionOn(link, Catalog.EMPTY, now);
         for (int second = 1; second <= seconds; second++) {
@@ -46,13 +79,17 @@ final class PeerTest {
     }
 
     private final class LiveLink implements Connection {
+        final List<Message> sent = new ArrayList<>();
+
         @Override
         public String peer() {
             return "east";
         }
 
         @Override
-        public void send(byte[] message) {}
+        public void send(byte[] message) {
+            sent.add(Messages.decode(message));
+        }
 
         @Override
         public void close() {}
