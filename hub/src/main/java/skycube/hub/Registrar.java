@@ -22,7 +22,6 @@ import skycube.hub.Hub.Request;
 import skycube.hub.Hub.Standing;
 import skycube.hub.Hub.Unconfirmed;
 import skycube.hub.answers.Answers;
-import skycube.hub.links.ClusterTime;
 import skycube.hub.links.Links;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
@@ -75,7 +74,7 @@ final class Registrar {
     void poll(Now now) {
         if (now.since(clearedAt) >= CLEAR_MILLIS) {
             clearedAt = now.elapsed();
-            learn(registry.lookBacksBefore(time() - LOOK_BACK_LIFE_MILLIS)
+            learn(registry.lookBacksBefore(links.time().sealed() - LOOK_BACK_LIFE_MILLIS)
                     .map(DeletedIds::of)
                     .toList());
             learn(registry.names().dispensableTombstones().stream()
@@ -89,6 +88,18 @@ final class Registrar {
 
     CompletableFuture<Registration> register(Request request, Now now) {
         Plan.compile(parts.layout().schema(), request.sql());
+        if (links.time().hasSecondClock(now) || registry.byName().containsKey(request.name())) {
+            return register(request, CONFIRM_MILLIS, now);
+        }
+        // This machine's clock alone must not choose the first window, and a hub that hears nobody could confirm
+        // nothing.
+        return waits.await(() -> links.time().hasSecondClock(polledAt.get()), CONFIRM_MILLIS, now)
+                .thenCompose(isHeard -> isHeard
+                        ? register(request, CONFIRM_MILLIS - polledAt.get().since(now.elapsed()), polledAt.get())
+                        : CompletableFuture.completedFuture(new Unconfirmed()));
+    }
+
+    private CompletableFuture<Registration> register(Request request, long confirmMillis, Now now) {
         long slide = request.slideMillis();
         long next = Math.ceilDiv(time(), slide) * slide;
         long from = Math.min(next, Math.floorDiv(request.since().orElse(next), slide) * slide);
@@ -114,7 +125,7 @@ final class Registrar {
         // name.
         boolean isNew = holder == wanted;
         BooleanSupplier knowsDeletions = isNew ? () -> true : deletions.inquire(now);
-        return waits.await(() -> knowsDeletions.getAsBoolean() && links.isStoredElsewhere(holder), CONFIRM_MILLIS, now)
+        return waits.await(() -> knowsDeletions.getAsBoolean() && links.isStoredElsewhere(holder), confirmMillis, now)
                 .thenApply(stored -> registry.names()
                         .nameOf(holder)
                         .filter(_ -> stored)
@@ -217,7 +228,7 @@ final class Registrar {
     }
 
     private long time() {
-        return ClusterTime.of(links.activeLines(), polledAt.get());
+        return links.time().earliest(polledAt.get());
     }
 
     private static boolean isSame(Definition held, Definition wanted, boolean sinceCounts) {

@@ -101,7 +101,7 @@ final class AnswerHandlers {
         Definition definition =
                 desk.ask((hub, _) -> QueryHandlers.find(hub, name)).definition();
         Series windows = definition.windows();
-        long latestStart = Clock.now().wall() - (which.equals("open") ? 0 : windows.length());
+        long latestStart = desk.ask(Hub::time) - (which.equals("open") ? 0 : windows.length());
         long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
         Hub.Lookup lookup = desk.await((hub, now) -> hub.answer(name, start, null, now));
         if (lookup instanceof Hub.NotFound) {

@@ -33,6 +33,11 @@ final class AnswerGate {
         awayUntil = links.latestTime(now);
     }
 
+    /** The time at which the hub caught up was read from a wrong clock. */
+    void onTimeCorrected(long time) {
+        awayUntil = time;
+    }
+
     void onFleetKnown() {
         knowsFleet = true;
     }

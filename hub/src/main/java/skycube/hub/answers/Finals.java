@@ -30,6 +30,7 @@ import skycube.wire.Plain;
  * part 0  the number of rows; the fleet's version; the sites (name, through, late, data loss)
  * part n  {@value #ROWS_IN_PART} rows, column after column, each value a tag and its bytes, under zstd
  * part -1 what {@link LossGate} has noted of the window, which thereby expires with the answer
+ * part -2 followed by a query's id, and with no value: that query has given the window up
  * </pre>
  */
 final class Finals {
@@ -37,6 +38,7 @@ final class Finals {
 
     private static final char TABLE = 'f';
     private static final int NOTE = -1;
+    private static final int GIVEN_UP = -2;
     private static final long HOUR_MILLIS = 3_600_000;
 
     private final Store store;
@@ -65,6 +67,15 @@ final class Finals {
 
     void putNote(long plan, Span window, byte[] note) {
         putPart(plan, window, NOTE, note);
+    }
+
+    /** Notes that the query will never have that answer. A later query may fare better, as after a write-off. */
+    void putGivenUp(long plan, Span window, long query) {
+        expiry.write(hourOf(window), new Store.Put(givenUpKey(plan, window, query), new byte[0]));
+    }
+
+    boolean isGivenUp(long plan, Span window, long query) {
+        return store.get(givenUpKey(plan, window, query)) != null;
     }
 
     /** Completes an answer, and syncs it. */
@@ -235,12 +246,15 @@ final class Finals {
     }
 
     private static byte[] key(long plan, Span window, int part) {
-        return prefixOf(hourOf(window))
-                .fixed(plan)
-                .fixed(window.start())
-                .fixed(window.end())
-                .fixed(part)
-                .toArray();
+        return prefixOf(plan, window).fixed(part).toArray();
+    }
+
+    private static byte[] givenUpKey(long plan, Span window, long query) {
+        return prefixOf(plan, window).fixed(GIVEN_UP).fixed(query).toArray();
+    }
+
+    private static ByteWriter prefixOf(long plan, Span window) {
+        return prefixOf(hourOf(window)).fixed(plan).fixed(window.start()).fixed(window.end());
     }
 
     private static byte[] encode(List<Row> rows) {

@@ -25,7 +25,7 @@ final class Query {
     /** It bounds the work of one turn, however far the time has leapt ahead. */
     private static final int COMING_AT_ONCE = 500;
 
-    /** While only one site says that a window has begun, it is opened only if fewer than this are open for each query. */
+    /** While it is not confirmed that a window has begun, it is opened only if fewer than this are open for each query. */
     private static final int MAX_UNCONFIRMED = 256;
 
     private static final int REPLAYED_AT_ONCE = 16;
@@ -75,10 +75,8 @@ final class Query {
     /** Where {@link #recentFrom} was at first: it falls as old windows are opened, newest first. */
     private long oldBefore;
 
-    /** When this process first opened the query's windows. */
+    /** When this process first opened the query's windows, or last found that its time had been wrong. */
     private long startedAt = Long.MIN_VALUE;
-    /** The start of the newest window that nobody could supply. */
-    private long givenUpThrough = Long.MIN_VALUE;
 
     /** @param finalBefore all windows that start before this are final */
     Query(Definition definition, Topic topic, Finals finals, long finalBefore) {
@@ -141,12 +139,11 @@ final class Query {
     }
 
     /**
-     * @param confirmedTime any later time rests on the word of one site
+     * @param confirmedTime windows that begin later are opened only while few are open
      * @param keptFrom a standing query's windows that ended by then are opened only if somebody reads them
      */
     void openWindows(long time, long confirmedTime, long keptFrom) {
-        // If the time at the start was far ahead, the present windows would count as old ones, and wait behind those.
-        if (coming == null || time + RECENT_MILLIS < startedAt) {
+        if (coming == null) {
             coming = old.endingAfter(time - RECENT_MILLIS);
             recentFrom = coming.first();
             oldBefore = recentFrom;
@@ -165,23 +162,30 @@ final class Query {
         }
     }
 
-    void onGivenUp(Span window) {
-        givenUpThrough = Math.max(givenUpThrough, window.start());
+    /** Which windows are old, recent or yet to come was decided by a wrong time, so it is decided again as at a start. */
+    void onTimeCorrected() {
+        old = old.startingFrom(neededFrom());
+        coming = null;
+        recentFrom = Long.MAX_VALUE;
     }
 
-    /** Ask only about a window that is neither open nor final. */
+    /** The verdict is stored, and lasts until the window expires. The caller syncs it before anybody hears of it. */
+    void giveUp(Span window) {
+        holdFinal(window);
+        finals.putGivenUp(topic.plan().fingerprint(), window, definition.id());
+    }
+
+    /** Whether nobody could supply the window, and no later query has made it final either. */
     boolean hasGivenUp(Span window) {
-        return window.start() <= givenUpThrough && !hasUnopened(window);
+        long plan = topic.plan().fingerprint();
+        return finals.isGivenUp(plan, window, definition.id()) && !finals.has(plan, window);
     }
 
-    /** Null if the window is final. */
+    /** Null if the window is final or given up. */
     @Nullable
     Question open(Span window) {
         holdFinal(window);
-        return topic.questions()
-                .computeIfAbsent(
-                        window,
-                        _ -> finals.has(topic.plan().fingerprint(), window) ? null : new Question(topic, window));
+        return topic.questions().computeIfAbsent(window, _ -> isOver(window) ? null : new Question(topic, window));
     }
 
     void follow(Hub.Follower follower, OptionalLong from, @Nullable Revision after, long time) {
@@ -240,6 +244,10 @@ final class Query {
 
     void end() {
         subscriptions.forEach(subscription -> subscription.follower.onEnd());
+    }
+
+    private boolean isOver(Span window) {
+        return finals.has(topic.plan().fingerprint(), window) || hasGivenUp(window);
     }
 
     private void greet(Subscription subscription, Question question) {

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
@@ -86,7 +88,9 @@ final class Question {
     /** Whether the evaluation that is under way began before the hub was paused. */
     private boolean isEvaluationOutdated;
 
-    private boolean expiredAtSite;
+    /** The sites that count in the window, and have said that they no longer have it. */
+    private final Set<String> expiredAt = new TreeSet<>();
+
     private boolean copyBeganAfterExpiry;
     private boolean lostAtPeer;
     /** When it was last seen to lack only sites that were out of reach. Their backlog is under no limit of 15 s. */
@@ -327,7 +331,7 @@ final class Question {
     }
 
     void onCopyTried(Now now) {
-        copyBeganAfterExpiry = expiredAtSite;
+        copyBeganAfterExpiry = isExpiredAtSite();
         copyAt = now.elapsed() + (10_000L << Math.min(copies++, 5));
     }
 
@@ -338,16 +342,15 @@ final class Question {
     }
 
     /** Only the other hub can supply the final answer now, so it is asked again without a pause. */
-    void onExpiredAtSite() {
-        if (!expiredAtSite) {
-            expiredAtSite = true;
+    void onExpiredAt(String site) {
+        if (expiredAt.add(site) && expiredAt.size() == 1) {
             copies = 0;
             copyAt = Now.LONG_AGO;
         }
     }
 
     boolean isExpiredAtSite() {
-        return expiredAtSite;
+        return !expiredAt.isEmpty();
     }
 
     /**
@@ -363,7 +366,7 @@ final class Question {
     }
 
     boolean awaitsPeer() {
-        return expiredAtSite || isUnsettledAtPeer();
+        return isExpiredAtSite() || isUnsettledAtPeer();
     }
 
     boolean needsPeersWord() {
@@ -385,6 +388,9 @@ final class Question {
 
     void onFleetChanged() {
         needsPeersWord = topic.wasChangedAfter(window);
+        expiredAt.removeIf(site -> !topic.restsOn(site, window));
+        copyBeganAfterExpiry = false;
+        lostAtPeer = false;
         wants = Map.of();
         askPeerAnew();
     }

@@ -102,6 +102,11 @@ final class FleetChanges {
             if (agreement.objectionTo(next, now).orElse(null) instanceof String reason) {
                 return Optional.of(new Refused(reason));
             }
+            // A region holds from a time that this hub chooses, and one that lies far ahead would block all later
+            // changes.
+            if (next.regionChanges() > fleet.regionChanges() && !links.time().isVouchedFor(now)) {
+                return Optional.empty();
+            }
             // A removed hub may still run, and make finals with a site that has not learnt of the removal.
             if (!change.isCommand
                     && next.firstDifferenceFrom(fleet) != Long.MAX_VALUE

@@ -1,45 +1,191 @@
 package skycube.hub.links;
 
+import static skycube.hub.links.TimeOpinion.LONGEST_SEAL_LAG_MILLIS;
+import static skycube.hub.links.TimeOpinion.TOLERANCE_MILLIS;
+
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 import skycube.cube.Now;
+import skycube.hub.Store;
+import skycube.wire.Message;
+import skycube.wire.Session;
 
 /**
- * What time it is, for telling which windows have begun. A hub trusts its own clock if some site bears it out, by its
- * leader's clock or by its seal, and otherwise goes by the sites.
+ * What time it is at a hub. It trusts its own clock if some site bears it out, and otherwise goes by the sites. While they
+ * are silent it goes on from what they last said. Until it has heard one, it has only the other hub's word.
+ *
+ * <p>The more a wrong time would cost, the more evidence is asked for: {@link #now} tells which windows have begun,
+ * {@link #confirmed} how many may be opened, {@link #earliest} where a query begins, and {@link #sealed} what expires.
+ *
+ * <pre>
+ * 'C'     sealed expiredBy
+ * </pre>
  */
 public final class ClusterTime {
-    private static final long TOLERANCE_MILLIS = 5_000;
-    /** A seal usually trails the time by the lateness allowed and up to a slice. */
-    private static final long SEAL_LAG_MILLIS = 10_000;
+    private static final byte[] KEY = {'C'};
+    private static final long TELL_MILLIS = 10_000;
 
-    /** What one site holds to be true now. Its seal rests on three clocks, and so is the surer, but it may be held. */
-    private record Opinion(long sealed, long clock, long earlier) {
-        /** A leap ahead counts only once a second frame repeats it, since it opens and expires windows for good. */
-        long time() {
-            long latest = Math.max(sealed, clock);
-            return latest - TOLERANCE_MILLIS > earlier ? earlier : latest;
-        }
-
-        boolean bearsOut(long time) {
-            return Math.abs(time - clock) <= TOLERANCE_MILLIS || (time >= sealed && time <= sealed + SEAL_LAG_MILLIS);
+    private record PeerClock(Message.Clock told, long toldAt) {
+        long time(Now now) {
+            return told.time() + now.since(toldAt);
         }
     }
 
-    private ClusterTime() {}
+    private final Store store;
+    private final Collection<SiteLine> lines;
+    private long sealed;
+    private long sealedAt;
+    private long expiredBy;
+    private Optional<PeerClock> peer = Optional.empty();
+    private @Nullable Session toldOn;
+    private long toldAt;
 
-    public static long of(Collection<SiteLine> lines, Now now) {
-        List<Opinion> opinions = lines.stream()
-                .filter(line -> line.isSpeaking(now))
-                .map(line -> new Opinion(
-                        line.progress().sealedBefore() + line.progressAge(now),
-                        line.progress().clock() + line.progressAge(now),
-                        line.earlierOpinionOfTime(now)))
-                .toList();
-        if (opinions.isEmpty() || opinions.stream().anyMatch(opinion -> opinion.bearsOut(now.wall()))) {
-            return now.wall();
+    /** @param lines a live view of those of the sites that may be running */
+    ClusterTime(Store store, Collection<SiteLine> lines, Now start) {
+        this.store = store;
+        this.lines = lines;
+        if (store.get(KEY) instanceof byte[] stored) {
+            var in = new ByteReader(stored);
+            sealed = in.signed();
+            expiredBy = in.signed();
         }
-        long[] times = opinions.stream().mapToLong(Opinion::time).sorted().toArray();
-        return times[(times.length - 1) / 2];
+        sealedAt = start.elapsed();
+    }
+
+    /** The best guess. */
+    public long now(Now now) {
+        return judge(opinions(now), now);
+    }
+
+    /** Any later time rests on the word of one site, or lies further beyond the last seal than a working site's can. */
+    public long confirmed(Now now) {
+        return Math.min(byTwoClocks(now), sealed + now.since(sealedAt) + LONGEST_SEAL_LAG_MILLIS);
+    }
+
+    /** Where only two clocks speak and they differ, the earlier of them, unless a seal shows it to be wrong. */
+    public long earliest(Now now) {
+        List<TimeOpinion> opinions = opinions(now);
+        long time = judge(opinions, now);
+        long second = switch (opinions.size()) {
+            case 0 -> peer.map(clock -> clock.time(now)).orElse(time);
+            case 1 -> now.wall();
+            default -> time;
+        };
+        long passed = opinions.size() == 1 ? opinions.getFirst().sealed() : sealed;
+        return second >= passed && second < time - TOLERANCE_MILLIS ? second : time;
+    }
+
+    /**
+     * A time that most of the sites in reach have sealed, and that is no later than a second clock says. Nothing expires by
+     * a later one. It stands still while no site speaks, and outlasts a restart.
+     */
+    public long sealed() {
+        return sealed;
+    }
+
+    /** The finals of windows that ended by this time may have been deleted at either hub. A longer retention leaves it. */
+    public long expiredBy() {
+        return expiredBy;
+    }
+
+    /** Call it before deleting the finals that have outlived that retention. */
+    public void noteExpiry(long retentionMillis) {
+        store(sealed, Math.min(sealed, Math.max(expiredBy, sealed - retentionMillis)));
+    }
+
+    /** Whether a site or the other hub has told its time since this hub started. */
+    public boolean hasSecondClock(Now now) {
+        return peer.isPresent() || !opinions(now).isEmpty();
+    }
+
+    /** Whether {@link #now} rests on a site's word, or on both hubs' clocks. */
+    public boolean isVouchedFor(Now now) {
+        return !opinions(now).isEmpty()
+                || peer.filter(clock -> Math.abs(clock.time(now) - now(now)) <= TOLERANCE_MILLIS)
+                        .isPresent();
+    }
+
+    /** Moves {@link #sealed} on, and stores it ahead of whatever is deleted by it. */
+    public void noteSeals(Now now) {
+        long[] seals = lines.stream()
+                .filter(line -> line.isSpeaking(now))
+                .mapToLong(line -> line.progress().sealedBefore())
+                .toArray();
+        if (seals.length == 0) {
+            return;
+        }
+        // It goes back only with the time itself, after most clocks of the cluster have been ahead.
+        long next = Math.min(now(now), Math.max(sealed, Math.min(median(LongStream.of(seals)), byTwoClocks(now))));
+        sealedAt = next == sealed ? sealedAt : now.elapsed();
+        store(next, expiredBy);
+    }
+
+    void tell(Session otherHub, Now now) {
+        if (otherHub != toldOn || now.since(toldAt) >= TELL_MILLIS) {
+            toldOn = otherHub;
+            toldAt = now.elapsed();
+            boolean isBySites = !opinions(now).isEmpty();
+            otherHub.send(new Message.Clock(isBySites ? now(now) : now.wall(), isBySites, expiredBy), now);
+        }
+    }
+
+    void onPeerClock(Message.Clock told, long arrivedAt) {
+        peer = Optional.of(new PeerClock(told, arrivedAt));
+        store(sealed, Math.max(expiredBy, told.expiredBy()));
+    }
+
+    private void store(long nextSealed, long nextExpiredBy) {
+        if (nextSealed != sealed || nextExpiredBy != expiredBy) {
+            sealed = nextSealed;
+            expiredBy = nextExpiredBy;
+            store.write(List.of(new Store.Put(
+                    KEY, new ByteWriter().signed(sealed).signed(expiredBy).toArray())));
+        }
+    }
+
+    private long byTwoClocks(Now now) {
+        List<TimeOpinion> opinions = opinions(now);
+        long time = judge(opinions, now);
+        return opinions.size() > 1 ? time : Math.min(time, now.wall());
+    }
+
+    private long judge(List<TimeOpinion> opinions, Now now) {
+        if (opinions.isEmpty()) {
+            return judgeWithoutSites(now);
+        }
+        return opinions.stream().anyMatch(opinion -> opinion.bearsOut(now.wall()))
+                ? now.wall()
+                : median(opinions.stream().mapToLong(TimeOpinion::time));
+    }
+
+    /** This machine's clock yields to the other hub if that has heard the sites, or if it is behind the stored seal. */
+    private long judgeWithoutSites(Now now) {
+        boolean isBehind = now.wall() < sealed;
+        long time = peer.filter(clock -> clock.told.isBySites() || isBehind)
+                .map(clock -> clock.time(now))
+                .filter(told -> Math.abs(told - now.wall()) > TOLERANCE_MILLIS)
+                .orElse(now.wall());
+        return Math.max(time, sealed);
+    }
+
+    /** Those of the sites that speak or, if none does, of all that have spoken. */
+    private List<TimeOpinion> opinions(Now now) {
+        boolean anySpeaks = lines.stream().anyMatch(line -> line.isSpeaking(now));
+        return lines.stream()
+                .filter(line ->
+                        anySpeaks ? line.isSpeaking(now) : line.progress().sealedBefore() != Long.MIN_VALUE)
+                .map(line -> TimeOpinion.of(line, now))
+                .toList();
+    }
+
+    /** Of two in the middle, the earlier. */
+    private static long median(LongStream times) {
+        long[] sorted = times.sorted().toArray();
+        return sorted[(sorted.length - 1) / 2];
     }
 }

@@ -1,0 +1,107 @@
+package skycube.hub.answers;
+
+import java.util.List;
+import java.util.Optional;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.hub.links.Links;
+
+/**
+ * The one place where a hub decides that a window has expired. A window that is open does so only if it can never be final:
+ * a site that counts in it no longer has it, and neither has the other hub. Any other window expires by its age, measured by
+ * the sites' seals. Both verdicts are stored, so neither a restart nor a longer retention undoes them.
+ */
+final class WindowExpiry {
+    private static final Hub.Expired GONE = new Hub.Expired("the sites no longer keep that window's records");
+
+    private static final Hub.Expired DELETED =
+            new Hub.Expired("that window expired before the retention was made longer");
+
+    private final Topics topics;
+    private final Finals finals;
+    private final Links links;
+
+    WindowExpiry(Topics topics, Finals finals, Links links) {
+        this.topics = topics;
+        this.finals = finals;
+        this.links = links;
+    }
+
+    /** Empty if the query has that window, or still owes it. */
+    Optional<Hub.Expired> verdictOn(Query query, Span window) {
+        if (!query.topic().questions().containsKey(window)) {
+            if (query.expiresAt(window) <= sealed()) {
+                return Optional.of(tooOld(query.topic()));
+            }
+            if (window.end() <= expiredBy(query)
+                    && !finals.has(query.topic().plan().fingerprint(), window)) {
+                return Optional.of(DELETED);
+            }
+        }
+        return query.hasGivenUp(window) ? Optional.of(GONE) : Optional.empty();
+    }
+
+    /** The query's windows that ended by this time are past the retention of finals, or past an earlier one. */
+    long keptFrom(Query query) {
+        return Math.max(sealed() - query.topic().finalsMillis(), expiredBy(query));
+    }
+
+    /** Gives up the windows that a site no longer has. The other hub may have one's final and lack the next, so it is asked for each. */
+    void giveUpLost() {
+        boolean isOnlyHub = links.peer().name().isEmpty();
+        giveUp(
+                topics.all().stream()
+                        .flatMap(topic -> topic.questions().values().stream())
+                        .filter(question -> question.isExpiredAtSite() && (isOnlyHub || question.isLostAtPeer()))
+                        .toList(),
+                GONE);
+    }
+
+    /** Deletes some of the finals that have outlived that retention. */
+    void tidy(long finalsMillis, long time, Now now) {
+        topics.all().forEach(topic -> giveUp(unrecoverable(topic, time, now), tooOld(topic)));
+        links.time().noteExpiry(finalsMillis);
+        finals.expire(sealed(), finalsMillis);
+    }
+
+    /**
+     * A hub that lost its disk can get a stopped site's windows only from the other hub. One that expires there first would
+     * stay open for ever, and keep every other site from deleting its records.
+     */
+    private List<Question> unrecoverable(Topic topic, long time, Now now) {
+        return topic.questions().values().stream()
+                .takeWhile(question -> question.window().end() <= sealed() - topic.finalsMillis())
+                .filter(question ->
+                        hasStoppedSite(question, time, now) && topic.isTooOldToRecover(question.window(), sealed()))
+                .toList();
+    }
+
+    private boolean hasStoppedSite(Question question, long time, Now now) {
+        return question.topic().sitesIn(question.window()).stream()
+                .filter(site -> site.countsIn(question.window()) && !site.isInServiceAt(time))
+                .anyMatch(site -> !links.line(site.name()).isReachable(now));
+    }
+
+    private void giveUp(List<Question> questions, Hub.Expired verdict) {
+        if (!questions.isEmpty()) {
+            questions.forEach(question -> question.topic().giveUp(question.window()));
+            finals.sync();
+            questions.forEach(question -> question.close(verdict));
+        }
+    }
+
+    /** A final that is made again could differ from the first, as after a write-off. A later query has shown none. */
+    private long expiredBy(Query query) {
+        long time = links.time().expiredBy();
+        return !query.definition().isLookBack() && query.definition().createdAt() <= time ? time : 0;
+    }
+
+    private long sealed() {
+        return links.time().sealed();
+    }
+
+    private static Hub.Expired tooOld(Topic topic) {
+        return new Hub.Expired("final answers are kept for " + topic.finalsMillis() + " ms");
+    }
+}

@@ -1,0 +1,190 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.SimulatedSite;
+import skycube.lab.sim.world.Timeline;
+import skycube.site.Retention;
+
+/** When a hub calls a window expired, and that it stands by that. */
+@Execution(CONCURRENT)
+class ExpiredWindowsTest {
+    /** The roll-up cannot answer it. */
+    private static final String BY_PATH = "SELECT count(*) AS n FROM requests WHERE path LIKE '/%'";
+
+    private static final long MINUTE = 60_000;
+    private static final Retention BRIEF = new Retention(20_000, 600 * MINUTE, 6_000 * MINUTE);
+    private static final long START = Timeline.EPOCH + MINUTE;
+
+    private final TwoHubs hubs = new TwoHubs(new Seams() {
+        /** Records would be late once a test has put the clocks forward. */
+        @Override
+        public boolean isIdle(String site, long time) {
+            return time > START + MINUTE;
+        }
+    });
+    private final SimulatedHub east = hubs.machine(EAST);
+    private final SimulatedSite forgetful = hubs.world().sites().get(2);
+
+    @Test
+    void aWindowThatWasGivenUpStaysSoAfterARestart() {
+        giveUpTheFirstWindow();
+
+        restartEastAlone();
+
+        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+    }
+
+    @Test
+    void aWindowThatWasGivenUpDoesNotStopALaterQueryThatDoesWithoutTheSite() {
+        giveUpTheFirstWindow();
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s2", Timeline.EPOCH, now));
+
+        put("later", MINUTE);
+        hubs.run(30);
+
+        assertIsFinal(read(EAST, "later"));
+    }
+
+    @Test
+    void aWindowThatWasGivenUpSaysNothingOfAnOlderOneThatIsMadeWhenItIsRead() {
+        keepFinalsFor(Duration.ofMinutes(5));
+        forgetful.expireAfter(BRIEF);
+        hubs.run(1_000);
+        var request = new Hub.Request(
+                "q",
+                "SELECT count(*) AS n FROM requests",
+                MINUTE,
+                30_000,
+                5_000,
+                false,
+                OptionalLong.of(START),
+                "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+        read(EAST, "q", START + 30_000);
+        hubs.run(15);
+        assertThat(read(EAST, "q", START + 30_000)).isInstanceOf(Hub.Expired.class);
+
+        read(EAST, "q");
+        hubs.run(15);
+
+        assertIsFinal(read(EAST, "q"));
+    }
+
+    @Test
+    void aWindowThatIsPastTheRetentionOfFinalsStaysSoAfterARestart() {
+        keepFinalsFor(Duration.ofSeconds(30));
+        put("q", MINUTE);
+        hubs.run(150);
+        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+
+        east.machine().setClockOff(-2 * MINUTE);
+        restartEastAlone();
+
+        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+    }
+
+    @Test
+    void aLongerRetentionDoesNotMakeADeletedFinalAgainEvenAtAnEmptiedHub() {
+        keepFinalsFor(Duration.ofSeconds(30));
+        put("q", MINUTE);
+        hubs.run(150);
+        setAllClocksOff(120 * MINUTE);
+        hubs.run(60);
+        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+
+        keepFinalsFor(Duration.ofDays(1));
+        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+
+        east.kill();
+        east.replaceDisk(new Disk());
+        east.start();
+        hubs.run(20);
+        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+    }
+
+    @Test
+    void aRetiredSiteThatStillRunsDoesNotEndAWindowThatItIsOutside() {
+        forgetful.expireAfter(BRIEF);
+        east.setFile(Topologies.withUntil(hubs.world().layout(), "s2", START - 5_000));
+        restartEast();
+        put("q", 30 * MINUTE);
+        hubs.run(660);
+        assertThat(forgetful.leader().orElseThrow().horizon().recordsFrom()).isGreaterThan(START);
+        forgetful.nodes().forEach(SimulatedNode::kill);
+        forgetful.nodes().forEach(SimulatedNode::losePanes);
+        hubs.run(1);
+        forgetful.nodes().forEach(SimulatedNode::start);
+        hubs.run(30);
+
+        assertThat(read(EAST, "q")).isInstanceOf(Hub.Found.class);
+        assertThat(read(WEST, "q")).isInstanceOf(Hub.Found.class);
+    }
+
+    private void giveUpTheFirstWindow() {
+        forgetful.expireAfter(BRIEF);
+        hubs.run(660);
+        put("q", MINUTE);
+        hubs.run(30);
+        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+    }
+
+    private void keepFinalsFor(Duration retention) {
+        east.keepFinalsFor(retention);
+        restartEast();
+        assertThat(hubs.hub(WEST).fleet().finalsMillis()).isEqualTo(retention.toMillis());
+    }
+
+    private void setAllClocksOff(long millis) {
+        hubs.world().hubs().forEach(hub -> hub.machine().setClockOff(millis));
+        hubs.world()
+                .sites()
+                .forEach(site -> site.nodes().forEach(node -> node.machine().setClockOff(millis)));
+    }
+
+    private void restartEastAlone() {
+        hubs.world().sites().forEach(site -> site.nodes().forEach(SimulatedNode::kill));
+        hubs.machine(WEST).kill();
+        restartEast();
+    }
+
+    private void restartEast() {
+        east.kill();
+        east.start();
+        hubs.run(20);
+    }
+
+    private void put(String name, long windowMillis) {
+        var request =
+                new Hub.Request(name, BY_PATH, windowMillis, MINUTE, 5_000, false, OptionalLong.of(START), "test");
+        assertThat(hubs.<Hub.Registration>call(EAST, (hub, now) -> hub.register(request, now)))
+                .isInstanceOf(Hub.Registered.class);
+    }
+
+    private Hub.Lookup read(int hub, String name) {
+        return read(hub, name, START);
+    }
+
+    private Hub.Lookup read(int hub, String name, long start) {
+        return hubs.call(hub, (it, now) -> it.answer(name, start, null, now));
+    }
+
+    private static void assertIsFinal(Hub.Lookup lookup) {
+        assertThat(lookup)
+                .isInstanceOfSatisfying(
+                        Hub.Found.class,
+                        found -> assertThat(found.answer().isFinal()).isTrue());
+    }
+}
