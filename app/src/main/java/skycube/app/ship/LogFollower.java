@@ -53,7 +53,7 @@ final class LogFollower implements Closeable {
         var search = new FolderSearch(finder, options.state());
         movedFiles = new MovedFiles(search, whereabouts.places(), progress, unsent, options);
         emptyLogs = new EmptyLogs(logs, whereabouts.emptyLogs(), progress, movedFiles);
-        reader = new LogReader(files, progress, unsent);
+        reader = new LogReader(files, progress, unsent, options.format());
         formatCheck = new FormatCheck(options.format(), options.whenUnsure());
     }
 

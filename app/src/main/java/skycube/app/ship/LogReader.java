@@ -21,6 +21,7 @@ final class LogReader {
     private final OpenFiles files;
     private final ProgressTable table;
     private final UnsentLines reader;
+    private final TimeOrder timeOrder;
     private final Map<LogFile, Finished> finished = new HashMap<>();
     private int turn;
 
@@ -37,7 +38,8 @@ final class LogReader {
         }
     }
 
-    LogReader(OpenFiles files, ProgressTable table, UnsentLines reader) {
+    LogReader(OpenFiles files, ProgressTable table, UnsentLines reader, LineFormat format) {
+        this.timeOrder = new TimeOrder(table, reader, format);
         this.files = files;
         this.table = table;
         this.reader = reader;
@@ -50,30 +52,37 @@ final class LogReader {
         boolean isFull = false;
         boolean isBehind = false;
         boolean hasDoubt = false;
-        for (LogFile file : inTurn(all)) {
-            if (!isFinished(file)) {
-                files.keepOpen(file);
-                // One decompressor at a time bounds both the memory and the delay of new lines.
-                boolean mustWait = isFull || (isBehind && file.isCompressed());
-                Outcome outcome = mustWait ? Pause.LATER : read(file, all, lines);
-                isFull |= outcome == Pause.BATCH_FULL;
-                isBehind |= outcome == Pause.LATER;
-                hasDoubt |= outcome == Pause.IN_DOUBT;
-                isCaughtUp &= outcome instanceof AtEnd;
-            }
+        List<LogFile> unfinished = unfinishedOf(inTurn(all));
+        Map<LogFile, Integer> shares = timeOrder.shares(unfinished);
+        for (LogFile file : unfinished) {
+            files.keepOpen(file);
+            int left = UnsentLines.BATCH_BYTES - lines.size();
+            // Only a read that falls short shows the end of a file, hence one byte more.
+            int room = Math.min(left, shares.getOrDefault(file, left) + 1);
+            // One decompressor at a time bounds both the memory and the delay of new lines.
+            boolean mustWait = isFull || room <= 0 || ((isBehind || room == 1) && file.isCompressed());
+            Outcome outcome = mustWait ? Pause.LATER : read(file, room, all, lines);
+            isFull |= outcome == Pause.BATCH_FULL && room == left;
+            isBehind |= outcome == Pause.LATER && !mustWait;
+            hasDoubt |= outcome == Pause.IN_DOUBT;
+            isCaughtUp &= outcome instanceof AtEnd;
         }
         return new Batch(lines, all, isCaughtUp, hasDoubt);
     }
 
     /** Reads nothing, but keeps every file open that has more to give. */
     void holdUnread() throws IOException {
-        var unread = new ArrayList<LogFile>();
-        for (LogFile file : look()) {
+        files.hold(unfinishedOf(look()));
+    }
+
+    private List<LogFile> unfinishedOf(List<LogFile> all) throws IOException {
+        var unfinished = new ArrayList<LogFile>();
+        for (LogFile file : all) {
             if (!isFinished(file)) {
-                unread.add(file);
+                unfinished.add(file);
             }
         }
-        files.hold(unread);
+        return unfinished;
     }
 
     private List<LogFile> look() throws IOException {
@@ -83,8 +92,8 @@ final class LogReader {
         return all;
     }
 
-    private Outcome read(LogFile file, List<LogFile> all, LinesRead lines) throws IOException {
-        Outcome outcome = reader.readInto(lines, file, all);
+    private Outcome read(LogFile file, int room, List<LogFile> all, LinesRead lines) throws IOException {
+        Outcome outcome = reader.readInto(lines, room, file, all);
         if (outcome instanceof AtEnd(FileProgress progress)) {
             finished.put(file, new Finished(file.fingerprint(), file.isLive(), file.hasName(), progress));
             if (file.isCompressed() && file.damage().isEmpty()) {

@@ -66,8 +66,21 @@ final class UnsentLines {
         return text.isPresent() && matcher.claim(text.get(), archive) ? text : Optional.empty();
     }
 
-    /** @param all every file of the logs */
-    Outcome readInto(LinesRead batch, LogFile file, List<LogFile> all) throws IOException {
+    /** The lines that would be read next, up to a batch of them. */
+    byte[] peek(LogFile file) throws IOException {
+        long offset = matcher.choose(file).match().sameUntil();
+        byte[] bytes = file.content().read(offset, BATCH_BYTES);
+        if (offset + bytes.length < BATCH_BYTES) {
+            file.content().close(); // There may be many small files, and a decompressor is large.
+        }
+        return wholeLines(bytes);
+    }
+
+    /**
+     * @param room how many bytes to read at most
+     * @param all every file of the logs
+     */
+    Outcome readInto(LinesRead batch, int room, LogFile file, List<LogFile> all) throws IOException {
         try {
             Choice choice = matcher.choose(file);
             Match match = choice.match();
@@ -76,7 +89,7 @@ final class UnsentLines {
                 match.progress().forgetLivePath();
                 return new AtEnd(match.progress());
             }
-            return readFrom(choice, batch, file, all);
+            return readFrom(choice, batch, room, file, all);
         } catch (CompressedContent.NotReached _) {
             return Pause.LATER;
         }
@@ -106,9 +119,9 @@ final class UnsentLines {
                 || (match.kind() == Kind.COMPLETE && match.progress().skipsTheRest());
     }
 
-    private Outcome readFrom(Choice choice, LinesRead batch, LogFile file, List<LogFile> all) throws IOException {
+    private Outcome readFrom(Choice choice, LinesRead batch, int room, LogFile file, List<LogFile> all) throws IOException {
         Match match = choice.match();
-        NextLines next = NextLines.read(file, match.sameUntil(), BATCH_BYTES - batch.size(), all, format);
+        NextLines next = NextLines.read(file, match.sameUntil(), room, all, format);
         byte[] lines = next.lines();
         Optional<String> doubt = choice.isSettled() || choice.doubt().isPresent()
                 ? choice.doubt()
