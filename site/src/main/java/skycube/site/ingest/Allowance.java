@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The memory that all requests together may hold, from their first byte to their receipt. A request pays as its body is
  * decoded, since nothing it claims about its length can be trusted. At the limit it is refused, and never waits.
+ * A request that is alone is never refused, or one that expands could never be taken.
  */
 final class Allowance {
     /** For the buffers of a reader and a decompressor. */
@@ -34,7 +35,7 @@ final class Allowance {
 
         void growBy(long more) throws BodyException {
             bytes += more;
-            if (heldBytes.addAndGet(more) > limitBytes) {
+            if (heldBytes.addAndGet(more) > Math.max(limitBytes, bytes)) {
                 close();
                 throw new BodyException(
                         BodyException.Reason.NO_ROOM, "this node is taking in all it can; send the batch again");

@@ -12,12 +12,12 @@ public enum Format {
     OTLP_JSON;
 
     /** The same records, one to a line. */
-    InputStream toLines(InputStream body, Schema schema) throws IOException {
+    InputStream toLines(InputStream body, Schema schema, Allowance.Share share) throws IOException {
         return switch (this) {
             case NDJSON -> body;
             case JSON_ARRAY -> new ArrayLines(body);
-            case OTLP_PROTOBUF -> OtlpLogs.toLines(new OtlpProtobuf(body), schema);
-            case OTLP_JSON -> OtlpLogs.toLines(new OtlpJson(body), schema);
+            case OTLP_PROTOBUF -> OtlpLogs.toLines(new OtlpProtobuf(body), schema, share);
+            case OTLP_JSON -> OtlpLogs.toLines(new OtlpJson(body), schema, share);
         };
     }
 }

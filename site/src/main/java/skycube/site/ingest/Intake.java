@@ -84,7 +84,7 @@ public final class Intake {
                 savedRecords.add(receipt.saved());
                 lateRecords.add(receipt.late());
                 if (receipt.parseAgainIn() instanceof ParseContext first) {
-                    return receipt.withRejected(rejectionsOf(body.copy(), first));
+                    return receipt.withRejected(rejectionsOf(body.copy(), first, share));
                 }
             }
             return outcome;
@@ -104,7 +104,7 @@ public final class Intake {
             SiteTime now = clock.get();
             Sequence sequence = request.sequence();
             var copy = new BodyCopy(body, share);
-            Parsed parsed = parse(request.format().toLines(sequence == null ? body : copy, schema), now);
+            Parsed parsed = parse(request.format().toLines(sequence == null ? body : copy, schema, share), now);
             decodedBytes.add(body.length());
             rejectedLines.add(parsed, sequence == null ? request.peer() : sequence.producer(), now.millis());
             Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), body.hash());
@@ -119,12 +119,14 @@ public final class Intake {
     }
 
     /** The log has recognised the body by its hash, so this gives the bad lines that the first receipt listed. */
-    private List<Rejection> rejectionsOf(BodyCopy body, ParseContext first) {
+    private List<Rejection> rejectionsOf(BodyCopy body, ParseContext first, Allowance.Share share) throws BodyException {
         try {
             return parse(
-                            Format.values()[first.format()].toLines(body.replay(), schema),
+                            Format.values()[first.format()].toLines(body.replay(), schema, share),
                             SiteTime.exactly(first.clockMillis()))
                     .rejections();
+        } catch (BodyException e) {
+            throw e;
         } catch (IOException e) {
             throw new UncheckedIOException("a body that was saved cannot be parsed again", e);
         }

@@ -22,17 +22,24 @@ import skycube.site.ingest.OtlpSyntax.Member;
  * Turns an OpenTelemetry {@code ExportLogsServiceRequest} into lines, one for each log record. A field comes from the
  * record's attribute of that name, or else from its body's map, or else from its resource. A record that has no field
  * itself but a string for a body is taken to carry a line of JSON there, as collectors that follow files send it.
+ *
+ * <p>Every line repeats its resource's fields, so a small request can make 16 MiB of them. It pays for what it becomes.
  */
 final class OtlpLogs {
     /** An empty record takes two bytes to send and a hundred to hold. Collectors send 8,192 at a time. */
     private static final int MAX_RECORDS = 100_000;
 
+    /** What a record, and each field of it, takes while it waits, beside the text that was paid for with the body. */
+    private static final int RECORD_BYTES = 192;
+
+    private static final int FIELD_BYTES = 64;
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final JsonFactory JSON = new JsonFactory();
 
     private final OtlpSyntax in;
     private final List<String> names;
-    private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    private final Allowance.Share share;
+    private final PaidBytes lines;
     private int recordCount;
 
     /** What an {@code AnyValue} held: a Long, a Double, the bytes of a string, or null for any other kind. */
@@ -48,17 +55,20 @@ final class OtlpLogs {
         long observedNanos;
     }
 
-    private OtlpLogs(OtlpSyntax in, Schema schema) {
+    private OtlpLogs(OtlpSyntax in, Schema schema, Allowance.Share share) {
+        this.share = share;
+        this.lines = new PaidBytes(share);
         this.in = in;
         this.names = Stream.concat(
                         Stream.of(Rules.TIME_FIELD), schema.fields().stream().map(Column::name))
                 .toList();
     }
 
-    static InputStream toLines(OtlpSyntax in, Schema schema) throws IOException {
-        var logs = new OtlpLogs(in, schema);
+    static InputStream toLines(OtlpSyntax in, Schema schema, Allowance.Share share) throws IOException {
+        var logs = new OtlpLogs(in, schema, share);
         in.request(new Member(1, "resourceLogs", logs::readResourceLogs));
-        return new ByteArrayInputStream(logs.lines.toByteArray());
+        share.growFor((int) logs.lines.length()); // They are parsed like a body of that length.
+        return logs.lines.replay();
     }
 
     /** The resource may come after its records, so they wait for it. */
@@ -78,7 +88,6 @@ final class OtlpLogs {
                 writeFields(record);
             }
             lines.write('\n');
-            DecodedBody.requireAtMost(DecodedBody.MAX_BYTES, lines.size());
         }
     }
 
@@ -87,6 +96,7 @@ final class OtlpLogs {
             throw new BodyException(
                     BodyException.Reason.TOO_LARGE, "a request may hold " + MAX_RECORDS + " log records at most");
         }
+        share.growBy(RECORD_BYTES);
         var record = new LogRecord();
         var inBody = new HashMap<String, Object>();
         var entries = new Member(1, "values", () -> readAttribute(inBody));
@@ -117,19 +127,21 @@ final class OtlpLogs {
                                 new Member(3, "intValue", () -> value.held = in.integer()),
                                 new Member(4, "doubleValue", () -> value.held = in.real()))));
         if (key.held instanceof String name && names.contains(name) && value.held != null) {
-            into.put(name, value.held);
+            share.growBy(FIELD_BYTES);
+            into.put(names.get(names.indexOf(name)), value.held); // All records share one copy of the name.
         }
     }
 
     /** To JSON, a carriage return is the same as a line feed. A blank body must still count as a bad record. */
-    private void writeCarried(byte[] line) {
+    private void writeCarried(byte[] line) throws IOException {
         if (new String(line, UTF_8).isBlank()) {
-            lines.writeBytes("{}".getBytes(UTF_8));
+            lines.write("{}".getBytes(UTF_8));
             return;
         }
-        for (byte next : line) {
-            lines.write(next == '\n' ? '\r' : next);
+        for (int at = 0; at < line.length; at++) {
+            line[at] = line[at] == '\n' ? (byte) '\r' : line[at];
         }
+        lines.write(line);
     }
 
     private void writeFields(LogRecord record) throws IOException {

@@ -1,0 +1,96 @@
+package skycube.site.ingest;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.Collections;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.io.ByteArrayInputStream;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import skycube.site.SiteTime;
+import java.util.concurrent.CompletableFuture;
+
+import static skycube.site.ingest.NdjsonReaderTest.NOW;
+
+import skycube.cube.Schema;
+import skycube.site.SiteLog.Receipt;
+
+class OtlpRequestTest {
+    private static final String RECORD = "{\"timeUnixNano\": \"" + NOW + "000000\"}";
+
+    private long heldAtTheLog;
+    private final Intake intake = new Intake(
+            Schema.CDN,
+            () -> SiteTime.exactly(NOW),
+            batch -> {
+                heldAtTheLog = held();
+                return CompletableFuture.completedFuture(
+                        new Receipt(1, batch.batch().size(), 0, 0, batch.rejected(), batch.rejectedCount()));
+            },
+            0);
+
+    @Test
+    void anUnfinishedRequestPaysForTheLinesThatItExpandsTo() {
+        String body = request("x".repeat(16_000), Collections.nCopies(1_000, RECORD));
+
+        assertThat(heldWhenItStops(body.substring(0, body.length() - 2))).isGreaterThan(16_000_000);
+    }
+
+    @Test
+    void anUnfinishedRequestPaysForTheRecordsThatWaitForTheirResource() {
+        String body = "{\"resourceLogs\": [{\"scopeLogs\": [{\"logRecords\": [" + "{},".repeat(100_000);
+
+        assertThat(heldWhenItStops(body)).isGreaterThan(10_000_000);
+    }
+
+    @Test
+    void aRequestThatIsAloneIsTakenHoweverSmallTheHeapIs() throws IOException {
+        Receipt receipt = take(request("x".repeat(60), Collections.nCopies(100_000, RECORD)));
+
+        assertThat(receipt.saved()).isEqualTo(100_000);
+        assertThat(heldAtTheLog).isGreaterThan(64 << 20);
+        assertThat(held()).isZero();
+    }
+
+    private static String request(String path, List<String> records) {
+        return """
+                {"resourceLogs": [{"scopeLogs": [{"logRecords": [%s]}], "resource": {"attributes": [
+                  {"key": "domain", "value": {"stringValue": "a.example"}}, {"key": "path", "value": {"stringValue": "%s"}},
+                  {"key": "status", "value": {"intValue": 200}}, {"key": "bytes", "value": {"intValue": 1}},
+                  {"key": "latency_us", "value": {"intValue": 1}}]}}]}""".formatted(String.join(",", records), path);
+    }
+
+    private long held() {
+        return intake.stats().heldBytes();
+    }
+
+    private long heldWhenItStops(String start) {
+        var held = new AtomicLong();
+        var rest = new InputStream() {
+            @Override
+            public int read() throws IOException {
+                held.set(held());
+                throw new IOException("the client is gone");
+            }
+        };
+        assertThatThrownBy(() -> take(new SequenceInputStream(bytesOf(start), rest)))
+                .isInstanceOf(BodyException.class);
+        return held.get();
+    }
+
+    private Receipt take(String body) throws IOException {
+        return take(bytesOf(body));
+    }
+
+    private Receipt take(InputStream body) throws IOException {
+        return (Receipt) intake.take(new Intake.Request(body, Format.OTLP_JSON, Encoding.IDENTITY, null, "peer"));
+    }
+
+    private static InputStream bytesOf(String body) {
+        return new ByteArrayInputStream(body.getBytes(ISO_8859_1));
+    }
+}
