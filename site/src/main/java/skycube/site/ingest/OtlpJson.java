@@ -11,6 +11,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
+
 /** OTLP's JSON encoding, in which a 64-bit integer may be a number or a string. */
 final class OtlpJson implements OtlpSyntax {
     private static final JsonFactory JSON = JsonFactory.builder()
@@ -22,7 +25,10 @@ final class OtlpJson implements OtlpSyntax {
     private final JsonParser json;
 
     OtlpJson(InputStream body) throws IOException {
-        json = JSON.createParser(new InputStreamReader(body, UTF_8.newDecoder()));
+        // Half a surrogate pair stands for bytes that are not UTF-8, so they spoil only the text that holds them.
+        CharsetDecoder decoder =
+                UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\uD800");
+        json = JSON.createParser(new InputStreamReader(body, decoder));
     }
 
     @Override
@@ -56,12 +62,14 @@ final class OtlpJson implements OtlpSyntax {
         return UTF_8.newEncoder().canEncode(json.getText()) ? json.getText().getBytes(UTF_8) : NOT_UTF_8;
     }
 
+    /** A number that is no long is given as the nearest one, which no field allows, and so costs only its record. */
     @Override
     public long integer() throws IOException {
         try {
             return Long.parseLong(json.getText());
         } catch (NumberFormatException _) {
-            throw new JsonParseException(json, "expected an integer");
+            require(json.getText().matches("-?\\d+"), "an integer");
+            return json.getText().startsWith("-") ? Long.MIN_VALUE : Long.MAX_VALUE;
         }
     }
 
@@ -76,9 +84,10 @@ final class OtlpJson implements OtlpSyntax {
         return json.getValueAsDouble(Double.NaN);
     }
 
+    /** Protobuf's own JSON allows {@code resource_logs} too, and passing over that would lose every record. */
     private Action actionFor(String name, Member... members) {
         for (Member member : members) {
-            if (member.name().equals(name)) {
+            if (member.name().equalsIgnoreCase(name.replace("_", ""))) {
                 return member.action();
             }
         }

@@ -1,5 +1,8 @@
 package skycube.site.ingest;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -54,6 +57,27 @@ class OtlpRequestTest {
         assertThat(receipt.saved()).isEqualTo(100_000);
         assertThat(heldAtTheLog).isGreaterThan(64 << 20);
         assertThat(held()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"attributes\": [{\"key\": \"path\", \"value\": {\"stringValue\": \"/café\"}}]",
+                "\"attributes\": [{\"key\": \"bytes\", \"value\": {\"intValue\": \"9223372036854775808\"}}]",
+                "\"timeUnixNano\": \"18446744073709551615\""
+            })
+    void aBadValueCostsOnlyItsRecord(String member) throws IOException {
+        Receipt receipt = take(request("/", List.of(RECORD, RECORD.replace("}", ", " + member + "}"), RECORD)));
+
+        assertThat(receipt.saved()).isEqualTo(2);
+        assertThat(receipt.rejectedCount()).isOne();
+    }
+
+    @Test
+    void namesWithUnderscoresAreReadToo() throws IOException {
+        String body = request("/", List.of(RECORD)).replace("resourceLogs", "resource_logs");
+
+        assertThat(take(body).saved()).isOne();
     }
 
     private static String request(String path, List<String> records) {
