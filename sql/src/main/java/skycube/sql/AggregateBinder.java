@@ -8,7 +8,7 @@ import skycube.cube.Fold;
 import skycube.cube.View;
 
 /** Gives meaning to calls of aggregate functions, by the totals that they need. */
-record AggregateBinder(QueryNames names, Slots slots) {
+record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
     private static final int MAX_SLOTS = 32;
 
     /** A double tells decimals of this many places apart. */
@@ -18,7 +18,7 @@ record AggregateBinder(QueryNames names, Slots slots) {
         if (call.within() != null && !call.function().equals("percentile_disc")) {
             throw call.at().refuse("only percentile_disc takes WITHIN GROUP");
         }
-        Filter filter = NormalForm.of(new FilterBinder(names::requireColumn).bind(call.filter()));
+        Filter filter = filters.inNormalForm(call.filter());
         Quantity result = switch (call.function()) {
             case "count" -> count(call, filter);
             case "sum" -> Quantity.sum(sum(call, filter));

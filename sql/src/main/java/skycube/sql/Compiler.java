@@ -23,11 +23,13 @@ final class Compiler {
 
     private final Syntax.Select select;
     private final QueryNames names;
+    private final RecordFilters filters;
     private final Slots slots = new Slots();
 
     private Compiler(Schema schema, Syntax.Select select) {
         this.select = select;
         this.names = new QueryNames(schema, select.items());
+        this.filters = new RecordFilters(names);
     }
 
     static CompiledPlan compile(Schema schema, String sql) {
@@ -45,10 +47,9 @@ final class Compiler {
     }
 
     private CompiledPlan plan(String sql) {
-        Filter written = new FilterBinder(names::requireColumn).bind(select.where());
-        Filter where = NormalForm.of(written);
+        Filter where = filters.inNormalForm(select.where());
         List<Column> groupBy = groupBy();
-        var binder = new GroupBinder(names, groupBy, slots);
+        var binder = new GroupBinder(names, groupBy, filters, slots);
         List<Output> outputs = outputs(binder);
         Condition having = select.having() instanceof Syntax syntax ? binder.condition(syntax, false) : Condition.TRUE;
         List<Ordering.Sort> orderBy =
@@ -61,7 +62,7 @@ final class Compiler {
         View view = slots.view(withoutPlaces(where), CompiledPlan.viewKeys(groupBy));
         ConditionLimits.check(view, having);
         // A WHERE that no record can pass rules out no site by its name, so answers still say how far each has come.
-        Filter coverage = where.equals(Filter.NONE) ? written : where;
+        Filter coverage = where.equals(Filter.NONE) ? filters.asWritten(select.where()) : where;
         return new CompiledPlan(sql, view, coverage, groupBy, slots.percentiles(), outputs, having, orderBy, limit());
     }
 

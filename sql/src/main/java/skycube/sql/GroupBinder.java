@@ -1,5 +1,7 @@
 package skycube.sql;
 
+import java.util.IdentityHashMap;
+
 import java.util.List;
 import java.util.Optional;
 import skycube.cube.Column;
@@ -15,6 +17,8 @@ final class GroupBinder {
     private final QueryNames names;
     private final List<Column> groupBy;
     private final AggregateBinder aggregates;
+    /** Each use of an alias comes to the same call, whose FILTER can be long to compare. */
+    private final IdentityHashMap<Syntax.Call, Quantity> calls = new IdentityHashMap<>();
     /** The items of SELECT so far, whose aliases later text may use. */
     private int items;
 
@@ -22,10 +26,10 @@ final class GroupBinder {
     private int depth;
     private boolean sawAggregate;
 
-    GroupBinder(QueryNames names, List<Column> groupBy, Slots slots) {
+    GroupBinder(QueryNames names, List<Column> groupBy, RecordFilters filters, Slots slots) {
         this.names = names;
         this.groupBy = groupBy;
-        this.aggregates = new AggregateBinder(names, slots);
+        this.aggregates = new AggregateBinder(names, filters, slots);
     }
 
     boolean sawAggregate() {
@@ -48,7 +52,7 @@ final class GroupBinder {
             case Syntax.Numeral(var _, var number, boolean floating) -> Quantity.constant(number, floating);
             case Syntax.Arithmetic(var _, var operator, var left, var right) ->
                 number(left).apply(operator, number(right));
-            case Syntax.Call call -> aggregates.bind(call);
+            case Syntax.Call call -> calls.computeIfAbsent(call, aggregates::bind);
             default -> throw syntax.at().refuse("expected a group column, an aggregate or a number");
         };
         if (value instanceof Quantity quantity && !quantity.staysFinite()) {

@@ -39,6 +39,31 @@ class ConditionLimitsTest {
         assertOverLimit(COUNT + "path LIKE '%" + "_".repeat(127 * 64 + 1) + "%'", "129 passes");
     }
 
+    @Test
+    void literalsCountForEachLevelAboveThemInAllClausesTogether() {
+        String filter = "count(*) FILTER (WHERE " + nested(3_000, 20) + ")";
+
+        Plan.compile(Schema.CDN, "SELECT " + filter + " FROM requests");
+        assertOverLimit("SELECT " + filter + " FROM requests WHERE " + nested(3_000, 20), "nested too deeply");
+    }
+
+    /** The limit on nested literals would refuse it otherwise. */
+    @Test
+    void aFilterIsCompiledOnceHoweverOftenItsAliasIsUsed() {
+        Plan.compile(
+                Schema.CDN,
+                "SELECT count(*) FILTER (WHERE %s) AS n FROM requests HAVING n IN (%s)"
+                        .formatted(nested(9_000, 8), join(500, "#", ",")));
+    }
+
+    private static String nested(int values, int levels) {
+        String condition = "bytes IN (" + join(values, "#0", ",") + ")";
+        for (int level = 0; level < levels; level += 2) {
+            condition = "((%s AND bytes < %d) OR bytes = %d)".formatted(condition, 1_000_000 + level, 1_000_001 + level);
+        }
+        return condition;
+    }
+
     private static String join(int count, String template, String separator) {
         return IntStream.rangeClosed(1, count)
                 .mapToObj(i -> template.replace("#", Integer.toString(i)))

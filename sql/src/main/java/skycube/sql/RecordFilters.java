@@ -1,0 +1,54 @@
+package skycube.sql;
+
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+
+/**
+ * The WHERE and FILTER clauses of one query in {@link NormalForm}. That form sorts each literal again at every level above
+ * it, and hubs compile on the thread that answers. So each clause is brought into it once, and the work is limited.
+ */
+final class RecordFilters {
+    /** Each literal counts once for every AND, OR and list that holds it. */
+    static final int MAX_NESTED_LITERALS = 100_000;
+
+    private final QueryNames names;
+    private final IdentityHashMap<Syntax, Filter> normal = new IdentityHashMap<>();
+    private long nestedLiterals;
+
+    RecordFilters(QueryNames names) {
+        this.names = names;
+    }
+
+    Filter asWritten(@Nullable Syntax clause) {
+        return new FilterBinder(names::requireColumn).bind(clause);
+    }
+
+    /** @throws SqlException if the query is over the limit */
+    Filter inNormalForm(@Nullable Syntax clause) {
+        return clause == null ? Filter.ALL : normal.computeIfAbsent(clause, this::normalise);
+    }
+
+    private Filter normalise(Syntax clause) {
+        Filter written = asWritten(clause);
+        nestedLiterals += nestedLiterals(written, 0);
+        if (nestedLiterals > MAX_NESTED_LITERALS) {
+            throw SqlException.overLimit("a long list is nested too deeply. Each literal counts once for every AND, OR and"
+                    + " IN around it, and a query may have " + MAX_NESTED_LITERALS + ". Move the list out of the parentheses");
+        }
+        return NormalForm.of(written);
+    }
+
+    private static long nestedLiterals(Filter filter, int depth) {
+        return switch (filter) {
+            case Filter.And(var terms) -> nestedLiterals(terms, depth + 1);
+            case Filter.Or(var terms) -> nestedLiterals(terms, depth + 1);
+            case Filter.Not(var term) -> nestedLiterals(term, depth);
+            case Filter.Between _, Filter.In _, Filter.Before _, Filter.Like _ -> depth;
+        };
+    }
+
+    private static long nestedLiterals(List<Filter> terms, int depth) {
+        return terms.stream().mapToLong(term -> nestedLiterals(term, depth)).sum();
+    }
+}
