@@ -17,9 +17,6 @@ import skycube.cube.ByteWriter;
  */
 final class EmptyLogs {
     private static final Logger LOG = LoggerFactory.getLogger(EmptyLogs.class);
-    /** The clock by which files are stamped lags the time of day by up to a tick. */
-    private static final long TICK_MILLIS = 10;
-
     private static final long NO_FILE = 0;
 
     /**
@@ -44,10 +41,12 @@ final class EmptyLogs {
     private final SortedMap<Path, Seen> seen;
     private final ProgressTable table;
     private final MovedFiles movedFiles;
+    private final RotationPlaces places;
     private boolean hasLooked;
 
     /** @param seen the map that is stored, which this keeps up to date */
-    EmptyLogs(List<Path> logs, SortedMap<Path, Seen> seen, ProgressTable table, MovedFiles movedFiles) {
+    EmptyLogs(List<Path> logs, SortedMap<Path, Seen> seen, ProgressTable table, MovedFiles movedFiles, RotationPlaces places) {
+        this.places = places;
         this.logs = logs;
         this.seen = seen;
         this.table = table;
@@ -69,7 +68,7 @@ final class EmptyLogs {
             Seen now = new Seen(
                     live.map(LogFile::inode).orElse(NO_FILE),
                     live.map(file -> file.listed().createdMicros()).orElse(0L),
-                    nowMillis - TICK_MILLIS);
+                    nowMillis - ListedFile.TICK_MILLIS);
             Seen before = seen.get(log);
             // While the shipper was stopped, the very same file may have been filled, copied and emptied.
             if (before != null && (!hasLooked || before.inode() != now.inode())) {
@@ -97,7 +96,7 @@ final class EmptyLogs {
         if (same.filter(LogFile::hasName).isEmpty() && movedFiles.find(log, before)) {
             return true;
         }
-        boolean isFound = movedFiles.findByName(log, before.sinceMillis());
+        boolean isFound = places.followByName(log, before.sinceMillis());
         boolean mayHaveCopy = files.stream()
                 .anyMatch(file -> !file.isLive() && file.listed().modified().toMillis() >= before.sinceMillis());
         if (before.inode() != NO_FILE && same.isEmpty() && !isFound && !mayHaveCopy) {

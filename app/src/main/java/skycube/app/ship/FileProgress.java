@@ -169,7 +169,7 @@ final class FileProgress {
         if (file.hasName()) {
             ListedFile listed = file.listed();
             lastRead = Optional.of(
-                    new LastRead(listed.log(), listed.path(), listed.modified().toMillis(), hasMore));
+                    new LastRead(listed.log(), listed.path(), listed.modified().toMillis(), file.isLive() ? listed.listedMillis() : 0, hasMore));
         }
     }
 
@@ -301,7 +301,7 @@ final class FileProgress {
         progress.lastSeenMillis = in.varint();
         progress.lastLines.read(in);
         progress.searchedUntil = in.varint();
-        progress.lastRead = in.list(() -> LastRead.read(in)).stream().findFirst();
+        progress.lastRead = in.list(() -> LastRead.read(in, version)).stream().findFirst();
         if (version > 3) {
             progress.log = in.text();
             progress.firstMillis = in.list(in::fixed).stream().findFirst();

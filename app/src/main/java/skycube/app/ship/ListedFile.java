@@ -15,8 +15,12 @@ import java.util.concurrent.TimeUnit;
  * A file as a listing of its folder found it.
  *
  * @param log the argument through which it was found
+ * @param listedMillis the time of day just before the listing, by the clock that stamps files, or a little earlier
  */
-record ListedFile(Path path, Id id, long createdMicros, FileTime modified, Path log, Role role) {
+record ListedFile(Path path, Id id, long createdMicros, FileTime modified, Path log, Role role, long listedMillis) {
+    /** The clock by which files are stamped lags the time of day by up to a tick. */
+    static final long TICK_MILLIS = 10;
+
     /** A file that is found in several ways has the first of its roles. */
     enum Role {
         /** An argument names it. */
@@ -45,13 +49,14 @@ record ListedFile(Path path, Id id, long createdMicros, FileTime modified, Path 
 
     /** Empty if the path leads to no regular file, which in the midst of a rotation is usual. */
     static Optional<ListedFile> at(Path path, Path log, Role role) throws IOException {
+        long nowMillis = System.currentTimeMillis() - TICK_MILLIS;
         try {
             Map<String, Object> attributes =
                     Files.readAttributes(path, "unix:dev,ino,isRegularFile,creationTime,lastModifiedTime");
             long createdMicros = ((FileTime) requireNonNull(attributes.get("creationTime"))).to(TimeUnit.MICROSECONDS);
             var modified = (FileTime) requireNonNull(attributes.get("lastModifiedTime"));
             return Boolean.TRUE.equals(attributes.get("isRegularFile"))
-                    ? Optional.of(new ListedFile(path, Id.of(attributes), createdMicros, modified, log, role))
+                    ? Optional.of(new ListedFile(path, Id.of(attributes), createdMicros, modified, log, role, nowMillis))
                     : Optional.empty();
         } catch (NoSuchFileException _) {
             return Optional.empty();

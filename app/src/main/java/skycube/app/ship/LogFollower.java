@@ -51,8 +51,9 @@ final class LogFollower implements Closeable {
         files = new OpenFiles(finder, locks);
         unsent = new UnsentLines(progress, options.format(), options.whenUnsure());
         var search = new FolderSearch(finder, options.state());
-        movedFiles = new MovedFiles(search, whereabouts.places(), progress, unsent, options);
-        emptyLogs = new EmptyLogs(logs, whereabouts.emptyLogs(), progress, movedFiles);
+        var places = new RotationPlaces(search, whereabouts.places(), progress, unsent, options);
+        movedFiles = new MovedFiles(search, places);
+        emptyLogs = new EmptyLogs(logs, whereabouts.emptyLogs(), progress, movedFiles, places);
         reader = new LogReader(files, progress, unsent, options.format());
         formatCheck = new FormatCheck(options.format(), options.whenUnsure());
     }

@@ -1,5 +1,8 @@
 package skycube.app.ship;
 
+import java.util.stream.Stream;
+import java.util.List;
+
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import skycube.cube.ByteReader;
@@ -13,8 +16,14 @@ import skycube.cube.ByteWriter;
  * @param prefix what the names there have in common with the log's
  * @param shape the rest of those names, without compression's extension and with each number or date as {@code #}
  * @param sinceMillis files that were last written before this are older than the one that was found
+ * @param digits how many the name that was found has after the prefix, or 0 if that is not known
+ * @param otherLogs names that fit, but of which the operator has said that they are not this log's
  */
-record RotationPlace(String logName, Path folder, String prefix, String shape, long sinceMillis) {
+record RotationPlace(String logName, Path folder, String prefix, String shape, long sinceMillis, int digits, List<String> otherLogs) {
+    /** A date is long. A counter may grow, but hardly to the length of a port's number. */
+    private static final int MIN_DATE_DIGITS = 6;
+
+    private static final int COUNTER_DIGITS = 3;
     private static final Pattern NUMBER = Pattern.compile("\\d+([-._:T]\\d+)*");
 
     static RotationPlace of(String logName, Path folder, String name, long sinceMillis) {
@@ -22,27 +31,50 @@ record RotationPlace(String logName, Path folder, String prefix, String shape, l
         while (common < Math.min(logName.length(), name.length()) && logName.charAt(common) == name.charAt(common)) {
             common++;
         }
-        return new RotationPlace(logName, folder, name.substring(0, common), shapeOf(name, common), sinceMillis);
+        return new RotationPlace(logName, folder, name.substring(0, common), shapeOf(name, common), sinceMillis, digitsOf(name, common), List.of());
     }
 
     boolean fits(String name) {
-        return name.startsWith(prefix) && shapeOf(name, prefix.length()).equals(shape);
+        return name.startsWith(prefix) && shapeOf(name, prefix.length()).equals(shape) && allows(digitsOf(name, prefix.length())) && !otherLogs.contains(name);
     }
 
     boolean isSamePlaceAs(RotationPlace other) {
-        return since(0).equals(other.since(0));
+        return logName.equals(other.logName)
+                && folder.equals(other.folder)
+                && prefix.equals(other.prefix)
+                && shape.equals(other.shape)
+                && allows(other.digits) && other.allows(digits);
     }
 
     RotationPlace since(long millis) {
-        return new RotationPlace(logName, folder, prefix, shape, millis);
+        return new RotationPlace(logName, folder, prefix, shape, millis, digits, otherLogs);
+    }
+
+    RotationPlace without(List<String> names) {
+        List<String> all = Stream.concat(otherLogs.stream(), names.stream()).toList();
+        return new RotationPlace(logName, folder, prefix, shape, sinceMillis, digits, all);
     }
 
     void write(ByteWriter out) {
         out.text(logName).text(folder.toString()).text(prefix).text(shape).fixed(sinceMillis);
+        out.varint(digits).list(otherLogs, out::text);
     }
 
-    static RotationPlace read(ByteReader in) {
-        return new RotationPlace(in.text(), Path.of(in.text()), in.text(), in.text(), in.fixed());
+    static RotationPlace read(ByteReader in, long version) {
+        return new RotationPlace(in.text(), Path.of(in.text()), in.text(), in.text(), in.fixed(), version > 3 ? in.below(Integer.MAX_VALUE) : 0, version > 3 ? in.list(in::text) : List.of());
+    }
+
+    private boolean allows(int count) {
+        return digits == 0
+                || count == 0
+                || (digits >= MIN_DATE_DIGITS ? count >= MIN_DATE_DIGITS : count <= Math.max(COUNTER_DIGITS, digits + 1));
+    }
+
+    private static int digitsOf(String name, int from) {
+        return (int) RotatedNames.withoutCompression(name.substring(from))
+                .chars()
+                .filter(Character::isDigit)
+                .count();
     }
 
     private static String shapeOf(String name, int from) {

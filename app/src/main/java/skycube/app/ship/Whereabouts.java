@@ -44,7 +44,7 @@ record Whereabouts(
         for (int logs = in.count(); logs > 0; logs--) {
             whereabouts.logs.put(Path.of(in.text()), new TreeSet<>(in.list(() -> Path.of(in.text()))));
         }
-        whereabouts.places.addAll(in.list(() -> RotationPlace.read(in)));
+        whereabouts.places.addAll(in.list(() -> RotationPlace.read(in, version)));
         for (int logs = version > 3 ? in.count() : 0; logs > 0; logs--) {
             whereabouts.emptyLogs.put(Path.of(in.text()), EmptyLogs.Seen.read(in));
         }

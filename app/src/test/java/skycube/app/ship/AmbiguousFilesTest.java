@@ -191,7 +191,7 @@ class AmbiguousFilesTest extends ShippingFixture {
 
         assertEachSavedOnce();
         assertThat(ShipperCheckpoint.load(state).orElseThrow().whereabouts().places())
-                .hasSize(MovedFiles.MAX_PLACES_PER_LOG);
+                .hasSize(RotationPlaces.MAX_PER_LOG);
     }
 
     /** Writes one line for each letter. */

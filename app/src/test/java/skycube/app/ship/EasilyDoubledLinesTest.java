@@ -1,5 +1,7 @@
 package skycube.app.ship;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,6 +103,40 @@ class EasilyDoubledLinesTest extends TimedLogFixture {
         ship();
 
         assertAllSavedAndNoMore();
+    }
+
+    @Test
+    void aLogThatIsNamedForAPortIsNotTakenForARotatedFile() throws Exception {
+        rotateBeside("access.8443.log");
+
+        ship();
+
+        assertThat(site.records()).isEqualTo(written.subList(0, 10));
+    }
+
+    @Test
+    void oneThatIsNamedJustLikeARotatedFileIsRefusedUntilTheOperatorDecides() throws Exception {
+        Path neighbour = rotateBeside("access.80.log");
+        assertThatThrownBy(this::ship).hasMessageContaining("seems to be another log");
+        whenUnsure = WhenUnsure.SKIP;
+        ship();
+        whenUnsure = WhenUnsure.REFUSE;
+        serve(neighbour, 2, 1);
+
+        ship();
+
+        assertThat(site.records()).isEqualTo(written.subList(0, 10));
+    }
+
+    private Path rotateBeside(String name) throws Exception {
+        Path neighbour = log.resolveSibling(name);
+        serve(log, 0, 1);
+        serve(neighbour, 0, 1);
+        Thread.sleep(3 * ListedFile.TICK_MILLIS);
+        ship();
+        Files.move(log, log.resolveSibling("access.1.log"));
+        serve(neighbour, 1, 1);
+        return neighbour;
     }
 
     private Path rotateIntoAFolderWithAPast() throws Exception {
