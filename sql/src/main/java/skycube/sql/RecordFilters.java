@@ -1,5 +1,6 @@
 package skycube.sql;
 
+import skycube.cube.Filter;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 import java.util.List;
