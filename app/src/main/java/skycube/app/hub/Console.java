@@ -42,7 +42,8 @@ final class Console {
     }
 
     private static void serve(Call call, String folder, String file) throws IOException {
-        String type = file.matches("\\w+(\\.\\w+)+") ? TYPES.get(file.substring(file.lastIndexOf('.') + 1)) : null;
+        String type =
+                file.matches("\\w{1,60}\\.\\w{1,9}") ? TYPES.get(file.substring(file.lastIndexOf('.') + 1)) : null;
         try (InputStream content = type == null ? null : Console.class.getResourceAsStream(folder + file)) {
             if (content == null) {
                 throw new Problem(404, "the console has no such file");
