@@ -84,23 +84,25 @@ class RealSourcesTest {
         Path home = Files.createDirectory(folder.resolve("syslog-ng"));
         Files.write(
                 home.resolve("input.log"),
-                IntStream.rangeClosed(1, 1_000)
-                        .mapToObj(bytes -> "syslog.example /é\"] 200 %d 5".formatted(bytes == 500 ? -1 : bytes))
+                IntStream.rangeClosed(-599, 1_000)
+                        .map(bytes ->
+                                bytes <= 0 || bytes == 500 ? -1 : bytes) // The first batches have no good message.
+                        .mapToObj("syslog.example /é\"] 200 %d 5"::formatted)
                         .toList());
         Api node = cluster.clients().ingestAt("s0").getFirst();
+        String documented = Files.readString(Path.of("../docs/ingest.md"))
+                .replaceFirst("(?s).*\n(destination skycube \\{.*?\n};).*", "$1")
+                .replace("http://fra-1.example:7010", node.address().toString())
+                .replace("TOKEN", node.token());
         Files.writeString(home.resolve("syslog-ng.conf"), """
                 @version: current
+                %s
                 log {
                   source { file("%s/input.log" flags(no-parse) log-iw-size(1000)); };
                   parser { csv-parser(columns("domain", "path", "status", "bytes", "latency") quote-pairs("") flags(escape-none)); };
-                  destination {
-                    http(url("%s/v1/records") method("POST")
-                         headers("Authorization: Bearer %s", "Content-Type: application/json")
-                         body-prefix("[") delimiter(",") body-suffix("]") batch-lines(300) batch-timeout(500)
-                         body('$(format-json ts=$ISODATE domain=$domain path=$path status=int64($status) bytes=int64($bytes) latency_us=int64($latency))'));
-                  };
+                  destination(skycube);
                 };
-                """.formatted(home, node.address(), node.token()));
+                """.formatted(documented, home));
         Path root = Program.unpack("syslog-ng-core", "syslog-ng-mod-http");
         String modules;
         try (var versions = Files.list(root.resolve("usr/lib/syslog-ng"))) {
