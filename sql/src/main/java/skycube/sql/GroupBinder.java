@@ -1,7 +1,6 @@
 package skycube.sql;
 
 import java.util.IdentityHashMap;
-
 import java.util.List;
 import java.util.Optional;
 import skycube.cube.Column;

@@ -1,9 +1,9 @@
 package skycube.sql;
 
-import skycube.cube.Filter;
 import java.util.IdentityHashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Filter;
 
 /**
  * The WHERE and FILTER clauses of one query in {@link NormalForm}. That form sorts each literal again at every level above
@@ -34,8 +34,10 @@ final class RecordFilters {
         Filter written = asWritten(clause);
         nestedLiterals += nestedLiterals(written, 0);
         if (nestedLiterals > MAX_NESTED_LITERALS) {
-            throw SqlException.overLimit("a long list is nested too deeply. Each literal counts once for every AND, OR and"
-                    + " IN around it, and a query may have " + MAX_NESTED_LITERALS + ". Move the list out of the parentheses");
+            throw SqlException.overLimit(
+                    "a long list is nested too deeply. Each literal counts once for every AND, OR and"
+                            + " IN around it, and a query may have " + MAX_NESTED_LITERALS
+                            + ". Move the list out of the parentheses");
         }
         return NormalForm.of(written);
     }

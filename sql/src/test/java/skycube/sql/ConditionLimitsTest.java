@@ -59,7 +59,8 @@ class ConditionLimitsTest {
     private static String nested(int values, int levels) {
         String condition = "bytes IN (" + join(values, "#0", ",") + ")";
         for (int level = 0; level < levels; level += 2) {
-            condition = "((%s AND bytes < %d) OR bytes = %d)".formatted(condition, 1_000_000 + level, 1_000_001 + level);
+            condition =
+                    "((%s AND bytes < %d) OR bytes = %d)".formatted(condition, 1_000_000 + level, 1_000_001 + level);
         }
         return condition;
     }

@@ -45,7 +45,12 @@ final class EmptyLogs {
     private boolean hasLooked;
 
     /** @param seen the map that is stored, which this keeps up to date */
-    EmptyLogs(List<Path> logs, SortedMap<Path, Seen> seen, ProgressTable table, MovedFiles movedFiles, RotationPlaces places) {
+    EmptyLogs(
+            List<Path> logs,
+            SortedMap<Path, Seen> seen,
+            ProgressTable table,
+            MovedFiles movedFiles,
+            RotationPlaces places) {
         this.places = places;
         this.logs = logs;
         this.seen = seen;

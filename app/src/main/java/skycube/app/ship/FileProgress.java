@@ -168,8 +168,12 @@ final class FileProgress {
     void readIn(LogFile file, boolean hasMore) {
         if (file.hasName()) {
             ListedFile listed = file.listed();
-            lastRead = Optional.of(
-                    new LastRead(listed.log(), listed.path(), listed.modified().toMillis(), file.isLive() ? listed.listedMillis() : 0, hasMore));
+            lastRead = Optional.of(new LastRead(
+                    listed.log(),
+                    listed.path(),
+                    listed.modified().toMillis(),
+                    file.isLive() ? listed.listedMillis() : 0,
+                    hasMore));
         }
     }
 

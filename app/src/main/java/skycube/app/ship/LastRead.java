@@ -13,10 +13,15 @@ import skycube.cube.ByteWriter;
  */
 record LastRead(Path log, Path path, long modifiedMillis, long liveAtMillis, boolean hasMore) {
     void write(ByteWriter out) {
-        out.text(log.toString()).text(path.toString()).fixed(modifiedMillis).fixed(liveAtMillis).flag(hasMore);
+        out.text(log.toString())
+                .text(path.toString())
+                .fixed(modifiedMillis)
+                .fixed(liveAtMillis)
+                .flag(hasMore);
     }
 
     static LastRead read(ByteReader in, long version) {
-        return new LastRead(Path.of(in.text()), Path.of(in.text()), in.fixed(), version > 3 ? in.fixed() : 0, in.flag());
+        return new LastRead(
+                Path.of(in.text()), Path.of(in.text()), in.fixed(), version > 3 ? in.fixed() : 0, in.flag());
     }
 }

@@ -56,7 +56,8 @@ record ListedFile(Path path, Id id, long createdMicros, FileTime modified, Path 
             long createdMicros = ((FileTime) requireNonNull(attributes.get("creationTime"))).to(TimeUnit.MICROSECONDS);
             var modified = (FileTime) requireNonNull(attributes.get("lastModifiedTime"));
             return Boolean.TRUE.equals(attributes.get("isRegularFile"))
-                    ? Optional.of(new ListedFile(path, Id.of(attributes), createdMicros, modified, log, role, nowMillis))
+                    ? Optional.of(
+                            new ListedFile(path, Id.of(attributes), createdMicros, modified, log, role, nowMillis))
                     : Optional.empty();
         } catch (NoSuchFileException _) {
             return Optional.empty();

@@ -1,11 +1,7 @@
 package skycube.app.ship;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.ship.FolderSearch.Hit;

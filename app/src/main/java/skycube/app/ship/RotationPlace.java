@@ -1,10 +1,9 @@
 package skycube.app.ship;
 
-import java.util.stream.Stream;
-import java.util.List;
-
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
@@ -19,7 +18,14 @@ import skycube.cube.ByteWriter;
  * @param digits how many the name that was found has after the prefix, or 0 if that is not known
  * @param otherLogs names that fit, but of which the operator has said that they are not this log's
  */
-record RotationPlace(String logName, Path folder, String prefix, String shape, long sinceMillis, int digits, List<String> otherLogs) {
+record RotationPlace(
+        String logName,
+        Path folder,
+        String prefix,
+        String shape,
+        long sinceMillis,
+        int digits,
+        List<String> otherLogs) {
     /** A date is long. A counter may grow, but hardly to the length of a port's number. */
     private static final int MIN_DATE_DIGITS = 6;
 
@@ -31,11 +37,21 @@ record RotationPlace(String logName, Path folder, String prefix, String shape, l
         while (common < Math.min(logName.length(), name.length()) && logName.charAt(common) == name.charAt(common)) {
             common++;
         }
-        return new RotationPlace(logName, folder, name.substring(0, common), shapeOf(name, common), sinceMillis, digitsOf(name, common), List.of());
+        return new RotationPlace(
+                logName,
+                folder,
+                name.substring(0, common),
+                shapeOf(name, common),
+                sinceMillis,
+                digitsOf(name, common),
+                List.of());
     }
 
     boolean fits(String name) {
-        return name.startsWith(prefix) && shapeOf(name, prefix.length()).equals(shape) && allows(digitsOf(name, prefix.length())) && !otherLogs.contains(name);
+        return name.startsWith(prefix)
+                && shapeOf(name, prefix.length()).equals(shape)
+                && allows(digitsOf(name, prefix.length()))
+                && !otherLogs.contains(name);
     }
 
     boolean isSamePlaceAs(RotationPlace other) {
@@ -43,7 +59,8 @@ record RotationPlace(String logName, Path folder, String prefix, String shape, l
                 && folder.equals(other.folder)
                 && prefix.equals(other.prefix)
                 && shape.equals(other.shape)
-                && allows(other.digits) && other.allows(digits);
+                && allows(other.digits)
+                && other.allows(digits);
     }
 
     RotationPlace since(long millis) {
@@ -61,13 +78,22 @@ record RotationPlace(String logName, Path folder, String prefix, String shape, l
     }
 
     static RotationPlace read(ByteReader in, long version) {
-        return new RotationPlace(in.text(), Path.of(in.text()), in.text(), in.text(), in.fixed(), version > 3 ? in.below(Integer.MAX_VALUE) : 0, version > 3 ? in.list(in::text) : List.of());
+        return new RotationPlace(
+                in.text(),
+                Path.of(in.text()),
+                in.text(),
+                in.text(),
+                in.fixed(),
+                version > 3 ? in.below(Integer.MAX_VALUE) : 0,
+                version > 3 ? in.list(in::text) : List.of());
     }
 
     private boolean allows(int count) {
         return digits == 0
                 || count == 0
-                || (digits >= MIN_DATE_DIGITS ? count >= MIN_DATE_DIGITS : count <= Math.max(COUNTER_DIGITS, digits + 1));
+                || (digits >= MIN_DATE_DIGITS
+                        ? count >= MIN_DATE_DIGITS
+                        : count <= Math.max(COUNTER_DIGITS, digits + 1));
     }
 
     private static int digitsOf(String name, int from) {

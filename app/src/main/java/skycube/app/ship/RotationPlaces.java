@@ -1,10 +1,9 @@
 package skycube.app.ship;
 
-import java.util.ArrayList;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -107,7 +106,9 @@ final class RotationPlaces {
                     && !options.whenUnsure()
                             .decide(
                                     "%s is named like a rotated file of %s, but seems to be another log"
-                                            .formatted(hit.file().path(), found.file().log()),
+                                            .formatted(
+                                                    hit.file().path(),
+                                                    found.file().log()),
                                     "If it is, start once with --when-unsure=skip, which leaves it alone for good."
                                             + " If not, start once with --when-unsure=send")) {
                 names.add(LogFinder.nameOf(hit.file().path()));
@@ -164,5 +165,4 @@ final class RotationPlaces {
         RotationPlace kept = same.map(old -> place.without(old.otherLogs())).orElse(place);
         places.add(kept.since(Math.min(place.sinceMillis(), same.orElse(place).sinceMillis())));
     }
-
 }

@@ -2,15 +2,14 @@ package skycube.app.ship;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.List;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.stream.Collectors;
-
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /**
  * Shares a batch among logs that are behind, so that all of them get to the same time. A site holds its seal only as far

@@ -119,7 +119,8 @@ final class UnsentLines {
                 || (match.kind() == Kind.COMPLETE && match.progress().skipsTheRest());
     }
 
-    private Outcome readFrom(Choice choice, LinesRead batch, int room, LogFile file, List<LogFile> all) throws IOException {
+    private Outcome readFrom(Choice choice, LinesRead batch, int room, LogFile file, List<LogFile> all)
+            throws IOException {
         Match match = choice.match();
         NextLines next = NextLines.read(file, match.sameUntil(), room, all, format);
         byte[] lines = next.lines();

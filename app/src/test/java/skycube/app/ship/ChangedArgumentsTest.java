@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -221,6 +222,22 @@ class ChangedArgumentsTest extends ShippingFixture {
         ship();
 
         assertEachSavedOnce();
+    }
+
+    /** That shipper had skipped the first two lines, and was killed while it sent the third. */
+    @Test
+    void aStateOfVersionThreeIsReadOn() throws Exception {
+        Files.write(state.resolve("checkpoint"), Base64.getMimeDecoder().decode("""
+                U0tZU0hJUAMAAAAAzJtWYxVzaGlwLTA4NGQ4NTgzMzU2MDM0ZTQBAT8SKLUv/SAJSQAAeyJ0cyI6M30KAgGyKiatNbEcpAMACbIq
+                Jq01sRykCQmdc2uGh3BtXhIJqraxmM/91DIAAAAAACQkfQEJABcvdG1wL2xvZ3MtdjMvYWNjZXNzLmxvZwAGZGI7/jJJAAAAAAAA
+                AAACAwAJsiomrTWxHKQJCZ1za4aHcG1eEgmqtrGYz/3UMgEJCZ1za4aHcG1eATMbARcvdG1wL2xvZ3MtdjMvYWNjZXNzLmxvZxcv
+                dG1wL2xvZ3MtdjMvYWNjZXNzLmxvZwAAAaLqC0rFAAEXL3RtcC9sb2dzLXYzL2FjY2Vzcy5sb2cAAAEPIpSA2kej1gA=
+                """));
+        Files.writeString(log, "{\"ts\":1}\n{\"ts\":2}\n{\"ts\":3}\n{\"ts\":4}\n");
+
+        ship();
+
+        assertThat(site.records()).containsExactly("{\"ts\":3}", "{\"ts\":4}");
     }
 
     /** Of the rotated file and of the log, the first ten lines were saved and the next ten were not. */

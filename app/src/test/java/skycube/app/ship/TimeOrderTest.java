@@ -1,17 +1,17 @@
 package skycube.app.ship;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
-import static java.nio.file.StandardOpenOption.APPEND;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import static java.nio.file.StandardOpenOption.CREATE;
-
+import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** A site holds its seal only as far back as a producer has got, so no log may run ahead of another's backlog. */
 class TimeOrderTest extends ShippingFixture {
@@ -44,7 +44,9 @@ class TimeOrderTest extends ShippingFixture {
         ship();
 
         assertEachSavedOnce();
-        for (int end : batchEnds.stream().filter(end -> end > 0 && end < written.size()).toList()) {
+        for (int end : batchEnds.stream()
+                .filter(end -> end > 0 && end < written.size())
+                .toList()) {
             assertThat(seconds(site.saved.subList(end, written.size())).getMin())
                     .isGreaterThanOrEqualTo(seconds(site.saved.subList(0, end)).getMax());
         }

@@ -1,12 +1,7 @@
 package skycube.site.ingest;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 
 /** Passes a decoded body on and keeps a copy, so that it can be parsed a second time. */
 final class BodyCopy extends BulkStream {

@@ -119,7 +119,8 @@ public final class Intake {
     }
 
     /** The log has recognised the body by its hash, so this gives the bad lines that the first receipt listed. */
-    private List<Rejection> rejectionsOf(BodyCopy body, ParseContext first, Allowance.Share share) throws BodyException {
+    private List<Rejection> rejectionsOf(BodyCopy body, ParseContext first, Allowance.Share share)
+            throws BodyException {
         try {
             return parse(
                             Format.values()[first.format()].toLines(body.replay(), schema, share),

@@ -1,12 +1,12 @@
 package skycube.site.ingest;
 
-import java.io.OutputStream;
-import java.util.List;
-import java.io.InputStream;
 import java.io.ByteArrayInputStream;
-import java.util.ArrayList;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 
 /** Bytes that a request holds, in chunks for which its share pays before they are made. */
 final class PaidBytes extends OutputStream {

@@ -1,26 +1,24 @@
 package skycube.site.ingest;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skycube.site.ingest.NdjsonReaderTest.NOW;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.Collections;
-import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.ByteArrayInputStream;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import skycube.site.SiteTime;
 import java.util.concurrent.CompletableFuture;
-
-import static skycube.site.ingest.NdjsonReaderTest.NOW;
-
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
 import skycube.site.SiteLog.Receipt;
+import skycube.site.SiteTime;
 
 class OtlpRequestTest {
     private static final String RECORD = "{\"timeUnixNano\": \"" + NOW + "000000\"}";
