@@ -16,13 +16,14 @@ import skycube.wire.ConnectionLimit;
 
 /**
  * gRPC's TLS for the log port, with a bound on the connections that have not yet shown a certificate of this site. Netty
- * gives each of them ten seconds.
+ * gives each of them ten seconds. No connection outlives the server.
  */
 final class HandshakeLimit implements ProtocolNegotiator {
     static final int MAX_HANDSHAKES = 128;
 
     private final ProtocolNegotiator tls;
     private final ConnectionLimit<Channel> handshaking = new ConnectionLimit<>(MAX_HANDSHAKES, Channel::close);
+    private final OpenConnections connections = new OpenConnections();
 
     HandshakeLimit(GrpcTlsConfig settings) {
         tls = InternalProtocolNegotiators.serverTls(GrpcUtil.buildSslContextForServer(settings));
@@ -40,6 +41,7 @@ final class HandshakeLimit implements ProtocolNegotiator {
 
     @Override
     public void close() {
+        connections.closeAll();
         tls.close();
     }
 
@@ -53,6 +55,7 @@ final class HandshakeLimit implements ProtocolNegotiator {
 
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
+            connections.add(context.channel());
             context.pipeline().addAfter(context.name(), null, handshake);
         }
 

@@ -20,7 +20,6 @@ import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.ClientAuth;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSsl;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
@@ -68,13 +67,9 @@ public final class NodeTls {
     }
 
     /** It listens once it is started. The service must never block. */
-    public Server server(String host, int port, ServerServiceDefinition service) throws SSLException {
-        var context = GrpcSslContexts.configure(SslContextBuilder.forServer(keys), PROVIDER)
-                .protocols(PROTOCOL)
-                .trustManager(trust)
-                .clientAuth(ClientAuth.REQUIRE);
+    public Server server(String host, int port, ServerServiceDefinition service) {
         return NettyServerBuilder.forAddress(new InetSocketAddress(host, port))
-                .sslContext(context.build())
+                .protocolNegotiator(new HandshakeLimit(forRatis()))
                 .addService(service)
                 .directExecutor()
                 .build();
