@@ -85,8 +85,8 @@ final class HistoryConflicts {
     }
 
     /**
-     * The sealed time up to which a log that this node has applied agrees with one that it adopts. It is unlimited if they
-     * have no epoch in common, because this node's is then empty or too old to compare.
+     * The sealed time up to which a log that this node has applied agrees with one that it adopts. If they have no epoch in
+     * common, as when this node's checkpoint was damaged, nothing shows which history its totals were made from.
      */
     static long agreeBefore(LogHistory own, LogHistory adopted, long adoptedSealedBefore) {
         for (int i = own.epochs().size() - 1; i >= 0; i--) {
@@ -95,7 +95,7 @@ final class HistoryConflicts {
                 return Math.min(endOfEpoch(own, i, Long.MAX_VALUE), endOfEpoch(adopted, j, adoptedSealedBefore));
             }
         }
-        return Long.MAX_VALUE;
+        return 0;
     }
 
     private static long endOfEpoch(LogHistory history, int index, long ifNewest) {

@@ -16,6 +16,15 @@ import skycube.wire.LogHistory;
 
 class HistoryConflictsTest {
     @Test
+    void aNodeThatHasLostItsHistoryKeepsNoTotalsWhenItAdoptsACheckpoint() {
+        LogHistory adopted = LogHistory.EMPTY.with(new LogHistory.Epoch(11, 0, 0, 1_000, false));
+
+        assertThat(HistoryConflicts.agreeBefore(LogHistory.EMPTY, adopted, 60_000))
+                .isZero();
+        assertThat(HistoryConflicts.agreeBefore(adopted, adopted, 60_000)).isEqualTo(60_000);
+    }
+
+    @Test
     void aLossThatTheHubsAcceptedCountsOnlyForForksFromBeforeIt() {
         var state = new LogState(new MemoryRecords());
         state.apply(new Command.BeginEpoch(1, 11, 1_000));
