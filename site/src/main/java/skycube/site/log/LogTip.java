@@ -27,7 +27,14 @@ record LogTip(long logId, long createdMillis, long epochId, long epochMillis, lo
 
     /** Whether a log with that history passes through this tip, or will. */
     boolean liesOn(LogHistory history) {
-        return logId == 0 || history.covers(epochId, position);
+        return logId == 0 || history.covers(epochId, position) || isOlderThanEpochsOf(history);
+    }
+
+    /** A history keeps only its newest epochs. A tip from before all of those is taken to be of one of the rest. */
+    private boolean isOlderThanEpochsOf(LogHistory history) {
+        return logId == history.logId()
+                && history.epochs().size() == LogHistory.MAX_EPOCHS
+                && position <= history.epochs().getFirst().afterPosition();
     }
 
     boolean hasLaterEpochThan(LogTip other) {
