@@ -17,6 +17,7 @@ import skycube.cube.Span;
  * <ul>
  *   <li>for 25 s after a quorum returns, which includes every change of leader;
  *   <li>for 15 s after a node becomes unreachable, from that moment on;
+ *   <li>by 11 s for as long as that node is away, and 11 s beyond, since any producer may be waiting for it;
  *   <li>for a request that has reached a node but not yet the log, up to 15 s;
  *   <li>for a named producer that has not got past it yet, as {@link Progress} decides.
  * </ul>
@@ -33,6 +34,9 @@ public final class SealPolicy {
 
     static final long HOLD_MILLIS = 15_000;
 
+    /** The 10 s that a producer may spend on one node, and one for the next to get its batch. */
+    private static final long RETRY_MILLIS = 11_000;
+
     /** The policy is polled many times a second, so a longer gap means that this node was paused. */
     private static final long PAUSE_MILLIS = 1_500;
 
@@ -48,6 +52,7 @@ public final class SealPolicy {
     private long latenessMillis;
     private long quorumSince;
     private long quorumSeenAt;
+    private long nodeAwayAt = Now.LONG_AGO;
     private int reachableBefore;
     private long settledBefore = Long.MAX_VALUE;
 
@@ -107,6 +112,9 @@ public final class SealPolicy {
             return sealedBefore;
         }
         long limit = Math.min(now.wall(), settledBefore) - MARGIN_MILLIS;
+        if (now.since(nodeAwayAt) < RETRY_MILLIS) {
+            limit = Math.min(limit, now.wall() - RETRY_MILLIS);
+        }
         for (Hold hold : holds) {
             limit = Math.min(limit, hold.limit());
         }
@@ -128,6 +136,7 @@ public final class SealPolicy {
             holds.add(new Hold(now.elapsed() + HOLD_MILLIS, now.wall() - gap - 2 * PAUSE_MILLIS));
         }
         quorumSeenAt = reachable > 0 ? now.elapsed() : quorumSeenAt;
+        nodeAwayAt = reachable < 2 ? now.elapsed() : nodeAwayAt;
         reachableBefore = reachable;
     }
 

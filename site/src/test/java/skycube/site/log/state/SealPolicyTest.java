@@ -76,7 +76,21 @@ class SealPolicyTest {
         runTo(21_000);
         assertThat(sealed).isEqualTo(START);
         runTo(21_200);
-        assertThat(sealed).isEqualTo(START + 15_000);
+        assertThat(sealed).isEqualTo(START + 5_000);
+    }
+
+    @Test
+    void aQuietProducerMaySpendTenSecondsOnANodeThatIsLongAwayOrHasJustReturned() {
+        reachable = 1;
+        Runnable isInTime = () -> assertThat(sealed).isLessThanOrEqualTo(START + elapsed - 10_000 - LATENESS);
+        runTo(20_000);
+        runTo(63_000, isInTime);
+        assertThat(sealed).isEqualTo(START + 50_000);
+
+        reachable = 2;
+        runTo(73_000, isInTime);
+        runTo(74_000);
+        assertThat(sealed).isEqualTo(START + 70_000);
     }
 
     @Test
