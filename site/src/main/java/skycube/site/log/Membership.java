@@ -109,7 +109,9 @@ final class Membership {
             incarnations.join();
             return Optional.empty();
         }
-        return Optional.of("waiting for both other nodes to record this node's start");
+        return Optional.of(
+                "waiting for both other nodes to record this node's start; if this lasts, their topology has no"
+                        + " node of this name, and a node's name cannot change");
     }
 
     /** Joins on the operator's word, with that floor, whatever the peers have recorded. */

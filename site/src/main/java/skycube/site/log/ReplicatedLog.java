@@ -143,12 +143,13 @@ public final class ReplicatedLog implements SiteLog {
     /**
      * Returns at once. The node then finds its peers and catches up, as {@link #health} tells.
      *
-     * @throws skycube.wire.TopologyRefusedException if the folder holds a log with other fields than the schema's
+     * @throws skycube.wire.TopologyRefusedException if the folder holds a log of other fields or nodes than the topology's
      */
     public static ReplicatedLog open(LogConfig config) {
         try {
             Disk.makeFolder(config.folder());
             FieldAgreement.claim(config.folder(), config.schema());
+            MemberNames.claim(config.folder(), config.members());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -175,7 +176,7 @@ public final class ReplicatedLog implements SiteLog {
 
     /** Whether a node has ever taken part in a log on that folder. */
     public static boolean existsIn(Path folder) throws IOException {
-        return Files.isDirectory(folder) && FieldAgreement.holdsLog(folder);
+        return Files.isDirectory(folder) && FolderLabel.holdsLog(folder);
     }
 
     /** While there is a reason, this node refuses batches, also those that the others forward to it as their leader. */
