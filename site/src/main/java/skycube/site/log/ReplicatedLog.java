@@ -104,7 +104,7 @@ public final class ReplicatedLog implements SiteLog {
                 .toList();
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
-        mender = new Mender(store, segments, () -> List.copyOf(reachablePeers()));
+        mender = new Mender(store, segments, () -> List.copyOf(reachablePeers()), this::keptFromAtPeers);
         admission = new Admission(surroundings.maxWaitingBytes(), deadlines);
         sealer = new Sealer(config, proposer);
         settingsRequest = new SettingsRequest(config.folder().resolve("settings"), config.settings(), this::configure);
@@ -410,11 +410,18 @@ public final class ReplicatedLog implements SiteLog {
     private void tendFiles() throws IOException {
         if (!gate.isAside()) {
             engine.checkpointIfDue();
-            return;
+        } else if (isDiskFull) {
+            store.deleteExpired(keptFromAtPeers());
         }
-        for (PeerNode peer : peers) {
-            store.deleteExpired(peer.status().map(Status::keptFrom).orElse(0L));
-        }
+    }
+
+    /** Records before this time have expired by an entry that is committed, though this node may not have it yet. */
+    private long keptFromAtPeers() {
+        return peers.stream()
+                .flatMap(peer -> peer.status().stream())
+                .mapToLong(Status::keptFrom)
+                .max()
+                .orElse(0);
     }
 
     private void mend() throws IOException, InterruptedException {

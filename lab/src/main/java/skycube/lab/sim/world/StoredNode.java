@@ -96,7 +96,7 @@ final class StoredNode {
     }
 
     private void copySegments(StoredNode peer) {
-        var mender = new Mender(store, segments, () -> List.of(peer::readSegment));
+        var mender = new Mender(store, segments, () -> List.of(peer::readSegment), () -> 0);
         try {
             if (segments.suspectCount() > 0) {
                 mender.turn();

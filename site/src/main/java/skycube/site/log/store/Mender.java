@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,12 +39,18 @@ public final class Mender {
     private final SegmentStore store;
     private final SegmentFolder folder;
     private final Supplier<List<Source>> sources;
+    private final LongSupplier keptFromAtPeers;
     private final Deque<Long> toScrub = new ArrayDeque<>();
     private long nextScrubNanos = System.nanoTime();
     private volatile long mended;
 
-    /** @param sources the peers that are worth asking now */
-    public Mender(SegmentStore store, SegmentFolder folder, Supplier<List<Source>> sources) {
+    /**
+     * @param sources the peers that are worth asking now
+     * @param keptFromAtPeers records before this time have expired at a peer, though this node's index may still name them
+     */
+    public Mender(
+            SegmentStore store, SegmentFolder folder, Supplier<List<Source>> sources, LongSupplier keptFromAtPeers) {
+        this.keptFromAtPeers = keptFromAtPeers;
         this.store = store;
         this.folder = folder;
         this.sources = sources;
@@ -78,7 +85,8 @@ public final class Mender {
 
     /** Returns whether the disk now holds all that the index asks of that segment, which is nothing once it has expired. */
     private boolean makeSound(long name) throws IOException {
-        Optional<Segment.Content> content = store.content(name);
+        Optional<Segment.Content> content =
+                store.expired(keptFromAtPeers.getAsLong()).contains(name) ? Optional.empty() : store.content(name);
         if (content.isPresent() && !isSound(folder.file(name), content.get()) && !mend(content.get())) {
             return false;
         }

@@ -160,7 +160,8 @@ public final class SegmentStore implements Archive {
         }
     }
 
-    private synchronized List<Long> expired(long keptFrom) {
+    /** The segments that end before that time, but for the newest, which later entries may yet extend. */
+    synchronized List<Long> expired(long keptFrom) {
         return index.segments().values().stream()
                 .limit(Math.max(0, index.segments().size() - 1))
                 .takeWhile(segment -> segment.endsBefore(keptFrom))

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,7 +83,11 @@ class SegmentStoreTest {
                     .<Mender.Source>map(
                             peer -> (name, offset) -> Disk.read(peer.segments.file(name), offset, Mender.CHUNK_BYTES))
                     .toList();
-            return new Mender(store, segments, () -> sources);
+            LongSupplier keptFrom = () -> Stream.of(peers)
+                    .mapToLong(peer -> peer.store.keptFrom())
+                    .max()
+                    .orElse(0);
+            return new Mender(store, segments, () -> sources, keptFrom);
         }
 
         Path file(int number) {
@@ -159,7 +164,7 @@ class SegmentStoreTest {
             node.checkpoints.load();
             return Disk.read(source.segments.file(name), offset, Mender.CHUNK_BYTES);
         };
-        new Mender(node.store, node.segments, () -> List.of(adoptsMeanwhile)).turn();
+        new Mender(node.store, node.segments, () -> List.of(adoptsMeanwhile), () -> 0).turn();
 
         assertThat(node.segments.suspectCount()).isOne();
     }
@@ -230,6 +235,22 @@ class SegmentStoreTest {
         assertThat(oldest).doesNotExist();
         long lastPosition = history.size() - 1; // Settings take no position.
         assertAnswers(new Node("a").store, new Span(keepFrom, Long.MAX_VALUE), lastPosition);
+    }
+
+    @Test
+    void aNodeThatDeletedExpiredFilesWhileItWasFullDoesNotWaitForThemAfterARestart() throws Exception {
+        extendHistory(new SplittableRandom(12), 800);
+        var full = new Node("b").catchUp().checkpoint();
+        history.add(new Command.Configure(new SiteSettings(Map.of(SiteSettings.Key.RECORDS, 5_000L))));
+        history.add(new Command.Seal(sealed += 5_000, Span.sliceOf((START + sealed) / 2)));
+        var peer = new Node("a").catchUp().checkpoint();
+        full.store.deleteExpired(peer.store.keptFrom());
+        assertThat(full.file(0)).doesNotExist();
+
+        var restarted = new Node("b");
+        restarted.menderFrom(peer).turn();
+
+        assertThat(restarted.segments.suspectCount()).isZero();
     }
 
     @Test
