@@ -15,7 +15,7 @@ import skycube.site.log.store.CheckpointFile;
 
 /**
  * Runs Ratis over the replica, and starts it anew whenever the ground under it must change: for a peer's checkpoint,
- * for the operator's override, and after the disk was full. Any other failure to write or apply stops the node, since a
+ * for the operator's override, after the disk was full, and if it is stuck in an election. Any other failure to write or apply stops the node, since a
  * failed fsync cannot be tried again.
  */
 final class Engine implements Raft.User {
@@ -29,6 +29,7 @@ final class Engine implements Raft.User {
     private final Surroundings surroundings;
     private final Function<Raft.User, Raft.Parts> parts;
     private final TunnelPort tunnelPort;
+    private final SpareRoom spareRoom;
     private final Consumer<Throwable> onFatal;
     private final AtomicBoolean isDead = new AtomicBoolean();
     private volatile @Nullable Raft raft;
@@ -42,7 +43,9 @@ final class Engine implements Raft.User {
             Surroundings surroundings,
             Function<Raft.User, Raft.Parts> parts,
             TunnelPort tunnelPort,
+            SpareRoom spareRoom,
             Consumer<Throwable> onFatal) {
+        this.spareRoom = spareRoom;
         this.tunnelPort = tunnelPort;
         this.replica = replica;
         this.checkpoints = checkpoints;
@@ -63,13 +66,13 @@ final class Engine implements Raft.User {
         if (running != null && !ranOutOfRoom && !running.isAlive()) {
             onFailure(new IOException("the Raft server has closed itself; its reason is in the log above"));
         }
-        if (running != null && (ranOutOfRoom || isDead.get())) {
+        if (running != null && (ranOutOfRoom || isDead.get() || running.isStuckInElection())) {
             stop();
         }
         if (raft != null || isDead.get()) {
             return;
         }
-        if (ranOutOfRoom && surroundings.isDiskFull().getAsBoolean()) {
+        if (ranOutOfRoom && surroundings.isDiskFull().getAsBoolean() && !spareRoom.release()) {
             tunnelPort.open();
         } else {
             tunnelPort.close();
@@ -102,6 +105,9 @@ final class Engine implements Raft.User {
             markCheckpointed();
             checkpoints.save(capture.get().draft());
             running.onCheckpoint(capture.get().entry());
+            if (!surroundings.isDiskFull().getAsBoolean()) {
+                spareRoom.hold();
+            }
         }
     }
 

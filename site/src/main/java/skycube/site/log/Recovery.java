@@ -41,6 +41,9 @@ final class Recovery {
     /** A node that does not serve repeats why this often, so that the reason is near the end of its log. */
     private static final long REMIND_MILLIS = 30_000;
 
+    private static final String STALLED =
+            "this node has stepped aside because its disk does not answer; it catches up by itself once it does";
+
     private final LogConfig config;
     private final Engine engine;
     private final Replica replica;
@@ -89,7 +92,9 @@ final class Recovery {
 
     Health health() {
         Raft raft = caughtUp().orElse(null);
-        if (raft == null) {
+        if (gate.isStalled()) {
+            return new Health(Role.NOT_SERVING, STALLED); // The thread that polls may hang on that disk too.
+        } else if (raft == null) {
             return new Health(Role.NOT_SERVING, wait);
         } else if (segments.suspectCount() > 0) {
             return new Health(Role.NOT_SERVING, waitForRecords());
@@ -119,7 +124,9 @@ final class Recovery {
             conflicts.refuseIfForeign(tip);
         }
         Optional<PeerNode> fork = conflicts.winningFork(tip, raft.leadingTerm().isPresent());
-        if (gate.isAside()) {
+        if (gate.isStalled()) {
+            say(STALLED);
+        } else if (gate.isAside()) {
             say("this node has stepped aside because its disk is full; it catches up by itself once there is room");
         } else if (fork.isPresent()) {
             adoptFork(fork.get(), now);

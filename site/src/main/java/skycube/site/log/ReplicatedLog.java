@@ -50,6 +50,8 @@ import skycube.wire.LogHistory;
 public final class ReplicatedLog implements SiteLog {
     private static final Duration TICK = Duration.ofMillis(100);
 
+    private static final Duration DISK_WATCH = Duration.ofMillis(250);
+
     /** Callers hold memory until a proposal ends, so none may hang for ever, whatever Ratis does. */
     private static final Duration PROPOSAL_LIFE = Duration.ofMinutes(2);
 
@@ -71,6 +73,8 @@ public final class ReplicatedLog implements SiteLog {
     private final long fieldsDigest;
     private final Arrivals arrivals = new Arrivals();
     private final Deadlines deadlines = new Deadlines();
+    private final StallDetector syncs = new StallDetector(Duration.ofSeconds(5), DISK_WATCH);
+    private final StallDetector commits = new StallDetector(Duration.ofMillis(1_500), TICK);
     private final SiteClock clock = new SiteClock();
     private final SegmentFolder segments;
     private final SegmentStore store;
@@ -135,6 +139,7 @@ public final class ReplicatedLog implements SiteLog {
                         PeerCall.FORWARD.method,
                         user),
                 new TunnelPort(config.self(), tls, this::serveTunnel),
+                new SpareRoom(config.folder()),
                 config.onFatal());
         recovery = new Recovery(config, engine, replica, gate, membership, segments, peers);
         loops = new Loops(engine::onFailure);
@@ -170,6 +175,7 @@ public final class ReplicatedLog implements SiteLog {
         log.loops.start("log-proposer", Duration.ZERO, log.proposer::turn);
         log.loops.start("log-checkpoints", TICK.multipliedBy(5), log::tendFiles);
         log.loops.start("log-deadlines", TICK.multipliedBy(2), log.deadlines::enforce);
+        log.loops.start("log-disk-watch", DISK_WATCH, log::watchDisk);
         log.loops.start("log-mender", Duration.ZERO, log::mend);
         return log;
     }
@@ -326,12 +332,18 @@ public final class ReplicatedLog implements SiteLog {
             }
             unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
         }
-        sealer.poll(term, replica.summary(), holdings(), savingPeers(), unsettledMillis, now);
+        boolean isStuck = commits.poll(raft.map(Raft::committingAfter).orElse(OptionalLong.empty()));
+        sealer.poll(term, replica.summary(), holdings(), savingPeers(isStuck), unsettledMillis, now);
         if (term.isPresent()
                 && fullDisks().refusal().isPresent()
                 && !reachablePeers().isEmpty()) {
             sealer.expire(holdings(), now);
         }
+    }
+
+    /** Ratis commits nothing that the leader has not synced itself, yet goes on leading. This thread touches no file. */
+    private void watchDisk() {
+        gate.setStalled(syncs.poll(engine.raft().map(Raft::syncingAfter).orElse(OptionalLong.empty())));
     }
 
     private Holdings holdings() {
@@ -392,9 +404,9 @@ public final class ReplicatedLog implements SiteLog {
         }
     }
 
-    /** To the seals, a full disk is a failed node, and a site that refuses records has no quorum. */
-    private int savingPeers() {
-        return fullDisks().refusal().isPresent()
+    /** To the seals, a full disk is a failed node, and a site that refuses records or commits none has no quorum. */
+    private int savingPeers(boolean areCommitsStuck) {
+        return areCommitsStuck || fullDisks().refusal().isPresent()
                 ? 0
                 : (int) peers.stream()
                         .flatMap(peer -> peer.status().stream())

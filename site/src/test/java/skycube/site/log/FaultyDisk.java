@@ -1,11 +1,13 @@
 package skycube.site.log;
 
+import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /**
  * The disk of a {@link NodeMain}, whose syncs can be slow, stall or fail. {@link FaultyDiskAgent} sends every sync of the
@@ -13,6 +15,13 @@ import java.util.concurrent.atomic.AtomicReference;
  */
 public final class FaultyDisk {
     private static final AtomicReference<String> FAILING_NAME = new AtomicReference<>();
+    private static final int FREED_BYTES = 100_000;
+
+    /** A folder that has no free byte when the process starts. Syncs fail until that many bytes are deleted. */
+    private static final String BRIMFUL = System.getProperty("brimful");
+
+    private static final long BRIMFUL_BYTES = BRIMFUL == null ? 0 : fileBytes(BRIMFUL);
+
     private static volatile long syncMillis;
     private static volatile CompletableFuture<?> stall = CompletableFuture.completedFuture(null);
 
@@ -42,12 +51,24 @@ public final class FaultyDisk {
                     .join();
         }
         stall.join();
+        if (BRIMFUL != null && fileBytes(BRIMFUL) > BRIMFUL_BYTES - FREED_BYTES) {
+            throw new IOException("No space left on device");
+        }
         String failing = FAILING_NAME.get();
         if (failing != null && pathOf(channel).contains(failing) && FAILING_NAME.compareAndSet(failing, null)) {
             System.err.println("The test fails a sync of " + pathOf(channel));
             throw new IOException("Input/output error");
         }
         channel.force(withMetadata);
+    }
+
+    private static long fileBytes(String path) {
+        File[] children = new File(path).listFiles();
+        return children == null
+                ? new File(path).length()
+                : Stream.of(children)
+                        .mapToLong(child -> fileBytes(child.getPath()))
+                        .sum();
     }
 
     private static String pathOf(FileChannel channel) {

@@ -93,6 +93,24 @@ class FullDiskTest {
     }
 
     @Test
+    void aNodeThatStartsWithoutAFreeByteStillVouchesForAPeerThatHasRebooted() throws Exception {
+        try (var site = TestSite.onFaultyDisks(folder)) {
+            NodeProcess full = site.others(site.leader()).getFirst();
+            NodeProcess rebooted = site.others(site.leader()).getLast();
+            site.save(1);
+            site.await("room to be set aside", () -> Files.exists(full.folder.resolve("spare-room")));
+            full.kill();
+            full.setDiskFull(true);
+            full.start("-Dbrimful=" + full.folder);
+            rebooted.powerOff();
+            rebooted.start();
+
+            site.save(1);
+            site.awaitHealth(full, "stepped aside because its disk is full");
+        }
+    }
+
+    @Test
     void aNodeWithAFullDiskStillServesTunnels() throws Exception {
         try (var site = new TestSite(folder)) {
             NodeProcess leader = site.leader();

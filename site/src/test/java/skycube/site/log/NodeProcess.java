@@ -27,7 +27,7 @@ final class NodeProcess {
     final int number;
     final Path folder;
     private final Path site;
-    private final ProcessBuilder command;
+    private final List<String> command;
     private final Map<String, CompletableFuture<String>> waiting = new ConcurrentHashMap<>();
     private final AtomicLong questions = new AtomicLong();
     private volatile Process process;
@@ -45,12 +45,16 @@ final class NodeProcess {
         words.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));
         words.addAll(List.of(String.valueOf(number), site.toString()));
         Arrays.stream(ports).forEach(port -> words.add(String.valueOf(port)));
-        command = new ProcessBuilder(words)
-                .redirectError(ProcessBuilder.Redirect.appendTo(logFile().toFile()));
+        command = List.copyOf(words);
     }
 
-    void start() throws IOException {
-        Process started = command.start();
+    /** @param options for the JVM of this one run */
+    void start(String... options) throws IOException {
+        var all = new ArrayList<>(command);
+        all.addAll(1, List.of(options));
+        Process started = new ProcessBuilder(all)
+                .redirectError(ProcessBuilder.Redirect.appendTo(logFile().toFile()))
+                .start();
         process = started;
         started.onExit().thenRun(() -> waiting.values().forEach(answer -> answer.complete(SILENCE)));
         Thread.ofPlatform().daemon().start(() -> {

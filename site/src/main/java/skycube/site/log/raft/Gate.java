@@ -24,6 +24,7 @@ public final class Gate {
     private final BooleanSupplier hasAllRecords;
     private volatile @Nullable Mark floor;
     private volatile boolean isAside;
+    private volatile boolean isStalled;
     private Mark shown = Mark.NONE;
 
     /** @param hasAllRecords while it is false, the node follows a leader but has no part in elections or commits */
@@ -60,8 +61,17 @@ public final class Gate {
         isAside = aside;
     }
 
+    /** A node also steps aside for as long as its disk does not finish a sync. */
+    public void setStalled(boolean stalled) {
+        isStalled = stalled;
+    }
+
+    public boolean isStalled() {
+        return isStalled;
+    }
+
     public boolean isAside() {
-        return isAside;
+        return isAside || isStalled;
     }
 
     /** Call it before anything leaves the node that relies on this mark. */
@@ -79,14 +89,14 @@ public final class Gate {
 
     boolean admitsLeader(long term) {
         Mark known = floor;
-        return known != null && !isAside && term >= known.term();
+        return known != null && !isAside() && term >= known.term();
     }
 
     /** The same for this node's own candidacy as for another's. A pre-vote promises nothing, so any term will do. */
     boolean admitsCandidate(long term, EntryId last, boolean isPreVote) {
         Mark known = floor;
         return known != null
-                && !isAside
+                && !isAside()
                 && last.reaches(known.last())
                 && (isPreVote || term > known.term())
                 && hasAllRecords();

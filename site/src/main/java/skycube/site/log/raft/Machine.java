@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -21,14 +23,16 @@ final class Machine extends BaseStateMachine {
     private final Raft.User user;
     private final RaftFolder folder;
     private final Runnable beforeApply;
+    private final Runnable beforeLeading;
     private volatile EntryId checkpoint;
     private volatile @Nullable CompletableFuture<TermIndex> wantedCheckpoint;
 
-    Machine(Raft.User user, RaftFolder folder, EntryId checkpoint, Runnable beforeApply) {
+    Machine(Raft.User user, RaftFolder folder, EntryId checkpoint, Runnable beforeApply, Runnable beforeLeading) {
         this.user = user;
         this.folder = folder;
         this.checkpoint = checkpoint;
         this.beforeApply = beforeApply;
+        this.beforeLeading = beforeLeading;
         setLastAppliedTermIndex(TermIndex.valueOf(checkpoint.term(), checkpoint.index()));
     }
 
@@ -77,6 +81,19 @@ final class Machine extends BaseStateMachine {
     public void notifyTermIndexUpdated(long term, long index) {
         user.skip(new EntryId(term, index));
         super.notifyTermIndexUpdated(term, index);
+    }
+
+    /** A new leader calls it before it writes or sends anything. */
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+        try {
+            if (self.getPeerId().equals(leader)) {
+                beforeLeading.run();
+            }
+        } catch (IllegalStateException e) {
+            user.onFailure(e);
+            throw e;
+        }
     }
 
     /** Ratis calls it before each flush of its log, and acknowledges nothing until it is done. */

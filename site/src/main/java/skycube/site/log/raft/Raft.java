@@ -63,6 +63,7 @@ public final class Raft implements Closeable {
 
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
+    private final ElectionWatch elections = new ElectionWatch();
     private final User user;
     private final Gate gate;
     private final RaftFolder folder;
@@ -83,7 +84,7 @@ public final class Raft implements Closeable {
         gate = parts.gate();
         gate.beforeStart();
         folder.prepare(checkpoint, gate.floor().map(Mark::term).orElse(0L));
-        machine = new Machine(user, folder, checkpoint, this::recordMark);
+        machine = new Machine(user, folder, checkpoint, this::recordMark, () -> elections.requireWon(term()));
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(parts.self().name()))
                 .setGroup(RaftGroup.valueOf(
@@ -167,6 +168,21 @@ public final class Raft implements Closeable {
         return division.getInfo().isAlive() && division.getRaftLog().isOpened();
     }
 
+    /** Whether Ratis has given up an election without ending it, so that only a new run can take part in the next. */
+    public boolean isStuckInElection() {
+        return elections.isStuck(division.getInfo().isCandidate(), System.nanoTime());
+    }
+
+    /** The last entry that is synced, while later ones wait for that. It touches no file. */
+    public OptionalLong syncingAfter() {
+        return ifEntriesFollow(division.getRaftLog().getFlushIndex());
+    }
+
+    /** The last entry that is committed, while later ones wait for that. */
+    public OptionalLong committingAfter() {
+        return ifEntriesFollow(division.getRaftLog().getLastCommittedIndex());
+    }
+
     /** Whether the leader has said that its log no longer reaches back to this node's. */
     public boolean wantsCheckpoint() {
         return machine.wantsCheckpoint();
@@ -193,10 +209,19 @@ public final class Raft implements Closeable {
         server.close();
     }
 
+    private OptionalLong ifEntriesFollow(long index) {
+        try {
+            return index < division.getRaftLog().getNextIndex() - 1 ? OptionalLong.of(index) : OptionalLong.empty();
+        } catch (IllegalArgumentException | IllegalStateException _) {
+            return OptionalLong.empty(); // That is how Ratis says that this run has just been closed.
+        }
+    }
+
     private Parameters parameters(Parts parts) {
         var parameters = new Parameters();
         var envelope = new Envelope(parts.incarnations(), gate);
-        parameters.put(Transport.GUARD, new Transport.Guard(envelope, this::recordMark), Transport.Guard.class);
+        parameters.put(
+                Transport.GUARD, new Transport.Guard(envelope, elections, this::recordMark), Transport.Guard.class);
         GrpcConfigKeys.TLS.setConf(parameters, parts.tls().forRatis());
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,

@@ -62,7 +62,8 @@ final class Settings {
         Log.setSegmentCacheNumMax(properties, 1);
         // With the default of 4 MB, twelve times as many bytes reached the disk: see journal/site-log.md.
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf("4KB"));
-        Log.setQueueByteLimit(properties, SizeInBytes.valueOf("16MB"));
+        // More than is ever admitted. At this limit Ratis would wait with its log locked, and so hide a stalled disk.
+        Log.setQueueByteLimit(properties, SizeInBytes.valueOf("1GB"));
         Log.setPurgeGap(properties, 1);
         // An entry for each advance of the commit index would double their number, and the gate does its job.
         Log.setLogMetadataEnabled(properties, false);

@@ -34,7 +34,7 @@ final class Transport implements GrpcServices {
     static final String GUARD = Guard.class.getName();
 
     /** @param beforeSend stores the node's term, and records its mark with the gate */
-    record Guard(Envelope envelope, Runnable beforeSend) {}
+    record Guard(Envelope envelope, ElectionWatch elections, Runnable beforeSend) {}
 
     /** Ratis makes it by name. */
     public static final class Type implements RpcType {
@@ -74,6 +74,7 @@ final class Transport implements GrpcServices {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        guard.elections().onAsking();
         if (!guard.envelope().incarnations().hasJoined()
                 || !Doorman.admits(guard.envelope().gate(), request)) {
             return RequestVoteReplyProto.newBuilder()
@@ -85,6 +86,9 @@ final class Transport implements GrpcServices {
         RequestVoteReplyProto reply = grpc.requestVote(request.toBuilder()
                 .setServerRequest(guard.envelope().address(request.getServerRequest()))
                 .build());
+        if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+            guard.elections().onVoteGranted(request.getCandidateTerm());
+        }
         // Ratis would discard the vote of a node with an empty log. That node's gate has already decided that it may
         // vote.
         return reply.toBuilder().clearLastEntry().build();

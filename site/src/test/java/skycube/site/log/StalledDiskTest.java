@@ -1,0 +1,65 @@
+package skycube.site.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The disks of real processes hang, crawl or fail for a moment. */
+@Execution(ExecutionMode.CONCURRENT)
+class StalledDiskTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void twoSoundNodesGoOnSavingWhileTheLeadersDiskHangs() throws Exception {
+        try (var site = TestSite.onFaultyDisks(folder)) {
+            site.startLoad();
+            NodeProcess hung = site.leader();
+            hung.setDisk("stall");
+
+            site.awaitHealth(hung, "NOT_SERVING this node has stepped aside because its disk does not answer");
+            site.awaitReceipts(30);
+            hung.setDisk("sound");
+            site.assertEveryNodeHasEveryReceiptOnce();
+            assertThat(site.lateRecords()).isZero();
+        }
+    }
+
+    @Test
+    void aLeaderWhoseSyncsTakeSecondsMakesNoRecordLate() throws Exception {
+        try (var site = TestSite.onFaultyDisks(folder)) {
+            site.startLoad();
+            NodeProcess slow = site.leader();
+            slow.setDisk("slow 3000");
+            Thread.sleep(35_000); // It outlasts the hold that a producer gets for itself.
+            slow.setDisk("sound");
+
+            site.awaitReceipts(150);
+            site.assertEveryNodeHasEveryReceiptOnce();
+            assertThat(site.lateRecords()).isZero();
+        }
+    }
+
+    @Test
+    void theOnlyNodeThatCanLeadStandsAgainAfterItFailedToStoreItsTerm() throws Exception {
+        try (var site = TestSite.onFaultyDisks(folder)) {
+            NodeProcess leader = site.leader();
+            NodeProcess ahead = site.others(leader).getFirst();
+            NodeProcess behind = site.others(leader).getLast();
+            behind.kill();
+            site.save(3);
+            ahead.setDisk("fail raft-meta.tmp");
+            leader.kill();
+            behind.start();
+
+            site.save(1);
+            assertThat(Files.readString(ahead.logFile())).contains("The test fails a sync");
+        }
+    }
+}
