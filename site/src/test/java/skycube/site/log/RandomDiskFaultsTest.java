@@ -44,6 +44,7 @@ class RandomDiskFaultsTest {
                 recover(site);
                 site.awaitReceipts(10);
             }
+            recover(site); // A node whose sync failed in the last moment may have stopped only now.
             site.assertEveryNodeHasEveryReceiptOnce();
         }
     }
