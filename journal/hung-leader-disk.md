@@ -9,7 +9,7 @@ Afterwards 2,680 of 3,390 punctual records were booked late. The independent che
 and says 503, and the other two elect a leader. Ratis's queue of writes is now larger than all that is admitted, since a full one would hold
 the lock that the watch needs.
 
-The independent check of promises then showed late records without a full stop: under syncs of 3 s at the leader, or stalls at both followers.
+The independent check of the promises then showed late records without a full stop: under syncs of 3 s at the leader, or stalls at both followers.
 So while entries wait and none has been committed for 1.5 s, the seals count the quorum as gone.
 
 **The cost.** A sync of over 5 s costs an election, and one of over 1.5 s holds final answers for 15 s or more. No format changed.

@@ -14,6 +14,7 @@ import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.KnownLength;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status.Code;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
@@ -73,6 +74,11 @@ enum PeerCall {
         return ServerServiceDefinition.builder(SERVICE)
                 .addMethod(Tunnel.METHOD, Tunnel.handler(tunnelServer))
                 .build();
+    }
+
+    /** Whether the peer got the call and could not serve it. Any other failure says nothing of what the peer has. */
+    static boolean hasFailedAtPeer(Throwable failure) {
+        return org.apache.ratis.thirdparty.io.grpc.Status.fromThrowable(failure).getCode() == Code.ABORTED;
     }
 
     CompletableFuture<byte[]> make(Channel channel, byte[] request) {

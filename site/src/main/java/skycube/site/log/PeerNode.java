@@ -49,6 +49,8 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
     /** After this long a silence the connection is no longer trusted to recover by itself. */
     private static final long REDIAL_MILLIS = 5_000;
 
+    private static final long RESTART_MILLIS = 30_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(PeerNode.class);
 
     private record Heard(Status status, long askedAt, long atElapsed) {}
@@ -119,6 +121,11 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
                 : 0;
     }
 
+    /** Whether it is reachable, or has been silent for no longer than a restart takes. */
+    boolean mayAnswer() {
+        return silence(time.get()) < RESTART_MILLIS;
+    }
+
     boolean isReachable() {
         return status().isPresent();
     }
@@ -170,7 +177,14 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
 
     @Override
     public byte[] read(long segment, long offset) throws IOException {
-        return ask(PeerCall.SEGMENT, new ByteWriter().varint(segment).varint(offset));
+        try {
+            return ask(PeerCall.SEGMENT, new ByteWriter().varint(segment).varint(offset));
+        } catch (IOException e) {
+            if (PeerCall.hasFailedAtPeer(e)) {
+                return new byte[0];
+            }
+            throw e;
+        }
     }
 
     @Override

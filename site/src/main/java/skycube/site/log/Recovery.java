@@ -23,6 +23,7 @@ import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.Terms;
 import skycube.site.log.store.Checkpoint;
+import skycube.site.log.store.Mender;
 import skycube.site.log.store.SegmentFolder;
 
 /**
@@ -52,6 +53,7 @@ final class Recovery {
     private final HistoryConflicts conflicts;
     private final UnappliedEpochs unapplied;
     private final SegmentFolder segments;
+    private final Mender mender;
     private final List<PeerNode> peers;
     private @Nullable EntryId target;
     private @Nullable Raft lastRun;
@@ -67,6 +69,7 @@ final class Recovery {
             Gate gate,
             Membership membership,
             SegmentFolder segments,
+            Mender mender,
             List<PeerNode> peers) {
         this.config = config;
         this.engine = engine;
@@ -76,6 +79,7 @@ final class Recovery {
         this.conflicts = new HistoryConflicts(peers, config.folder());
         this.unapplied = new UnappliedEpochs(config.schema(), peers);
         this.segments = segments;
+        this.mender = mender;
         this.peers = peers;
     }
 
@@ -268,14 +272,15 @@ final class Recovery {
         install(bytes, checkpoint.state());
     }
 
+    /** The operator's word is taken for what {@code /health} says that the node waits for. */
     private void override(Raft raft) throws IOException {
         Files.delete(overrideFile());
         Disk.sync(config.folder());
         if (health().role() != Role.NOT_SERVING) {
             LOG.warn("Ignoring {}: this node waits for nothing", overrideFile());
-        } else if (segments.suspectCount() > 0) {
-            LOG.warn("On the operator's word, going on without {} damaged segments", segments.suspectCount());
-            segments.giveUp();
+        } else if (membership.hasJoined() && segments.suspectCount() > 0) {
+            LOG.warn("The operator accepts the loss of the segments that no other node has");
+            mender.acceptLoss();
         } else {
             Mark best = peers.stream()
                     .flatMap(peer -> peer.status().stream())

@@ -110,7 +110,7 @@ public final class ReplicatedLog implements SiteLog {
                 .toList();
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
-        mender = new Mender(store, segments, () -> List.copyOf(reachablePeers()), this::keptFromAtPeers);
+        mender = new Mender(store, segments, this::sourcesOfRecords, this::keptFromAtPeers);
         admission = new Admission(surroundings.maxWaitingBytes(), deadlines);
         sealer = new Sealer(config, proposer);
         settingsRequest = new SettingsRequest(config.folder().resolve("settings"), config.settings(), this::configure);
@@ -143,7 +143,7 @@ public final class ReplicatedLog implements SiteLog {
                 new TunnelPort(config.self(), tls, this::serveTunnel),
                 new SpareRoom(config.folder()),
                 config.onFatal());
-        recovery = new Recovery(config, engine, replica, gate, membership, segments, peers);
+        recovery = new Recovery(config, engine, replica, gate, membership, segments, mender, peers);
         loops = new Loops(engine::onFailure);
     }
 
@@ -314,7 +314,7 @@ public final class ReplicatedLog implements SiteLog {
                 store.bytes(),
                 admission.waitingBytes(),
                 reachablePeers().size(),
-                segments.suspectCount(),
+                segments.unverifiedCount(),
                 mender.mended());
     }
 
@@ -566,6 +566,14 @@ public final class ReplicatedLog implements SiteLog {
 
     private List<PeerNode> reachablePeers() {
         return peers.stream().filter(PeerNode::isReachable).toList();
+    }
+
+    /** The reachable first, since a call to any other may take long to fail. */
+    private List<Mender.Source> sourcesOfRecords() {
+        return Stream.concat(reachablePeers().stream(), peers.stream().filter(PeerNode::mayAnswer))
+                .distinct()
+                .map(Mender.Source.class::cast)
+                .toList();
     }
 
     private Now siteNow() {

@@ -8,7 +8,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -28,20 +31,30 @@ public final class Mender {
 
     private static final Duration SCRUB_INTERVAL = Duration.ofDays(1);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+    private static final Duration GIVEN_UP_PAUSE = Duration.ofMinutes(5);
     private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
 
     /** A peer's segment files. */
     public interface Source {
-        /** Up to {@link #CHUNK_BYTES}, fewer only at the file's end. */
+        /** Up to {@link #CHUNK_BYTES}, fewer only at the file's end, and none if the peer cannot read the file. */
         byte[] read(long segment, long offset) throws IOException;
+    }
+
+    private enum Result {
+        SOUND,
+        /** Every peer that is worth asking has answered, and none has a sound copy. */
+        NO_COPY,
+        UNDECIDED
     }
 
     private final SegmentStore store;
     private final SegmentFolder folder;
     private final Supplier<List<Source>> sources;
     private final LongSupplier keptFromAtPeers;
+    private final AtomicBoolean isLossAccepted = new AtomicBoolean();
     private final Deque<Long> toScrub = new ArrayDeque<>();
     private long nextScrubNanos = System.nanoTime();
+    private long nextRetryNanos = System.nanoTime();
     private volatile long mended;
 
     /**
@@ -61,37 +74,75 @@ public final class Mender {
         return mended;
     }
 
+    /**
+     * Lets the next turn give up the suspects of which no peer has a sound copy. It gives up none if a peer fails to
+     * answer. Any thread may call this.
+     */
+    public void acceptLoss() {
+        isLossAccepted.set(true);
+    }
+
     /** Sees to the suspects. If none comes up in a little while, checks one other segment. */
     public void turn() throws IOException, InterruptedException {
+        boolean mayGiveUp = isLossAccepted.getAndSet(false);
         SegmentFolder.Suspects suspects = folder.awaitSuspects(SCRUB_PAUSE);
         if (suspects.names().isEmpty()) {
+            retryGivenUp();
             scrubOne();
-        } else if (!clearAll(suspects)) {
+            return;
+        }
+        Map<Long, Result> left = clearAll(suspects);
+        if (mayGiveUp) {
+            giveUp(left);
+        }
+        if (!left.isEmpty()) {
             Thread.sleep(RETRY_PAUSE);
         }
     }
 
-    private boolean clearAll(SegmentFolder.Suspects suspects) throws IOException {
-        boolean isDone = true;
+    /** Returns those that are still suspect, and why. */
+    private Map<Long, Result> clearAll(SegmentFolder.Suspects suspects) throws IOException {
+        var left = new TreeMap<Long, Result>();
         for (long name : suspects.names()) {
-            if (!makeSound(name)) {
-                isDone = false;
+            Result result = makeSound(name);
+            if (result != Result.SOUND) {
+                left.put(name, result);
             } else if (!folder.clear(name, suspects)) {
-                return false;
+                return Map.of(name, Result.UNDECIDED);
             }
         }
-        return isDone;
+        return left;
     }
 
-    /** Returns whether the disk now holds all that the index asks of that segment, which is nothing once it has expired. */
-    private boolean makeSound(long name) throws IOException {
+    private void giveUp(Map<Long, Result> left) {
+        if (left.containsValue(Result.UNDECIDED)) {
+            LOG.warn(
+                    "Giving up no segment, since a node that may have them has not answered. If this lasts, accept the loss again");
+        } else if (!left.isEmpty()) {
+            LOG.warn("On the operator's word, going on without {} damaged segments", left.size());
+            folder.giveUp(left.keySet());
+        }
+    }
+
+    /** A node with a sound copy may have returned. */
+    private void retryGivenUp() throws IOException {
+        SegmentFolder.Suspects givenUp = folder.givenUp();
+        if (!givenUp.names().isEmpty() && System.nanoTime() - nextRetryNanos >= 0) {
+            clearAll(givenUp);
+            nextRetryNanos = System.nanoTime() + GIVEN_UP_PAUSE.toNanos();
+        }
+    }
+
+    /** Nothing is asked of a segment that has expired. */
+    private Result makeSound(long name) throws IOException {
         Optional<Segment.Content> content =
                 store.expired(keptFromAtPeers.getAsLong()).contains(name) ? Optional.empty() : store.content(name);
-        if (content.isPresent() && !isSound(folder.file(name), content.get()) && !mend(content.get())) {
-            return false;
+        Result result =
+                content.isEmpty() || isSound(folder.file(name), content.get()) ? Result.SOUND : mend(content.get());
+        if (result == Result.SOUND) {
+            folder.sync(content.isEmpty() ? List.of() : List.of(name));
         }
-        folder.sync(content.isEmpty() ? List.of() : List.of(name));
-        return true;
+        return result;
     }
 
     private void scrubOne() throws IOException {
@@ -106,19 +157,22 @@ public final class Mender {
         }
     }
 
-    private boolean mend(Segment.Content content) throws IOException {
+    private Result mend(Segment.Content content) throws IOException {
         Path scratch = folder.scratchFile();
+        Result result = Result.NO_COPY;
         try {
             for (Source source : sources.get()) {
-                if (pull(source, content, scratch) && isSound(scratch, content)) {
+                if (!pull(source, content, scratch)) {
+                    result = Result.UNDECIDED;
+                } else if (isSound(scratch, content)) {
                     folder.suspect(List.of(content.name()));
                     overwrite(scratch, folder.file(content.name()), content.length());
                     mended++;
                     LOG.info("Copied {} from a peer", folder.file(content.name()));
-                    return true;
+                    return Result.SOUND;
                 }
             }
-            return false;
+            return result;
         } finally {
             Files.deleteIfExists(scratch);
         }
@@ -136,6 +190,9 @@ public final class Mender {
                     return false;
                 }
                 out.write(chunk);
+                if (chunk.length < CHUNK_BYTES) {
+                    break;
+                }
             }
         }
         return true;

@@ -42,16 +42,25 @@ public final class SegmentFolder {
         return suspects.size();
     }
 
-    /** Stops waiting for the suspects' repair. Reading what is damaged in them fails. */
-    public synchronized void giveUp() {
-        givenUp.addAll(suspects);
-        suspects.clear();
-        notifyAll();
+    /** The suspects, and those that were given up. */
+    public synchronized int unverifiedCount() {
+        return suspects.size() + givenUp.size();
     }
 
     /** Has every file verified that the next index names, since a folder that was copied may be damaged anywhere. */
     public synchronized void suspectAllAtNextLoad() {
         suspectsAll = true;
+    }
+
+    /** Stops waiting for the repair of those. Reading what is damaged in them fails. */
+    synchronized void giveUp(Set<Long> names) {
+        givenUp.addAll(names);
+        suspects.removeAll(names);
+        notifyAll();
+    }
+
+    synchronized Suspects givenUp() {
+        return new Suspects(List.copyOf(givenUp.descendingSet()), indexInForce);
     }
 
     Path scratchFile() {
@@ -108,6 +117,7 @@ public final class SegmentFolder {
         }
         Files.deleteIfExists(marker(name));
         suspects.remove(name);
+        givenUp.remove(name);
         notifyAll();
         return true;
     }

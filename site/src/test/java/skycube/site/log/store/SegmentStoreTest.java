@@ -153,9 +153,7 @@ class SegmentStoreTest {
         var random = new SplittableRandom(10);
         extendHistory(random, 10);
         var source = new Node("a").catchUp().checkpoint();
-        var node = new Node("b");
-        node.checkpoints.install(Files.readAllBytes(source.checkpointFile));
-        node.checkpoints.load();
+        Node node = adopting(source);
         extendHistory(random, 10);
         source.catchUp().checkpoint();
 
@@ -200,6 +198,42 @@ class SegmentStoreTest {
 
         reading.join();
         assertThat(node.file(1)).hasSameBinaryContentAs(sound.file(1));
+    }
+
+    @Test
+    void anAcceptedLossGivesUpOnlyWhatNoPeerHasAndEvenThatIsCopiedOnceOneDoes() throws Exception {
+        extendHistory(new SplittableRandom(13), 500);
+        var source = new Node("a").catchUp().checkpoint();
+        Node node = adopting(source);
+        byte[] lost = Files.readAllBytes(source.file(1));
+        flipBit(source.file(1), 60);
+
+        Mender mender = node.menderFrom(source);
+        mender.acceptLoss();
+        mender.turn();
+        assertThat(node.segments.suspectCount()).isZero();
+        assertThat(node.segments.unverifiedCount()).isOne();
+        assertThat(node.file(0)).hasSameBinaryContentAs(source.file(0));
+
+        Files.write(source.file(1), lost);
+        mender.turn();
+        assertThat(node.file(1)).hasBinaryContent(lost);
+        assertThat(node.segments.unverifiedCount()).isZero();
+    }
+
+    @Test
+    void anAcceptedLossGivesUpNothingWhileAPeerThatMayHaveItIsSilent() throws Exception {
+        extendHistory(new SplittableRandom(14), 10);
+        Node node = adopting(new Node("a").catchUp().checkpoint());
+        Mender.Source restarting = (_, _) -> {
+            throw new IOException("connection refused");
+        };
+
+        var mender = new Mender(node.store, node.segments, () -> List.of(restarting), () -> 0);
+        mender.acceptLoss();
+        mender.turn();
+
+        assertThat(node.segments.suspectCount()).isOne();
     }
 
     @Test
@@ -290,6 +324,12 @@ class SegmentStoreTest {
             node.checkpoint();
         }
         assertThat(stray).doesNotExist();
+    }
+
+    /** An empty node that has just adopted that one's checkpoint. */
+    private Node adopting(Node source) throws IOException {
+        new Node("b").checkpoints.install(Files.readAllBytes(source.checkpointFile));
+        return new Node("b");
     }
 
     private long bytesToRefresh(Node node) {
