@@ -10,9 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
 /**
@@ -28,24 +26,23 @@ public final class Spill {
         }
     }
 
-    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
-    /** While the disk has plenty of room, a collection is forced only at every so many checks. */
-    private static final int CHECKS_PER_COLLECTION = 12;
-    /** Mappings end on another thread, shortly after the collection. */
-    private static final Duration UNMAPPING_TIME = Duration.ofMillis(100);
-
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(1 << 18).asReadOnlyBuffer();
     private static final Cleaner CLEANER = Cleaner.create();
 
     private static volatile Spill inUse =
-            new Spill(Path.of(System.getProperty("java.io.tmpdir")), () -> Long.MAX_VALUE);
+            new Spill(Path.of(System.getProperty("java.io.tmpdir")), () -> Long.MAX_VALUE, () -> {});
 
     private final Path folder;
     private final LongSupplier spareBytes;
+    private final Runnable collect;
     private final AtomicLong mappedBytes = new AtomicLong();
 
-    /** @param spareBytes how much more of the folder's disk the spill may take */
-    public Spill(Path folder, LongSupplier spareBytes) {
+    /**
+     * @param spareBytes how much more of the folder's disk the spill may take
+     * @param collect has the unused slabs collected, and waits for their mappings to end
+     */
+    public Spill(Path folder, LongSupplier spareBytes, Runnable collect) {
+        this.collect = collect;
         this.folder = folder;
         this.spareBytes = spareBytes;
     }
@@ -54,17 +51,9 @@ public final class Spill {
         return inUse;
     }
 
-    /** From now on the process's slabs spill here, and a thread sees to it that unused ones give their room back. */
+    /** From now on the process's slabs spill here. */
     public void install() {
         inUse = this;
-        Thread.ofPlatform().name("spill").daemon().start(() -> {
-            for (long check = 1; ; check++) {
-                LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
-                if (isCollectionDue(check)) {
-                    System.gc();
-                }
-            }
-        });
     }
 
     /** What it has taken, and may yet take. */
@@ -72,17 +61,19 @@ public final class Spill {
         return mappedBytes.get() + spareBytes.getAsLong();
     }
 
-    /** Large tables are old objects, and a node that is idle or has stepped aside might never collect those by itself. */
-    boolean isCollectionDue(long check) {
-        long mapped = mappedBytes.get();
-        return mapped > 0 && (check % CHECKS_PER_COLLECTION == 0 || 2 * mapped > spareBytes.getAsLong());
+    public boolean isEmpty() {
+        return mappedBytes.get() == 0;
+    }
+
+    /** Whether what it holds, in use or not, is much beside the room that is left. */
+    public boolean isCrowded() {
+        return 2 * mappedBytes.get() > spareBytes.getAsLong();
     }
 
     /** Zeroed bytes. */
     MemorySegment map(long bytes) {
         if (bytes > spareBytes.getAsLong() && bytes <= capacityBytes()) {
-            System.gc();
-            LockSupport.parkNanos(UNMAPPING_TIME.toNanos());
+            collect.run();
         }
         try {
             if (bytes > spareBytes.getAsLong()) {

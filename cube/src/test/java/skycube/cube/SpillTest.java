@@ -16,31 +16,31 @@ class SpillTest {
     @TempDir
     Path folder;
 
+    private Spill spill;
+
     @Test
     void aSlabThatTheDiskHasNoRoomForIsRefusedBeforeItIsMapped() {
-        var spill = new Spill(folder, () -> MEGABYTE);
+        spill = new Spill(folder, () -> MEGABYTE, () -> {});
 
         assertThatThrownBy(() -> spill.map(MEGABYTE + 1)).isInstanceOf(Spill.NoRoomException.class);
     }
 
     @Test
     @Timeout(60)
-    void aCollectionIsDueWhileTheDiskIsShortAndGivesBackTheRoomOfUnusedSlabs() throws InterruptedException {
-        var spill = new Spill(folder, () -> MEGABYTE);
-        assertThat(spill.isCollectionDue(1)).isFalse();
+    void aDiskThatIsShortGetsTheRoomOfUnusedSlabsBackBeforeANewOneIsRefused() {
+        spill = new Spill(folder, () -> spill.isEmpty() ? MEGABYTE : 0, () -> {
+            while (!spill.isEmpty()) {
+                System.gc();
+            }
+        });
+        mapAndDrop();
 
-        mapAndDrop(spill);
-
-        while (spill.isCollectionDue(1)) {
-            System.gc();
-            Thread.sleep(10);
-        }
-        assertThat(spill.capacityBytes()).isEqualTo(MEGABYTE);
+        assertThat(spill.map(MEGABYTE).byteSize()).isEqualTo(MEGABYTE);
     }
 
-    private static void mapAndDrop(Spill spill) {
+    private void mapAndDrop() {
         MemorySegment slab = spill.map(MEGABYTE);
-        assertThat(spill.isCollectionDue(1)).isTrue();
+        assertThat(spill.isCrowded()).isTrue();
         Reference.reachabilityFence(slab);
     }
 }

@@ -1,7 +1,6 @@
 package skycube.app.hub;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
@@ -11,12 +10,12 @@ import skycube.app.Clock;
 import skycube.app.Failure;
 import skycube.app.Halt;
 import skycube.app.Node;
+import skycube.app.SpillCollector;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpServer;
 import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
 import skycube.cube.CorruptException;
-import skycube.cube.Spill;
 import skycube.hub.Hub;
 import skycube.hub.Store;
 import skycube.wire.FrameCodec;
@@ -32,7 +31,7 @@ record HubProcess(HttpServer http) {
             Halt.because(cause);
         });
         var reserve = DiskReserve.of(node.data().path());
-        new Spill(Files.createDirectories(node.data().path().resolve("spill")), reserve::spareBytes).install();
+        SpillCollector.start(node.data().path(), reserve::spareBytes);
         Hub hub = recover(node, loop, reserve);
         warmUp.await();
         var addresses = node.topology().hub(node.name());

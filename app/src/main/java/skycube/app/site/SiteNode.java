@@ -1,7 +1,6 @@
 package skycube.app.site;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.function.LongSupplier;
 import skycube.app.Failure;
 import skycube.app.Halt;
 import skycube.app.Node;
+import skycube.app.SpillCollector;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.Problem;
 import skycube.app.http.Routes;
@@ -77,8 +77,7 @@ final class SiteNode {
         this.node = node;
         schema = node.topology().schema();
         var disk = new NodeDisk(node.data().path());
-        var spill = new Spill(Files.createDirectories(folder("spill")), disk::bytesForSpill);
-        spill.install();
+        Spill spill = SpillCollector.start(node.data().path(), disk::bytesForSpill);
         cube = new SiteCube(cubeParts());
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());
