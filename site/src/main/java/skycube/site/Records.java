@@ -9,6 +9,8 @@ public interface Records {
     /**
      * Hands over, by rising position, each batch up to that position that has a record booked in the span. A batch
      * comes whole, so it may have others too. The position must be one that a {@link SiteLog.Listener} was told of.
+     *
+     * @throws LostRecordsException if one of them has been given up
      */
     void scan(Span span, long throughPosition, Consumer<Booked> reader);
 

@@ -18,6 +18,7 @@ import skycube.cube.aggregate.Chunk;
 import skycube.cube.aggregate.ExactValues;
 import skycube.cube.aggregate.Splitter;
 import skycube.site.Horizon;
+import skycube.site.LostRecordsException;
 import skycube.site.Records;
 
 /** Reads one view over one span, as of a snapshot, from wherever its totals are. Safe for any thread. */
@@ -93,7 +94,7 @@ final class Reader {
     }
 
     /**
-     * Only {@link #cover} may call the span expired. Each failed attempt rules out a pane or some records, and no file of
+     * Only {@link #cover} may call the span expired, unless its records are lost. Each failed attempt rules out a pane or some records, and no file of
      * the roll-up is copied twice, so the attempts end.
      */
     private <T> T gather(Ask ask, Part part, Supplier<T> empty, BiConsumer<T, Chunk> add) {
@@ -106,6 +107,8 @@ final class Reader {
                 return gathered;
             } catch (LostPaneException | ExpiredException _) {
                 // Other totals may stand in for what has just gone. Part of it may have been counted, so start anew.
+            } catch (LostRecordsException e) {
+                throw new ExpiredException(ask.span, e);
             }
         }
     }

@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Span;
 import skycube.site.Horizon;
+import skycube.site.LostRecordsException;
 import skycube.site.Records;
 
 /**
@@ -154,7 +155,9 @@ final class RollUpKeeper {
             return copy;
         }
         Optional<Runnable> maker = files.maker(span, snapshot);
-        if (maker.isEmpty()) {
+        if (maker.isEmpty() && span.end() > records.get().keptFrom() && hasGivenUpMinuteOf(span)) {
+            return DurablePanes.Copy.NOWHERE;
+        } else if (maker.isEmpty()) {
             // An hour whose records are kept lacks only a minute that the next round will make again.
             return span.start() < records.get().keptFrom() ? copy : DurablePanes.Copy.UNKNOWN;
         }
@@ -164,8 +167,17 @@ final class RollUpKeeper {
                 return DurablePanes.Copy.UNKNOWN;
             }
         }
-        maker.get().run();
-        return DurablePanes.Copy.HERE;
+        try {
+            maker.get().run();
+            return DurablePanes.Copy.HERE;
+        } catch (LostRecordsException _) {
+            return DurablePanes.Copy.NOWHERE;
+        }
+    }
+
+    private boolean hasGivenUpMinuteOf(Span span) {
+        return files.durable().givenUp().stream()
+                .anyMatch(other -> other.length() < span.length() && span.contains(other.start()));
     }
 
     private void giveUp(List<Span> lost) {
@@ -173,7 +185,7 @@ final class RollUpKeeper {
         if (!lost.isEmpty()) {
             files.durable().givenUp().addAll(lost);
             LOG.error(
-                    "No node has {} files of the long-term roll-up, between {} and {}, and their records have expired."
+                    "No node has {} files of the long-term roll-up, between {} and {}, and their records have expired or are lost."
                             + " Questions that need them get 410. If you have a backup, stop one node and put its"
                             + " standing- files into the panes folder",
                     lost.size(),

@@ -67,6 +67,22 @@ class RollUpCopiesTest {
         }
     }
 
+    @ParameterizedTest(name = "the third node is up: {0}")
+    @ValueSource(booleans = {true, false})
+    void recordsThatWereGivenUpCostOnlyTheirOwnMinuteAndKeepNothingFromExpiring(boolean isThirdUp) {
+        third.isUp = isThirdUp;
+        site.lostAt = SECOND_MINUTE.start();
+        site.live(2 * MINUTE);
+        assertThat(site.failureOf(leader, SECOND_MINUTE)).isInstanceOf(ExpiredException.class);
+
+        site.live(HOUR + 10 * MINUTE);
+
+        assertThat(site.records.keptFrom()).isEqualTo(site.sealedBefore - 2 * MINUTE);
+        assertThat(leader.isHealthy()).isTrue();
+        site.assertAnswers(leader, new Span(SECOND_MINUTE.end(), START + HOUR + 5 * MINUTE));
+        assertThat(site.failureOf(leader, new Span(START, START + HOUR))).isInstanceOf(ExpiredException.class);
+    }
+
     @Test
     void recordsWaitUntilASecondNodeHasTheirRollUp() {
         third.isUp = false;

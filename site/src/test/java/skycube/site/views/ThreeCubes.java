@@ -20,6 +20,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.Horizon;
+import skycube.site.LostRecordsException;
 import skycube.site.Records;
 import skycube.site.Retention;
 import skycube.site.RollUpSource;
@@ -49,6 +50,9 @@ final class ThreeCubes {
     /** It runs once, when a node next scans the records. */
     Runnable duringNextScan = () -> {};
 
+    /** The records of this time are damaged on all nodes, and have been given up. */
+    long lostAt = -1;
+
     private final Draws draws = new Draws(new SplittableRandom(1));
     private final Oracle oracle = new Oracle();
     private final TreeMap<Long, Long> sealPositions = new TreeMap<>();
@@ -62,6 +66,9 @@ final class ThreeCubes {
                     Runnable once = duringNextScan;
                     duringNextScan = () -> {};
                     once.run();
+                    if (arguments[0] instanceof Span span && span.contains(lostAt)) {
+                        throw new LostRecordsException(new IOException("a wrong checksum"));
+                    }
                 }
                 return method.invoke(records, arguments);
             });

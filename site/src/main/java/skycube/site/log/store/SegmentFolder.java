@@ -59,6 +59,10 @@ public final class SegmentFolder {
         notifyAll();
     }
 
+    synchronized boolean isGivenUp(long name) {
+        return givenUp.contains(name);
+    }
+
     synchronized Suspects givenUp() {
         return new Suspects(List.copyOf(givenUp.descendingSet()), indexInForce);
     }

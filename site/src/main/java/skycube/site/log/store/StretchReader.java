@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
+import skycube.site.LostRecordsException;
 import skycube.site.log.store.Segment.Stretch;
 
 /** Reads a stretch of a segment. On meeting damage it waits for the {@link Mender}, and goes on from the same frame. */
@@ -41,6 +42,9 @@ final class StretchReader {
             try {
                 return read(wantsBatch);
             } catch (IOException | CorruptException e) {
+                if (folder.isGivenUp(name)) {
+                    throw new LostRecordsException(new IOException(e));
+                }
                 LOG.warn("Waiting for a repair: {}", e.getMessage());
                 folder.suspect(List.of(name));
                 folder.awaitCleared(name, PATIENCE);

@@ -29,6 +29,7 @@ import skycube.cube.Disk;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.Allocations;
+import skycube.site.LostRecordsException;
 import skycube.site.Records;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
@@ -214,6 +215,8 @@ class SegmentStoreTest {
         assertThat(node.segments.suspectCount()).isZero();
         assertThat(node.segments.unverifiedCount()).isOne();
         assertThat(node.file(0)).hasSameBinaryContentAs(source.file(0));
+        assertThatThrownBy(() -> node.store.scan(ALWAYS, history.size(), _ -> {}))
+                .isInstanceOf(LostRecordsException.class);
 
         Files.write(source.file(1), lost);
         mender.turn();
