@@ -2,6 +2,7 @@ package skycube.app.answers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,6 +29,7 @@ import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.sql.Plan;
 import skycube.sql.Row;
+import skycube.testing.KnownBug;
 
 class AnswerPagesTest {
     private static final long BUDGET_BYTES = 10_000_000;
@@ -147,6 +149,19 @@ class AnswerPagesTest {
         elapsed.addAndGet(Pins.HOLD_MILLIS + 1);
         assertThat(pages.first("giant", Answers.of(100_000_000), 1)).isPresent();
         assertThat(pages.first("giant", Answers.of(100_000_000), 1)).isEmpty();
+    }
+
+    @Test
+    @KnownBug("an open revision is only on the node that made it")
+    void aCursorIntoAnOpenAnswerOutlastsALostDisk(@TempDir Path emptyDisk) throws Exception {
+        var restarted =
+                new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(emptyDisk, BUDGET_BYTES), elapsed::get);
+        String cursor = json(pages.first("q", Answers.of(10), 4).orElseThrow())
+                .get("cursor")
+                .asText();
+
+        assertThatCode(() -> restarted.next("q", cursor, 4, () -> Answers.of(10)))
+                .doesNotThrowAnyException();
     }
 
     @Test

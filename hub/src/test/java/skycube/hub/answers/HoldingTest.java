@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
 import skycube.hub.asks.Focus.Blur;
+import skycube.testing.KnownBug;
 
 final class HoldingTest {
     private static final long EVALUATED_AT = 100_000;
@@ -20,6 +21,12 @@ final class HoldingTest {
     void aWideAnswerIsHeldWhileTheOneBeforeItIsFreshEnough() {
         assertThat(5_000 + millisHeld(Blur.WIDE, 5_000)).isEqualTo(13_500);
         assertThat(millisHeld(Blur.WIDE, 13_000)).isLessThanOrEqualTo(1_000);
+    }
+
+    @Test
+    @KnownBug("an answer is held for as long as the 15 s allow")
+    void noAnswerIsHeldMoreThanTwoSeconds() {
+        assertThat(millisHeld(Blur.WIDE, 5_000)).isLessThanOrEqualTo(2_000);
     }
 
     @Test

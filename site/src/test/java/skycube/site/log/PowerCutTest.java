@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import skycube.testing.KnownBug;
 
 /** All three machines lose power, and one does not come back. Each remedy does what the waiting nodes say of it. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -56,6 +57,18 @@ class PowerCutTest {
             assertThat(site.positionsByBatch(leader, Long.parseLong(leader.ask("heard"))))
                     .as("batches 3 to 7 have receipts too")
                     .containsOnlyKeys(1L, 2L, 8L);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "after a reboot a current disk cannot be told from an old one", failsWith = "both serve")
+    void twoSoundDisksGoOnByThemselvesAfterAPowerCut() throws Exception {
+        try (var site = new TestSite(folder)) {
+            NodeProcess dead = site.leader();
+            cutPowerWhileOneNodeLags(site, dead);
+            Thread.sleep(10_000);
+
+            assertThat(site.others(dead)).as("both serve").allMatch(NodeProcess::isServing);
         }
     }
 

@@ -1,0 +1,154 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.Fault.Kind.FLOOD;
+import static skycube.lab.sim.Fault.Kind.KILL_HUB;
+import static skycube.lab.sim.Fault.Kind.SQUEEZE;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+import skycube.testing.KnownBug;
+import skycube.wire.Catalog;
+import skycube.wire.DeletedIds;
+
+/** Those of the README's known issues that a simulated cluster shows. Each test states what should happen, and fails. */
+@Execution(CONCURRENT)
+class OpenBugsTest {
+    private static final String COUNT = "SELECT count(*) AS n FROM requests";
+    private static final StandingQuery TOP =
+            StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
+
+    @Test
+    @KnownBug(value = "hubs take any catalog entry from any site", failsWith = "the query")
+    void aSiteCannotDeleteAQuery() {
+        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        var query = (Hub.Registered) hubs.put(EAST, "q", COUNT);
+        List<Catalog.Entry> forged = List.of(DeletedIds.of(query.query().definition()));
+
+        hubs.world().sites().getFirst().nodes().forEach(node -> node.remember(forged));
+        hubs.run(10);
+
+        assertThat(hubs.hub(EAST).query("q")).as("the query").isPresent();
+    }
+
+    @Test
+    @KnownBug(value = "a hub on an empty disk does not know which deletions it lacks", failsWith = "the query")
+    void anAcknowledgedQueryOutlivesADeletionThatOnlyAnAbsentSiteRemembers() {
+        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        hubs.put(EAST, "q", COUNT);
+        hubs.run(5);
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.cut(WEST, "s0");
+        hubs.run(20);
+        assertThat(deleteByName(hubs)).isEqualTo(Hub.Deletion.DELETED);
+        hubs.cut(EAST, "s0");
+        hubs.join("east", "west", "s1", "s2");
+        hubs.restartOn(EAST, new Disk());
+        hubs.run(30);
+
+        boolean isAcknowledged = hubs.put(WEST, "q", COUNT) instanceof Hub.Registered;
+        hubs.join("s0", "east", "west");
+        hubs.run(30);
+
+        assertThat(hubs.hub(WEST).query("q").isPresent())
+                .as("the query is there")
+                .isEqualTo(isAcknowledged);
+    }
+
+    @Test
+    @KnownBug(value = "a repeated DELETE without an id looks like a new one", failsWith = "the newer query")
+    void aDeletionByNameThatIsRepeatedSparesANewerQuery() {
+        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        hubs.put(EAST, "q", COUNT);
+        deleteByName(hubs); // The client does not get this reply.
+        hubs.put(EAST, "q", COUNT + " WHERE status = 500");
+
+        deleteByName(hubs);
+
+        assertThat(hubs.hub(EAST).query("q")).as("the newer query").isPresent();
+    }
+
+    @Test
+    @KnownBug(value = "nothing bounds the conditions of all queries together", failsWith = "refused")
+    void notEveryNumberOfQueriesWithTheCostliestConditionsIsAccepted() {
+        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        hubs.world().sites().forEach(site -> site.nodes().forEach(node -> node.kill()));
+        String costly = COUNT + " WHERE path LIKE '%%" + "a_".repeat(4_000) + "%d%%'";
+
+        List<Hub.Registration> replies = IntStream.range(0, 200)
+                .mapToObj(n -> hubs.put(EAST, "q" + n, costly.formatted(n)))
+                .toList();
+
+        assertThat(replies.stream()
+                        .filter(reply -> !(reply instanceof Hub.Registered))
+                        .count())
+                .as("queries refused, of 200 that each need 126 passes over every path")
+                .isPositive();
+    }
+
+    @Test
+    @KnownBug(value = "each start of a hub begins a new range of ids", failsWith = "entries")
+    void oneTimeQuestionsLeaveNoMoreInTheCatalogHoweverOftenAHubStarts() {
+        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        var span = new Span(TwoHubs.at(5), TwoHubs.at(10));
+        for (int start = 0; start < 5; start++) {
+            hubs.machine(EAST).kill();
+            hubs.machine(EAST).start();
+            hubs.awaitServing(EAST);
+            hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now));
+            hubs.run(5);
+        }
+
+        assertThat(hubs.world().sites().getFirst().nodes().getFirst().catalog().withoutFleet())
+                .as("entries")
+                .hasSizeLessThan(5);
+    }
+
+    @Test
+    @KnownBug(value = "queries with HAVING are late in a flood when a hub is lost", failsWith = "ANSWERS_ARE_FRESH")
+    void thresholdsOverAFloodOnThinLinksStayFreshThroughTheLossOfAHub() {
+        StandingQuery[] queries = Stream.concat(
+                        Stream.of(TOP),
+                        IntStream.rangeClosed(1, 8)
+                                .mapToObj(least -> StandingQuery.of(
+                                        Question.by("domain", Value.HITS).havingAtLeast(least), 5 * least)))
+                .toArray(StandingQuery[]::new);
+        var scenario =
+                Scenario.calm(new Load(100, 5_000, 1.1, false, 170), queries).with(KILL_HUB, 0, 45, 15, 0);
+
+        Recording.of(floodedOnThinLinks(scenario, 30, 1_000));
+    }
+
+    @Test
+    @KnownBug(value = "a top list is wide after a hub's restart in a flood", failsWith = "BOUNDS_ARE_OF_USE")
+    void aTopListOverAFloodOnThinLinksStaysNarrowThroughAHubsRestart() {
+        var scenario = Scenario.calm(new Load(30, 5_000, 1.1, false, 400), TOP).with(KILL_HUB, 0, 80, 8, 0);
+
+        Recording.of(floodedOnThinLinks(scenario, 65, 600));
+    }
+
+    private static Scenario floodedOnThinLinks(Scenario calm, int fromSecond, int keysPerSecond) {
+        Scenario scenario = calm;
+        for (int site = 0; site < calm.sites(); site++) {
+            scenario = scenario.with(FLOOD, site, fromSecond, 35, keysPerSecond).with(SQUEEZE, site, fromSecond, 35, 0);
+        }
+        return scenario;
+    }
+
+    private static Hub.Deletion deleteByName(TwoHubs hubs) {
+        return hubs.call(EAST, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
+    }
+}
