@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
@@ -61,6 +63,10 @@ final class Question {
     private @Nullable Shown shown;
     private @Nullable Shown held;
     private @Nullable Holding holding;
+    /** What {@link #shown} and {@link #held} cost. */
+    private long shownBytes;
+
+    private long heldBytes;
     private long shownAt;
     private boolean stale = true;
     private boolean trickled;
@@ -79,6 +85,7 @@ final class Question {
     /** Whether its last evaluation came too early to be final. */
     private boolean isFinalDeferred;
 
+    private boolean isBeingAssembled;
     /** Why the {@link AnswerGate} kept back the result of its last evaluation. */
     private @Nullable String objection;
     /** Whether its last evaluation named a site as missing whose frames are coming. */
@@ -86,7 +93,9 @@ final class Question {
     /** Whether the evaluation that is under way began before the hub was paused. */
     private boolean isEvaluationOutdated;
 
-    private boolean expiredAtSite;
+    /** The sites that count in the window, and have said that they no longer have it. */
+    private final Set<String> expiredAt = new TreeSet<>();
+
     private boolean copyBeganAfterExpiry;
     private boolean lostAtPeer;
     /** When it was last seen to lack only sites that were out of reach. Their backlog is under no limit of 15 s. */
@@ -113,6 +122,32 @@ final class Question {
 
     BoardId board() {
         return new BoardId(topic.view(window), window);
+    }
+
+    BoardId mergedBoard() {
+        return topic.mergedBoard(window);
+    }
+
+    boolean isBeingAssembled() {
+        return isBeingAssembled;
+    }
+
+    void setBeingAssembled(boolean isInHand) {
+        isBeingAssembled = isInHand;
+    }
+
+    /** About what the answers that it keeps cost. */
+    long keptBytes() {
+        return (shown == null ? 0 : shownBytes) + (held == null ? 0 : heldBytes);
+    }
+
+    /** Shows the newest answer if it was held back, and then lets go of it. */
+    void evictAnswer(Now now) {
+        if (held != null) {
+            release(now);
+        }
+        shown = null;
+        topic.withdraw(window);
     }
 
     /** By site. */
@@ -167,6 +202,10 @@ final class Question {
 
     long evaluatedAt() {
         return evaluatedAt;
+    }
+
+    boolean isEvaluating() {
+        return evaluating;
     }
 
     boolean isHeld() {
@@ -240,6 +279,13 @@ final class Question {
         close(new Hub.NotYet("this hub failed to evaluate that window, as its log tells; ask the other hub"));
     }
 
+    /** There is no answer that readers may have before the final one, for that reason. */
+    void onAnswerWithheld(String reason, Now now) {
+        rest(workMillis, now);
+        evictAnswer(now);
+        close(new Hub.NotYet(reason));
+    }
+
     /** @param workMillis about how long it took */
     void onEvaluated(Shown result, Evaluation.Roll roll, Blur blur, boolean isBehindBacklog, long workMillis, Now now) {
         rest(workMillis, now);
@@ -257,6 +303,7 @@ final class Question {
         holding.onEvaluated(blur, held == null || !held.revision().covers(result.revision()), isBehindBacklog, now);
         Shown latest = held != null ? held : shown;
         held = latest == null ? result : result.remembering(latest);
+        heldBytes = result.memoryBytes();
         if (holding.isOver(now)) {
             release(now);
         }
@@ -327,7 +374,7 @@ final class Question {
     }
 
     void onCopyTried(Now now) {
-        copyBeganAfterExpiry = expiredAtSite;
+        copyBeganAfterExpiry = isExpiredAtSite();
         copyAt = now.elapsed() + (10_000L << Math.min(copies++, 5));
     }
 
@@ -338,16 +385,15 @@ final class Question {
     }
 
     /** Only the other hub can supply the final answer now, so it is asked again without a pause. */
-    void onExpiredAtSite() {
-        if (!expiredAtSite) {
-            expiredAtSite = true;
+    void onExpiredAt(String site) {
+        if (expiredAt.add(site) && expiredAt.size() == 1) {
             copies = 0;
             copyAt = Now.LONG_AGO;
         }
     }
 
     boolean isExpiredAtSite() {
-        return expiredAtSite;
+        return !expiredAt.isEmpty();
     }
 
     /**
@@ -363,7 +409,7 @@ final class Question {
     }
 
     boolean awaitsPeer() {
-        return expiredAtSite || isUnsettledAtPeer();
+        return isExpiredAtSite() || isUnsettledAtPeer();
     }
 
     boolean needsPeersWord() {
@@ -385,6 +431,9 @@ final class Question {
 
     void onFleetChanged() {
         needsPeersWord = topic.wasChangedAfter(window);
+        expiredAt.removeIf(site -> !topic.restsOn(site, window));
+        copyBeganAfterExpiry = false;
+        lostAtPeer = false;
         wants = Map.of();
         askPeerAnew();
     }
@@ -423,6 +472,7 @@ final class Question {
     private void release(Now now) {
         Shown result = requireNonNull(held);
         shown = result;
+        shownBytes = heldBytes;
         held = null;
         holding = null;
         shownAt = now.elapsed();

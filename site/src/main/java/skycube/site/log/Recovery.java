@@ -23,6 +23,7 @@ import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.Terms;
 import skycube.site.log.store.Checkpoint;
+import skycube.site.log.store.Mender;
 import skycube.site.log.store.SegmentFolder;
 
 /**
@@ -41,6 +42,9 @@ final class Recovery {
     /** A node that does not serve repeats why this often, so that the reason is near the end of its log. */
     private static final long REMIND_MILLIS = 30_000;
 
+    private static final String STALLED =
+            "this node has stepped aside because its disk does not answer; it catches up by itself once it does";
+
     private final LogConfig config;
     private final Engine engine;
     private final Replica replica;
@@ -49,6 +53,7 @@ final class Recovery {
     private final HistoryConflicts conflicts;
     private final UnappliedEpochs unapplied;
     private final SegmentFolder segments;
+    private final Mender mender;
     private final List<PeerNode> peers;
     private @Nullable EntryId target;
     private @Nullable Raft lastRun;
@@ -64,6 +69,7 @@ final class Recovery {
             Gate gate,
             Membership membership,
             SegmentFolder segments,
+            Mender mender,
             List<PeerNode> peers) {
         this.config = config;
         this.engine = engine;
@@ -73,6 +79,7 @@ final class Recovery {
         this.conflicts = new HistoryConflicts(peers, config.folder());
         this.unapplied = new UnappliedEpochs(config.schema(), peers);
         this.segments = segments;
+        this.mender = mender;
         this.peers = peers;
     }
 
@@ -89,7 +96,9 @@ final class Recovery {
 
     Health health() {
         Raft raft = caughtUp().orElse(null);
-        if (raft == null) {
+        if (gate.isStalled()) {
+            return new Health(Role.NOT_SERVING, STALLED); // The thread that polls may hang on that disk too.
+        } else if (raft == null) {
             return new Health(Role.NOT_SERVING, wait);
         } else if (segments.suspectCount() > 0) {
             return new Health(Role.NOT_SERVING, waitForRecords());
@@ -119,7 +128,9 @@ final class Recovery {
             conflicts.refuseIfForeign(tip);
         }
         Optional<PeerNode> fork = conflicts.winningFork(tip, raft.leadingTerm().isPresent());
-        if (gate.isAside()) {
+        if (gate.isStalled()) {
+            say(STALLED);
+        } else if (gate.isAside()) {
             say("this node has stepped aside because its disk is full; it catches up by itself once there is room");
         } else if (fork.isPresent()) {
             adoptFork(fork.get(), now);
@@ -261,14 +272,15 @@ final class Recovery {
         install(bytes, checkpoint.state());
     }
 
+    /** The operator's word is taken for what {@code /health} says that the node waits for. */
     private void override(Raft raft) throws IOException {
         Files.delete(overrideFile());
         Disk.sync(config.folder());
         if (health().role() != Role.NOT_SERVING) {
             LOG.warn("Ignoring {}: this node waits for nothing", overrideFile());
-        } else if (segments.suspectCount() > 0) {
-            LOG.warn("On the operator's word, going on without {} damaged segments", segments.suspectCount());
-            segments.giveUp();
+        } else if (membership.hasJoined() && segments.suspectCount() > 0) {
+            LOG.warn("The operator accepts the loss of the segments that no other node has");
+            mender.acceptLoss();
         } else {
             Mark best = peers.stream()
                     .flatMap(peer -> peer.status().stream())

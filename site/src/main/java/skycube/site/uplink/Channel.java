@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.cube.Partial;
@@ -15,6 +18,7 @@ import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.aggregate.ExactValues;
 import skycube.site.Cube;
 import skycube.wire.Message.Steer;
 import skycube.wire.Report;
@@ -41,15 +45,29 @@ final class Channel {
     private boolean continuous;
 
     private boolean hasNewSeries;
+    /** Whether the last report named a series. The hubs ask for none of its windows until a report goes without it. */
+    private boolean hasReportedSeries;
+
     private long position;
     private long wantedBytes;
 
     Channel(Cube cube, long idOnLink, View view, Schema schema) {
+        this(idOnLink, view, new Windows(cube, view, schema));
+    }
+
+    private Channel(long idOnLink, View view, Windows windows) {
         this.view = view;
         this.idOnLink = idOnLink;
+        this.windows = windows;
         idInCube = view.id();
         shape = view.shape();
-        windows = new Windows(cube, view, schema);
+    }
+
+    /** Reports the {@link ExactValues} of that view's sealed windows, when a hub asks. It is in no cut, and is never due. */
+    static Channel ofExactValues(Cube cube, long idOnLink, View view, Schema schema) {
+        View values = ExactValues.viewOf(view);
+        return new Channel(
+                idOnLink, values, new Windows(cube, values, schema, window -> cube.loadValues(view, window)));
     }
 
     boolean reports(View wanted) {
@@ -93,7 +111,19 @@ final class Channel {
     }
 
     boolean isDue(Now now) {
-        return cadence.isDue(now);
+        return windows.hasDemands() && cadence.isDue(now);
+    }
+
+    /** About what its open windows will hold after the next refresh. */
+    long openBytes() {
+        return bytesAfterRefresh(windows.all().stream().filter(outbox -> !outbox.isSealed()))
+                .sum();
+    }
+
+    /** The part of that which they hold only because they overlap. */
+    long overlapBytes() {
+        LongSummaryStatistics bytes = bytesAfterRefresh(windows.overlapping()).summaryStatistics();
+        return bytes.getCount() == 0 ? 0 : bytes.getSum() - bytes.getMax();
     }
 
     boolean isInCut() {
@@ -132,6 +162,7 @@ final class Channel {
 
     void refresh(Cube.Cut cut, long maxBytes, Draft draft, Now now) {
         cadence.onReport(windows.all().stream().anyMatch(outbox -> outbox.isPressed() && !outbox.isSealed()), now);
+        windows.unfollowIfSealHasLeapt(cut.sealedBefore());
         int maxCells = refreshPrice.cellsWithin(maxBytes);
         List<Block> blocks = handOutIncrements(maxCells);
         position = cut.position();
@@ -152,6 +183,15 @@ final class Channel {
         return report(new ArrayList<>(), chosen, maxCells, topUpPrice, draft, now);
     }
 
+    /** A window that withholds something is taken to withhold what is pending as well. */
+    private LongStream bytesAfterRefresh(Stream<Outbox> outboxes) {
+        long pendingBytes = pending.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(Partial::memoryBytes)
+                .sum();
+        return outboxes.mapToLong(outbox -> outbox.memoryBytes() + (outbox.withheldGroups() > 0 ? pendingBytes : 0));
+    }
+
     private long report(List<Block> blocks, List<Outbox> chosen, int maxCells, Price price, Draft draft, Now now) {
         // A report speaks for every window of its series, so it cannot leave out one that has changed.
         List<Series> series = windows.readySeries();
@@ -161,9 +201,10 @@ final class Channel {
                 .filter(windows::isReportable)
                 .toList();
         hasNewSeries = false;
-        if (series.isEmpty() && named.isEmpty()) {
+        if (series.isEmpty() && named.isEmpty() && !hasReportedSeries) {
             return 0;
         }
+        hasReportedSeries = !series.isEmpty();
         var statuses = new ArrayList<Status>();
         for (Outbox outbox : named.stream()
                 .sorted(Comparator.comparingInt(Outbox::withheldGroups))

@@ -230,6 +230,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     @Override
+    public CompletableFuture<Partial> loadValues(View view, Span span) {
+        return loads.loadValues(bind(view), span, latestCut);
+    }
+
+    @Override
     public CompletableFuture<List<Split>> split(View view, Span span, List<Range> ranges) {
         return loads.split(bind(view), span, latestCut, List.copyOf(ranges));
     }
@@ -276,6 +281,16 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     public void retryRollUp() {
         if (keeper.isBehind() || retainer.isBehind() || keeper.hasHorizonMoved()) {
             backstage.tendRollUpAgain();
+        }
+    }
+
+    /**
+     * Deletes the oldest panes of the views until that many bytes are free or none is left. They would otherwise expire
+     * only by the seals, which full disks stop. Safe for any thread.
+     */
+    public void freeDisk(long bytes) {
+        if (bytes > 0) {
+            panes.deleteOldest(bytes);
         }
     }
 
