@@ -7,6 +7,9 @@ The independent check of the remaining leads found it.
 
 **Fix.** It does that only while it is connected to the site. Otherwise it replies 409.
 
+A first attempt tested that in every turn until the change was stored. It refused a loss that it had just accepted, if the site's
+connection was not up at that moment.
+
 **Cost.** A request that is repeated after its success is refused if the site is out of reach just then.
 
 **Test.** The end of `SiteAnswersTest.itMarksAnAcceptedLossAndAWriteOffAndThenGivesNoMoreReceipts`.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.function.Predicate.not;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,7 +33,12 @@ import skycube.cube.Disk;
  */
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-    private static final int VERSION = 4;
+    /** Raise it with any change to what nodes store. An older release would take new files for damage, and drop them. */
+    private static final int VERSION = 5;
+
+    /** Such a folder is still read. It gets the present label before anything else is written. */
+    private static final int OLDEST_VERSION = 4;
+
     private static final String LABEL_FILE = "identity";
     private static final int MAX_LABEL_BYTES = 512;
     /** The garbage collector would close an unreachable channel, and its lock with it. */
@@ -109,7 +115,7 @@ public final class DataFolder implements AutoCloseable {
         Optional<OwnerLabel> written = OwnerLabel.fromLine(new String(bytes.array(), 0, bytes.position(), UTF_8));
         requireOwn(path, written, label, advice);
         Path named = path.resolve(label.fileName());
-        if (written.isEmpty() || Files.notExists(named)) {
+        if (!written.equals(Optional.of(label)) || Files.notExists(named)) {
             if (Files.notExists(named)) {
                 Files.createFile(named);
             }
@@ -118,6 +124,9 @@ public final class DataFolder implements AutoCloseable {
             byte[] line = label.line().getBytes(UTF_8);
             file.truncate(line.length).write(ByteBuffer.wrap(line), 0);
             file.force(true);
+        }
+        for (OwnerLabel earlier : labelsInNames(path).filter(not(label::equals)).toList()) {
+            Files.delete(path.resolve(earlier.fileName()));
         }
     }
 
@@ -143,11 +152,18 @@ public final class DataFolder implements AutoCloseable {
 
     private static void requireOwn(Path folder, Optional<OwnerLabel> written, OwnerLabel own, String advice)
             throws IOException {
-        Set<OwnerLabel> found =
-                Stream.concat(written.stream(), labelsInNames(folder)).collect(Collectors.toSet());
+        Set<OwnerLabel> found = Stream.concat(written.stream(), labelsInNames(folder))
+                .map(DataFolder::upgraded)
+                .collect(Collectors.toSet());
         if (found.isEmpty() ? holdsData(folder) : !found.equals(Set.of(own))) {
             throw new Failure("%s %s. Nothing in it was changed. %s".formatted(folder, describe(found, own), advice));
         }
+    }
+
+    private static OwnerLabel upgraded(OwnerLabel label) {
+        return OLDEST_VERSION <= label.version() && label.version() < VERSION
+                ? new OwnerLabel(VERSION, label.owner())
+                : label;
     }
 
     private static String describe(Set<OwnerLabel> found, OwnerLabel own) {
@@ -156,8 +172,12 @@ public final class DataFolder implements AutoCloseable {
         }
         for (OwnerLabel label : found) {
             if (label.version() != VERSION) {
-                return "was written by %s version of Skycube, in format %d; this one reads only format %d"
-                        .formatted(label.version() < VERSION ? "an older" : "a newer", label.version(), VERSION);
+                return "was written by %s version of Skycube, in format %d; this one reads formats %d to %d"
+                        .formatted(
+                                label.version() < VERSION ? "an older" : "a newer",
+                                label.version(),
+                                OLDEST_VERSION,
+                                VERSION);
             }
         }
         var owners = new TreeSet<>(found.stream().map(OwnerLabel::owner).toList());

@@ -102,8 +102,24 @@ class DataFolderTest {
                 "skycube 1 hub east %08x\n".formatted(Disk.checksum(owner, 0, owner.length)));
         assertRefusedUnchanged("hub east", "an older version of Skycube, in format 1");
 
-        Files.writeString(folder.resolve("identity"), new OwnerLabel(5, "hub east").line());
-        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format 5");
+        Files.writeString(folder.resolve("identity"), new OwnerLabel(6, "hub east").line());
+        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format 6");
+    }
+
+    @Test
+    void aFolderOfTheReleaseBeforeIsTakenAndThenLabelledSoThatThatReleaseRefusesIt() throws IOException {
+        var before = new OwnerLabel(4, "hub east");
+        Files.writeString(folder.resolve("identity"), before.line());
+        Files.createFile(folder.resolve(before.fileName()));
+        addData("store");
+        assertRefusedUnchanged("hub west", "belongs to hub east");
+
+        DataFolder.lock(folder, "hub east").close();
+
+        var now = new OwnerLabel(5, "hub east");
+        assertThat(folder.resolve("identity")).hasContent(now.line());
+        assertThat(folder.resolve(now.fileName())).exists();
+        assertThat(folder.resolve(before.fileName())).doesNotExist();
     }
 
     private void addData(String subfolder) throws IOException {

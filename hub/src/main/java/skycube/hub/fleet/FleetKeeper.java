@@ -127,26 +127,25 @@ public final class FleetKeeper {
 
     /** Lets the site go on with the history of its log that this hub now refuses. Without one, it changes nothing. */
     public CompletableFuture<ChangeOutcome> acceptLoss(String site, Now now) {
+        if (active.get().site(site).filter(this::couldHideNewLoss).isPresent()) {
+            return CompletableFuture.completedFuture(new ChangeOutcome.Refused("this hub does not hear " + site
+                    + ", so it cannot tell whether there is a new loss. Start the site's nodes, and ask a hub whose"
+                    + " status calls it REFUSED"));
+        }
         return changes.askByCommand(
                 (fleet, agreedBy) -> {
                     FleetSite present = siteOf(fleet, site);
                     return links.line(site)
                             .fork()
                             .map(fork -> fleet.with(present.with(fork.asLoss(agreedBy))))
-                            .orElseGet(() -> unchangedIfHeard(fleet, present));
+                            .orElse(fleet);
                 },
                 now);
     }
 
     /** A repeated request finds its loss accepted. An earlier loss must not pass for that while the site has yet to report. */
-    private Fleet unchangedIfHeard(Fleet fleet, FleetSite site) {
-        if (!site.losses().isEmpty() && !links.hasCatalogOf(site.name())) {
-            throw new TopologyRefusedException(
-                    ("this hub does not hear %s, so it cannot tell whether there is a new loss."
-                                    + " Start the site's nodes, and ask a hub whose status calls it REFUSED")
-                            .formatted(site.name()));
-        }
-        return fleet;
+    private boolean couldHideNewLoss(FleetSite site) {
+        return !site.losses().isEmpty() && links.line(site.name()).fork().isEmpty() && !links.hasCatalogOf(site.name());
     }
 
     public void onMessage(Message.AboutFleet message, Now now) {
