@@ -391,6 +391,8 @@ components:
         waiting_for: {type: [string, "null"], description: Why the hub does not serve yet.}
         fleet_version: {type: integer, description: 0 until the hub has heard of the fleet or founded it.}
         warnings: {type: array, items: {type: string}}
+        copying_finals: {type: boolean, description: Whether the other hub may have the only copy of some final answers.}
+        fleet_confirmed: {type: boolean, description: "False while the hub may have missed a change of the fleet, and makes no final answer."}
         peer: {type: [string, "null"]}
         peer_reachable: {type: boolean}
         queries: {type: integer}

@@ -93,10 +93,11 @@ final class CatchUp {
         if (!links.hasAnySitesCatalog() && links.isSitesCatalogArriving(now)) {
             return Optional.of("the rest of a site's catalog");
         }
-        if (patient && !keeper.isRequestSettled()) {
+        boolean awaitsChange = now.since(startedAt) < CONFIRMATION_MILLIS;
+        if ((patient && !keeper.isRequestSettled()) || (awaitsChange && keeper.isCheckingRemoval())) {
             return Optional.of("agreement on the edit of its topology");
         }
-        if (now.since(startedAt) < CONFIRMATION_MILLIS && keeper.awaitsConfirmation(now)) {
+        if (awaitsChange && keeper.awaitsConfirmation(now)) {
             return Optional.of("a site to store the newest version of the fleet");
         }
         return links.linesInService(now).stream()

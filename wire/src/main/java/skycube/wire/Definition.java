@@ -37,6 +37,9 @@ public record Definition(
     /** The most windows of one query that may be open at once. */
     public static final long MAX_SLIDES = 60;
 
+    /** Of a standing query. */
+    public static final long MAX_WINDOW_MILLIS = 86_400_000;
+
     /** The latest time and the longest duration. Sums of a few of them cannot overflow. */
     public static final long MAX_MILLIS = 1L << 60;
 

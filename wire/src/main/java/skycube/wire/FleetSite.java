@@ -16,8 +16,10 @@ import skycube.cube.Span;
  * that start at {@code until} or later.
  *
  * <pre>
- * name firstRegion regionChanges(from region)* since until hasWriteOff [from agreedBy] losses(from agreedBy log)*
+ * name firstRegion regionChanges(from region)* since until hasWriteOff [from agreedBy [heardUpTo]] losses(from agreedBy log)*
  * </pre>
+ *
+ * {@code hasWriteOff} is 0 without a write-off, 1 if {@code heardUpTo} is left out since it equals {@code agreedBy}, or else 2.
  *
  * @param firstPlace where the site was when it joined the fleet
  * @param regionChanges the oldest first
@@ -43,8 +45,17 @@ public record FleetSite(
      * Windows that end after {@code from} do without the site.
      *
      * @param agreedBy both hubs knew of it by then, so only a window that ends by then can be final with the site in it
+     * @param heardUpTo no hub had heard the site seal a later time than this, as far as they knew when they agreed
      */
-    public record WriteOff(long from, long agreedBy) {}
+    public record WriteOff(long from, long agreedBy, long heardUpTo) {
+        public WriteOff {
+            heardUpTo = Math.min(heardUpTo, agreedBy);
+        }
+
+        public WriteOff(long from, long agreedBy) {
+            this(from, agreedBy, agreedBy);
+        }
+    }
 
     /**
      * The site lost records that were booked from {@code from} on, and goes on with another history of its log.
@@ -131,6 +142,14 @@ public record FleetSite(
                 || lostDataAfter(window);
     }
 
+    /** The same as {@link #wasChangedAfter}, but by what the hubs had heard of a site that was written off. */
+    public boolean mayBeInEarlierFinal(Span window) {
+        return existsIn(window)
+                && (lostDataAfter(window)
+                        || writeOff.filter(off -> window.end() > off.from && window.end() <= off.heardUpTo)
+                                .isPresent());
+    }
+
     /** Whether a hub could have made the window final with records that this site has lost since. */
     public boolean lostDataAfter(Span window) {
         return losses.stream().anyMatch(loss -> window.end() > loss.from && window.end() <= loss.agreedBy);
@@ -151,6 +170,13 @@ public record FleetSite(
         return writeOff.filter(off -> off.from <= next.from).isPresent()
                 ? this
                 : new FleetSite(firstPlace, regionChanges, since, until, Optional.of(next), losses);
+    }
+
+    /** Notes in its write-off that a hub had heard it up to that time. */
+    public FleetSite withHeardUpTo(long time) {
+        Optional<WriteOff> next =
+                writeOff.map(off -> new WriteOff(off.from, off.agreedBy, Math.max(off.heardUpTo, time)));
+        return new FleetSite(firstPlace, regionChanges, since, until, next, losses);
     }
 
     public FleetSite with(DataLoss loss) {
@@ -181,8 +207,8 @@ public record FleetSite(
     void write(ByteWriter out) {
         out.text(name()).text(firstPlace.region());
         out.list(regionChanges, change -> out.signed(change.from).text(change.region));
-        out.signed(since).signed(until).flag(writeOff.isPresent());
-        writeOff.ifPresent(off -> out.signed(off.from).signed(off.agreedBy));
+        out.signed(since).signed(until);
+        writeOff.ifPresentOrElse(off -> write(off, out), () -> out.varint(0));
         out.list(losses, loss -> loss.log.write(out.signed(loss.from).signed(loss.agreedBy)));
     }
 
@@ -192,8 +218,24 @@ public record FleetSite(
                 in.list(() -> new RegionChange(in.signed(), in.text())),
                 in.signed(),
                 in.signed(),
-                in.flag() ? Optional.of(new WriteOff(in.signed(), in.signed())) : Optional.empty(),
+                readWriteOff(in),
                 in.list(() -> readLoss(in)));
+    }
+
+    private static void write(WriteOff off, ByteWriter out) {
+        if (off.heardUpTo == off.agreedBy) {
+            out.varint(1).signed(off.from).signed(off.agreedBy);
+        } else {
+            out.varint(2).signed(off.from).signed(off.agreedBy).signed(off.heardUpTo);
+        }
+    }
+
+    private static Optional<WriteOff> readWriteOff(ByteReader in) {
+        return switch (in.below(3)) {
+            case 0 -> Optional.empty();
+            case 1 -> Optional.of(new WriteOff(in.signed(), in.signed()));
+            default -> Optional.of(new WriteOff(in.signed(), in.signed(), in.signed()));
+        };
     }
 
     private static DataLoss readLoss(ByteReader in) {

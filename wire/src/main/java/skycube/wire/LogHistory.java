@@ -25,7 +25,8 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
      * @param afterPosition the log's position just before the epoch
      * @param sealedBefore the log's sealed time just before the epoch
      * @param lossAccepted whether it is the first epoch after an operator accepted a loss of data
-     * @param beganOnCopies whether two or three of the nodes had just started on copied folders, which may be old
+     * @param beganOnCopies whether two or three of the nodes had just started on copied folders or rebooted machines, so that
+     *     their disks may be old
      */
     public record Epoch(
             long id,

@@ -111,7 +111,7 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
     }
 
     private static String hold(JsonNode site) {
-        return ("the site %s may have been put back to old copies, so its windows after %s stay open until both hubs have"
+        return ("the site %s has rebooted or moved, and may have been put back to old disks. So its windows after %s stay open until both hubs have"
                         + " checked its log. Bring the other hub back, or remove it if it is lost")
                 .formatted(
                         site.get("site").asText(),

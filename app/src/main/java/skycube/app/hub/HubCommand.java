@@ -3,9 +3,11 @@ package skycube.app.hub;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import skycube.app.Node;
 import skycube.app.NodeOptions;
 import skycube.app.OverwriteDetector;
@@ -22,6 +24,12 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private NodeOptions options = new NodeOptions();
 
+    @Option(
+            names = "--lost",
+            paramLabel = "HUB",
+            description = "Let the topology remove that hub although this one has not copied all its final answers.")
+    private Optional<String> lostHub = Optional.empty();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         var warmUp = WarmUp.start(() -> FrameRehearsal.run(FrameCodec.STANDARD), WARM_UP_LIMIT);
@@ -29,7 +37,7 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
         System.setProperty(
                 Slab.SPILL_FOLDER,
                 Files.createDirectories(node.data().path().resolve("spill")).toString());
-        HubProcess hub = HubProcess.start(node, warmUp);
+        HubProcess hub = HubProcess.start(node, warmUp, lostHub);
         OverwriteDetector.watch(node.data());
         hub.http().join();
         return 0;

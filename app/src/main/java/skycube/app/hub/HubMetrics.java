@@ -29,6 +29,14 @@ final class HubMetrics {
                 "skycube_topology_differs",
                 "Whether the hub's topology file is not what the cluster goes by.",
                 !status.warnings().isEmpty());
+        metrics.flag(
+                "skycube_hub_copying_finals",
+                "Whether the other hub may have the only copy of some final answers.",
+                status.isCopyingFinals());
+        metrics.flag(
+                "skycube_fleet_confirmed",
+                "Whether the hub cannot have missed a change of the fleet. Until then it makes no final answer.",
+                status.knowsFleet());
         metrics.gauge("skycube_queries", "Standing queries.", status.queries());
         metrics.gauge("skycube_views", "Distinct views that the standing queries need.", status.views());
         status.sites().stream().filter(site -> !site.isRetired()).forEach(site -> report(site, metrics));

@@ -2,6 +2,7 @@ package skycube.app.hub;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -24,13 +25,15 @@ import skycube.wire.TopologyRefusedException;
 record HubProcess(HttpServer http) {
     private static final Logger LOG = LoggerFactory.getLogger(HubProcess.class);
 
-    static HubProcess start(Node node, WarmUp warmUp) throws IOException, InterruptedException {
+    static HubProcess start(Node node, WarmUp warmUp, Optional<String> lostHub)
+            throws IOException, InterruptedException {
         var loop = new LinkLoop(cause -> {
             new StoreFolder(node.data().path()).noteIfDamage(cause);
             Halt.because(cause);
         });
         var reserve = DiskReserve.of(node.data().path());
         Hub hub = recover(node, loop, reserve);
+        lostHub.ifPresent(hub::declareLost);
         warmUp.await();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));

@@ -21,7 +21,6 @@ import skycube.wire.Definition;
 
 /** Putting, listing and deleting standing queries. Any operator reads all; only its owner deletes one. */
 record QueryHandlers(Desk desk, Schema schema) {
-    private static final long MAX_WINDOW_MILLIS = Times.duration("24h");
     private static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since"};
     static final String UNCONFIRMED =
             "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
@@ -127,7 +126,9 @@ record QueryHandlers(Desk desk, Schema schema) {
     private static Hub.Request request(String name, Setting body, String owner) {
         long window = body.get("window").as(Times::duration, Times.duration("1m"));
         body.get("window")
-                .require(isSlices(window) && window <= MAX_WINDOW_MILLIS, "expected a multiple of 5s, up to 24h");
+                .require(
+                        isSlices(window) && window <= Definition.MAX_WINDOW_MILLIS,
+                        "expected a multiple of 5s, up to 24h");
         long slide = body.get("slide").as(Times::duration, window);
         body.get("slide")
                 .require(

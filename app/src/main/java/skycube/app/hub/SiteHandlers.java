@@ -2,6 +2,7 @@ package skycube.app.hub;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
@@ -33,7 +34,9 @@ record SiteHandlers(Desk desk, Node node) {
                 .put("you", call.bearer())
                 .put("waiting_for", status.waitingFor().orElse(null))
                 .put("fleet_version", status.fleetVersion())
-                .putPOJO("warnings", status.warnings())
+                .putPOJO("warnings", warningsOf(status))
+                .put("copying_finals", status.isCopyingFinals())
+                .put("fleet_confirmed", status.knowsFleet())
                 .put("peer", status.peer().orElse(null))
                 .put("peer_reachable", status.peerReachable())
                 .put("queries", status.queries())
@@ -42,6 +45,22 @@ record SiteHandlers(Desk desk, Node node) {
                 .putPOJO("columns", schema.columns().stream().map(Column::name).toList());
         reply.putArray("sites").addAll(status.sites().stream().map(this::json).toList());
         call.reply(200, reply);
+    }
+
+    private static List<String> warningsOf(Hub.Status status) {
+        var warnings = new ArrayList<>(status.warnings());
+        if (status.waitingFor().isEmpty() && status.isCopyingFinals()) {
+            warnings.add(
+                    "this hub has yet to copy final answers from the other, which may have the only copy. Keep that"
+                            + " hub running, and do not empty, replace or remove it until this note is gone");
+        }
+        if (status.waitingFor().isEmpty() && !status.knowsFleet()) {
+            warnings.add(
+                    "this hub may have missed a change of the fleet, so it makes no final answer, and gives no open one"
+                            + " that uses `region`, until it has heard the other hub or every site in service. Bring them back, or"
+                            + " remove the lost hub and write off the lost sites");
+        }
+        return warnings;
     }
 
     void writeOff(Call call) throws IOException {

@@ -6,20 +6,22 @@ import skycube.hub.links.Links;
 
 /**
  * Keeps back the open answers that a hub would give only because it was away: after a start, a pause or a lost disk. They
- * are still evaluated, since that is what asks the sites for the rest. Final answers are never kept back.
+ * are still evaluated, since that is what asks the sites for the rest. It also says when a final answer must not be made yet.
  */
 final class AnswerGate {
     /** A site that is in reach reports every open window within this time. After it, the site is named as missing. */
     private static final long REPORT_MILLIS = 8_000;
 
     private final Links links;
+    private final ForgottenFinals forgotten;
     private boolean isCatchingUp = true;
     private boolean knowsFleet;
     private long caughtUpAt;
     /** The cluster's time when the hub last caught up. */
     private long awayUntil = Long.MIN_VALUE;
 
-    AnswerGate(Links links) {
+    AnswerGate(Links links, ForgottenFinals forgotten) {
+        this.forgotten = forgotten;
         this.links = links;
     }
 
@@ -37,9 +39,9 @@ final class AnswerGate {
         knowsFleet = true;
     }
 
-    /** Whether the hub cannot have missed a change of the fleet. Until then it makes no window final. */
-    boolean knowsFleet() {
-        return knowsFleet;
+    /** False while the hub may have missed a change of the fleet, or have lost a different final answer of that window. */
+    boolean allowsFinal(Question question) {
+        return knowsFleet && !forgotten.mayInclude(question);
     }
 
     /** Why the question's open answer must not be shown now, if it must not. */
@@ -51,6 +53,11 @@ final class AnswerGate {
             return Optional.of(
                     "this hub may have missed a change of region. It must first hear the other hub, or every site"
                             + " in service");
+        }
+        if (mayFallToPeersFinal(question)) {
+            return Optional.of(
+                    "a site may have been put back to old disks since that window ended, so the other hub may have"
+                            + " a final answer with other records. Bring that hub back, or remove it if it is lost");
         }
         if (mayHaveMissedFinal(question)) {
             return Optional.of(
@@ -65,8 +72,22 @@ final class AnswerGate {
         return Optional.empty();
     }
 
+    /** Whether the open answer waits for the other hub to say if the window is final. */
+    boolean awaitsPeer(Question question) {
+        return mayHaveMissedFinal(question) || (question.isKeptBack() && mayFallToPeersFinal(question));
+    }
+
+    /** That final would be copied, and could fall short of an open answer that had counted the site's new log. */
+    private boolean mayFallToPeersFinal(Question question) {
+        return links.peer().name().isPresent()
+                && !question.wasDeniedByPeer()
+                && question.topic().sitesIn(question.window()).stream()
+                        .anyMatch(site -> site.countsIn(question.window())
+                                && links.mayBeFinalFromLostRecords(site.name(), question.window()));
+    }
+
     /** Whether the window ended while this hub was away, and the other hub is in reach and has yet to say if it is final. */
-    boolean mayHaveMissedFinal(Question question) {
+    private boolean mayHaveMissedFinal(Question question) {
         return question.window().end() <= awayUntil
                 && !question.wasDeniedByPeer()
                 && links.peer().isUp()
@@ -74,8 +95,6 @@ final class AnswerGate {
     }
 
     private boolean wasAskedWhileAway(Question question) {
-        return question.topic().queries().stream()
-                .anyMatch(query -> query.definition().createdAt() < awayUntil
-                        && query.windows().has(question.window()));
+        return question.topic().wasAskedBefore(question.window(), awayUntil);
     }
 }

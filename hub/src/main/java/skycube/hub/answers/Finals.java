@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
@@ -168,6 +169,13 @@ final class Finals {
                             List.of(),
                             List.of());
                 });
+    }
+
+    /** No stored answer has a window that ends at that time or later, and before the time returned. */
+    OptionalLong firstEndFrom(long time) {
+        return expiry.firstHourFrom(Math.floorDiv(time, HOUR_MILLIS)).stream()
+                .mapToLong(hour -> Math.max(time, hour * HOUR_MILLIS))
+                .findFirst();
     }
 
     /** Keeps that answer, or the one that will be made, until that time even if its window has expired. */

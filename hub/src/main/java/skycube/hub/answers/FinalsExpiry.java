@@ -5,8 +5,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.Store;
@@ -33,7 +37,7 @@ final class FinalsExpiry {
     /** The hours that have finals, except the expired ones that only a hold keeps. */
     private final NavigableSet<Long> hours = new TreeSet<>();
 
-    private final Map<Long, Map<Long, Hold>> holdsByHourAndPlan = new HashMap<>();
+    private final NavigableMap<Long, Map<Long, Hold>> holdsByHourAndPlan = new TreeMap<>();
     private final NavigableSet<Hold> holdsByEnd = new TreeSet<>(
             Comparator.comparingLong(Hold::until).thenComparingLong(Hold::hour).thenComparingLong(Hold::plan));
 
@@ -49,6 +53,13 @@ final class FinalsExpiry {
     /** Writes one part of a final of that hour. */
     synchronized void write(long hour, Store.Change part) {
         store.write(hours.add(hour) ? List.of(new Store.Put(hourKey(hour), new byte[0]), part) : List.of(part));
+    }
+
+    /** The first hour from that one on that may have finals. */
+    synchronized Optional<Long> firstHourFrom(long hour) {
+        return Stream.concat(
+                        Stream.ofNullable(hours.ceiling(hour)), Stream.ofNullable(holdsByHourAndPlan.ceilingKey(hour)))
+                .min(Long::compare);
     }
 
     /** Keeps the plan's finals of that hour until that time at least, also those that are yet to be written. */

@@ -3,6 +3,7 @@ package skycube.hub.answers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -21,6 +22,12 @@ final class Query {
     private static final long RECENT_MILLIS = 600_000;
 
     private static final int OLD_AT_ONCE = 64;
+
+    /**
+     * Windows that only wait for an absent site leave room for older ones, until this many are open for each query. Each takes
+     * under a kilobyte, and a visit in every sweep.
+     */
+    private static final int MAX_OPEN = 4_096;
 
     /** It bounds the work of one turn, however far the time has leapt ahead. */
     private static final int COMING_AT_ONCE = 500;
@@ -67,6 +74,7 @@ final class Query {
     private final Finals finals;
     private final List<Subscription> subscriptions = new ArrayList<>();
     private final Showcase showcase = new Showcase();
+    private final long finalBeforeAtStart;
     /** The windows not yet opened: old ones, up to where the recent ones began, and those that have not begun. */
     private Series old;
 
@@ -85,6 +93,7 @@ final class Query {
         this.definition = definition;
         this.topic = topic;
         this.finals = finals;
+        finalBeforeAtStart = finalBefore;
         old = definition.windows().startingFrom(finalBefore);
     }
 
@@ -116,6 +125,17 @@ final class Query {
                 .findFirst()
                 .map(window -> Math.min(window.start(), unopened))
                 .orElse(unopened);
+    }
+
+    /** All windows that start before this were final or given up when this process first knew the query. */
+    long finalBeforeAtStart() {
+        return finalBeforeAtStart;
+    }
+
+    /** The windows that a hub opens without being asked, and whose answers have not expired at that time. */
+    Series keptWindows(long time) {
+        boolean areAllHeld = definition.createdAt() + topic.finalsMillis() > time;
+        return windows().endingAfter((areAllHeld ? definition.createdAt() : time) - topic.finalsMillis());
     }
 
     boolean hasUnopened(Span window) {
@@ -159,7 +179,7 @@ final class Query {
             coming = next(coming);
         }
         old = definition.isLookBack() ? old : old.endingAfter(keptFrom);
-        for (int tried = 0; old.first() < recentFrom && tried < OLD_AT_ONCE && oldQuestions() < OLD_AT_ONCE; tried++) {
+        for (long room = old.first() < recentFrom ? roomForOld() : 0; room > 0 && old.first() < recentFrom; room--) {
             recentFrom -= old.slide();
             open(old.window(recentFrom));
         }
@@ -209,7 +229,7 @@ final class Query {
                     subscription.owed.first() <= subscription.owedUpTo && shown < REPLAYED_AT_ONCE;
                     shown++) {
                 Span window = subscription.owed.window(subscription.owed.first());
-                subscription.owed = next(subscription.owed);
+                subscription.owed = pastEmptyHours(next(subscription.owed), subscription.owedUpTo);
                 Optional.ofNullable(topic.questions().get(window))
                         .ifPresentOrElse(
                                 question -> greet(subscription, question),
@@ -241,6 +261,17 @@ final class Query {
         subscriptions.forEach(subscription -> subscription.follower.onEnd());
     }
 
+    /**
+     * Skips the windows up to that start that are neither open nor in an hour with stored finals. One of them that is opened
+     * later is published then.
+     */
+    private Series pastEmptyHours(Series owed, long upTo) {
+        Span first = owed.window(owed.first());
+        Span open = topic.questions().ceilingKey(first);
+        long stored = finals.firstEndFrom(first.end()).orElse(Long.MAX_VALUE) - owed.length();
+        return owed.startingFrom(Math.min(Math.min(stored, upTo + 1), open == null ? Long.MAX_VALUE : open.start()));
+    }
+
     private void greet(Subscription subscription, Question question) {
         question.current().ifPresentOrElse(subscription::show, question::touch);
     }
@@ -262,10 +293,17 @@ final class Query {
         return topic.questions().size() < MAX_UNCONFIRMED * topic.queries().size();
     }
 
-    private int oldQuestions() {
-        return topic.questions()
+    private long roomForOld() {
+        Collection<Question> opened = topic.questions()
                 .subMap(windows().window(recentFrom), windows().window(oldBefore))
-                .size();
+                .values();
+        boolean isCrowded =
+                topic.questions().size() >= MAX_OPEN * topic.queries().size();
+        return OLD_AT_ONCE
+                - opened.stream()
+                        .filter(question -> isCrowded || !question.isInArrears())
+                        .limit(OLD_AT_ONCE)
+                        .count();
     }
 
     private static Series next(Series series) {

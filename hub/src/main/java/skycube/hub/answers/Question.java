@@ -169,6 +169,11 @@ final class Question {
         return evaluatedAt;
     }
 
+    /** Whether it has been seen to lack only sites that were out of reach. */
+    boolean isInArrears() {
+        return arrearsAt != Now.LONG_AGO;
+    }
+
     boolean isHeld() {
         return held != null;
     }

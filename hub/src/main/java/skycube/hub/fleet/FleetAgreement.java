@@ -11,6 +11,7 @@ import skycube.hub.Store;
 import skycube.hub.answers.Answers;
 import skycube.hub.links.Links;
 import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 import skycube.wire.Message.Proposal;
 import skycube.wire.Message.Rejection;
 import skycube.wire.Session;
@@ -159,7 +160,19 @@ final class FleetAgreement {
         objectionTo(next, now)
                 .ifPresentOrElse(
                         reason -> session.send(new Rejection(next.digest(), reason), now),
-                        () -> active.adopt(next, now));
+                        () -> active.adopt(withWhatWasHeard(next), now));
+    }
+
+    /** The proposer of a write-off knows only how far it has heard the site itself. */
+    private Fleet withWhatWasHeard(Fleet proposed) {
+        Fleet next = proposed;
+        for (FleetSite site : active.get().sites()) {
+            FleetSite changed = proposed.site(site.name()).orElse(site);
+            if (!changed.writeOff().equals(site.writeOff())) {
+                next = next.with(changed.withHeardUpTo(links.heardUpTo(site.name())));
+            }
+        }
+        return next;
     }
 
     private void endOwn() {

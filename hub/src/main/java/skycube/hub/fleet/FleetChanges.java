@@ -102,10 +102,7 @@ final class FleetChanges {
             if (agreement.objectionTo(next, now).orElse(null) instanceof String reason) {
                 return Optional.of(new Refused(reason));
             }
-            // A removed hub may still run, and make finals with a site that has not learnt of the removal.
-            if (!change.isCommand
-                    && next.firstDifferenceFrom(fleet) != Long.MAX_VALUE
-                    && !copies.sitesLackingRemoval(now).isEmpty()) {
+            if (!change.isCommand && next.firstDifferenceFrom(fleet) != Long.MAX_VALUE && mayBeMissed(now)) {
                 return Optional.empty();
             }
             // Finals wait while a proposal is in doubt, so none goes to a hub that may have died already.
@@ -118,6 +115,14 @@ final class FleetChanges {
         } catch (TopologyRefusedException refusal) {
             return Optional.of(new Refused(String.valueOf(refusal.getMessage())));
         }
+    }
+
+    /**
+     * Whether a hub could make finals without an edit of the sites that was agreed now: a removed one that still hears a site,
+     * or one that loses its disk and asks the sites, none of which could store the edit.
+     */
+    private boolean mayBeMissed(Now now) {
+        return !copies.sitesLackingRemoval(now).isEmpty() || copies.areAllSitesAway(now);
     }
 
     private Optional<ChangeOutcome> expire(Change change, Now now) {

@@ -35,6 +35,7 @@ public final class FleetKeeper {
     private final FleetAgreement agreement;
     private final SiteCopies copies;
     private final FleetChanges changes;
+    private final RemovalCheck removal;
     private final Set<String> acceptingLoss = new HashSet<>();
     private TopologyRequest request;
     private List<String> outdated = List.of();
@@ -53,6 +54,7 @@ public final class FleetKeeper {
         agreement = new FleetAgreement(self, store, active, links, answers);
         copies = new SiteCopies(store, active, links);
         changes = new FleetChanges(active, links, agreement, copies);
+        removal = new RemovalCheck(links, answers);
         // An emptied folder has no earlier file to compare with, so its file asks for nothing.
         Optional<Fleet> last = active.get().isDraft() ? Optional.empty() : ActiveFleet.read(store, LAST_FILE_KEY);
         request = new TopologyRequest(last.orElse(file), file);
@@ -60,6 +62,16 @@ public final class FleetKeeper {
             isRequestSettled = true;
             ActiveFleet.write(store, LAST_FILE_KEY, request.last());
         }
+    }
+
+    /** Lets the topology remove that hub although it may have the only copy of some final answers. */
+    public void declareLost(String hub) {
+        removal.declareLost(hub);
+    }
+
+    /** Whether the topology leaves out the other hub, and this one is still finding out if it may be removed. */
+    public boolean isCheckingRemoval() {
+        return !isRequestSettled && removal.hasBegun() && hubToRemove().isPresent();
     }
 
     public boolean isRequestSettled() {
@@ -92,7 +104,8 @@ public final class FleetKeeper {
         } else if (!isRequestSettled) {
             List<String> sites = copies.sitesLackingRemoval(now);
             return sites.isEmpty()
-                    ? "its edit waits for the other hub"
+                    ? "its edit waits for "
+                            + (links.peer().isUp() && copies.areAllSitesAway(now) ? "any site" : "the other hub")
                     : "its edit waits for the sites " + sites
                             + " to learn that a hub was removed. Bring them back, or write them off";
         }
@@ -108,8 +121,9 @@ public final class FleetKeeper {
 
     public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {
         return changes.askByCommand(
-                (fleet, agreedBy) -> fleet.with(
-                        writtenOff(siteOf(fleet, site), new FleetSite.WriteOff(Span.sliceOf(from), agreedBy))),
+                (fleet, agreedBy) -> fleet.with(writtenOff(
+                        siteOf(fleet, site),
+                        new FleetSite.WriteOff(Span.sliceOf(from), agreedBy, links.heardUpTo(site)))),
                 now);
     }
 
@@ -156,7 +170,7 @@ public final class FleetKeeper {
             foundIfNew(isPatient, now);
         } else if (active.hasSelf()) {
             if (!isRequestSettled && !isRequestAsked && isFleetConfirmed(isPatient, now)) {
-                askForRequest(now);
+                askForRequest(isPatient, now);
             } else if (isRequestSettled && !isHistoryNoted && isFleetConfirmed(isPatient, now)) {
                 settleRequest();
             }
@@ -191,12 +205,17 @@ public final class FleetKeeper {
         return links.hasPeersCatalog() || (hasHeardSites(isPatient, now) && knowsTime);
     }
 
-    private void askForRequest(Now now) {
+    private Optional<String> hubToRemove() {
         Fleet fleet = active.get();
-        Optional<String> removed = fleet.otherHub(self)
-                .filter(other -> request.changesHubs(fleet) && file.hub(other).isEmpty());
-        if (removed.isPresent()) {
-            remove(removed.get(), now);
+        return fleet.otherHub(self).filter(other -> file.hub(other).isEmpty() && request.changesHubs(fleet));
+    }
+
+    private void askForRequest(boolean isPatient, Now now) {
+        if (hubToRemove().orElse(null) instanceof String other) {
+            refusal = removal.objectionTo(other, now);
+            if (refusal.isEmpty() && removal.hasListened(isPatient, now)) {
+                remove(other, now);
+            }
             return;
         }
         isRequestAsked = true;
@@ -214,16 +233,11 @@ public final class FleetKeeper {
     /** A lost hub cannot agree. The version that it may have committed, unknown to this hub, is skipped. */
     private void remove(String other, Now now) {
         Fleet fleet = active.get();
-        if (links.isOtherHubAlive()) {
-            refusal = Optional.of("the topology leaves out the hub " + other
-                    + ", which is running. Put it back, or stop it first if it is to be removed");
-        } else {
-            LOG.warn("Removing the hub {}, as the topology asks", other);
-            List<Fleet.Hub> remaining = fleet.hub(self).stream().toList();
-            active.adopt(fleet.withHubs(remaining).succeeding(fleet, fleet.version() + 2), now);
-            // What is left of the request is to add the hub that replaces it, if there is one.
-            request = new TopologyRequest(request.last().withHubs(remaining), file);
-        }
+        LOG.warn("Removing the hub {}, as the topology asks", other);
+        List<Fleet.Hub> remaining = fleet.hub(self).stream().toList();
+        active.adopt(fleet.withHubs(remaining).succeeding(fleet, fleet.version() + 2), now);
+        // What is left of the request is to add the hub that replaces it, if there is one.
+        request = new TopologyRequest(request.last().withHubs(remaining), file);
     }
 
     /** Notes that the hub has run with its file, so that the next start does not ask for the same edits again. */

@@ -18,7 +18,7 @@ import skycube.wire.Session;
  * stored a hub's removal sends that hub nothing more, so once all have, it can make no final even if it still runs.
  */
 final class SiteCopies {
-    /** Holds the {@link Fleet#lastRemoval} that every site in service has been seen to store. */
+    /** Holds the {@link Fleet#lastRemoval} that every site which may count has been seen to store. */
     private static final byte[] REMOVAL_KEY = {'W'};
 
     private final Store store;
@@ -66,12 +66,19 @@ final class SiteCopies {
                 && (heard.isStored() || !links.hasSiteInReach(now));
     }
 
-    /** The sites in service that may still report to a hub that was removed. */
+    /** Whether sites are in service, and none is heard, directly or through the other hub. */
+    boolean areAllSitesAway(Now now) {
+        return !links.linesInService(now).isEmpty()
+                && !links.hasSiteInReach(now)
+                && links.activeLines().stream().noneMatch(line -> line.isSpeaking(now));
+    }
+
+    /** The sites that may still report to a hub that was removed. */
     List<String> sitesLackingRemoval(Now now) {
         long removal = active.get().lastRemoval();
         return removal == 0 || removal == removalAtAllSites
                 ? List.of()
-                : links.linesInService(now).stream()
+                : links.linesThatMayCount(now).stream()
                         .map(line -> line.site().name())
                         .filter(site -> removal != trackedRemoval || !sitesWithRemoval.contains(site))
                         .toList();

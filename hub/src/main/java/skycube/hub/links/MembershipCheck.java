@@ -30,6 +30,7 @@ final class MembershipCheck {
 
     private @Nullable Connection asking;
     private long askAt;
+    private long askedByMemberAt = Now.LONG_AGO;
 
     MembershipCheck(Layout file, Connection.Dialer dialer, Now start) {
         this.file = file;
@@ -52,8 +53,14 @@ final class MembershipCheck {
         return connection == asking;
     }
 
-    void onAsked(Connection from, Fleet fleet) {
+    /** A hub that runs asks this often, also if this one cannot dial it because its topology leaves it out. */
+    boolean wasLatelyAskedByMember(Now now) {
+        return now.since(askedByMemberAt) < 2 * ASK_MILLIS;
+    }
+
+    void onAsked(Connection from, Fleet fleet, Now now) {
         if (!fleet.hasRemoved(from.peer())) {
+            askedByMemberAt = fleet.hub(from.peer()).isPresent() ? now.elapsed() : askedByMemberAt;
             from.close();
             return;
         }

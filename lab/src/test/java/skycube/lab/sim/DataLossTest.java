@@ -70,7 +70,8 @@ class DataLossTest {
     void onCopiedFoldersASiteHasNoFinalUntilTheOtherHubHasCheckedItsLog() {
         Answer atEast = restoreWhileBothHubsAreDown(true);
 
-        assertThat(answer(WEST, 30).isFinal()).isFalse();
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Hub.NotYet.class);
+        assertThat(answer(WEST, 70).isFinal()).isFalse();
         assertThat(entry(answer(WEST, 70)).complete()).isTrue();
         assertThat(status(WEST).finalsHeldAfter()).isPresent();
         hubs.machine(EAST).start();
@@ -82,6 +83,18 @@ class DataLossTest {
         assertThat(answer(WEST, 70).isFinal()).isTrue();
         assertThat(answer(WEST, 70).sites()).isEqualTo(answer(EAST, 70).sites());
         assertThat(entry(answer(WEST, 70)).dataLoss()).isTrue();
+    }
+
+    @Test
+    void noAnswerCountsARestoredLogAndThenFallsToTheOtherHubsFinal() {
+        Answer atEast = restoreWhileBothHubsAreDown(true);
+        List<Answer> shown = follow(WEST, 30);
+        runUntil(100);
+
+        hubs.machine(EAST).start();
+        runUntil(130);
+
+        assertThat(entriesOf(shown, 30)).containsExactly(entry(atEast));
     }
 
     @Test

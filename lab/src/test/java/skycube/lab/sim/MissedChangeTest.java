@@ -59,6 +59,22 @@ class MissedChangeTest {
         assertThat(hubs.answer(WEST, "regions", 50).isFinal()).isTrue();
     }
 
+    @Test
+    void anEditOfTheSitesWaitsUntilOneOfThemCanStoreIt() {
+        hubs.separate("east", "s0", "s1", "s2");
+        hubs.separate("west", "s0", "s1", "s2");
+        hubs.run(20);
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).setFile(Topologies.withUntil(hubs.machine(EAST).file(), "s2", at(600)));
+        hubs.machine(EAST).start();
+        hubs.run(30);
+        assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(1);
+
+        hubs.join("west", "s0");
+        hubs.run(20);
+        assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(2);
+    }
+
     private void restartBesideS1(Disk disk) {
         hubs.separate("west", "east", "s0", "s2");
         hubs.restartOn(WEST, disk);

@@ -23,10 +23,10 @@ import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
 
 /**
- * Shows the case that no hub can get right. West stops at 20 s and east at 45 s. In one past, s1 loses power at 22 s. In
+ * Shows why finals wait after a power cut. West stops at 20 s and east at 45 s. In one past, s1 loses power at 22 s. In
  * the other, its disks are snapshotted at 22 s, it runs until 45 s, and the snapshots are put back. Then the sites and west
- * start, and east stays away. After the power cut west owes a final within 20 minutes. After the restore any final that
- * it can make differs from east's.
+ * start, and east stays away. After the restore any final that west can make differs from east's, and it cannot
+ * tell that from the power cut.
  */
 class SnapshotOrPowerCutTest {
     private static final long WINDOW = at(30);
@@ -34,10 +34,10 @@ class SnapshotOrPowerCutTest {
     /** What is left when every machine is off, and what east last showed. */
     private record Past(Disk westsDisk, List<SimulatedLog> logs, Answer atEast) {}
 
-    private record Present(List<String> sentToWest, Answer atWest) {}
+    private record Present(List<String> sentToWest, Hub.Lookup old, Answer live) {}
 
     @Test
-    void westGetsTheSameBytesWhetherAFinalIsOwedOrForbidden() {
+    void westGetsTheSameBytesAfterEitherAndKeepsOnlyItsLiveAnswersGoing() {
         Past powerCut = past(false);
         Past restore = past(true);
 
@@ -47,11 +47,12 @@ class SnapshotOrPowerCutTest {
         assertThat(contents(restore.westsDisk)).isEqualTo(contents(powerCut.westsDisk));
         assertThat(afterRestore.sentToWest).isNotEmpty().isEqualTo(afterPowerCut.sentToWest);
         assertThat(powerCut.atEast.isFinal()).isFalse();
-        assertThat(afterPowerCut.atWest.isFinal()).as("the final that is owed").isTrue();
         assertThat(restore.atEast.isFinal()).isTrue();
-        assertThat(afterRestore.atWest.rows().page(0, 1))
-                .as("all that west can know")
-                .isNotEqualTo(restore.atEast.rows().page(0, 1));
+        for (Present present : List.of(afterPowerCut, afterRestore)) {
+            assertThat(present.old).as("the window that east may have final").isInstanceOf(Hub.NotYet.class);
+            assertThat(present.live.isFinal()).isFalse();
+            assertThat(present.live.sites()).singleElement().matches(Answer.Coverage::complete);
+        }
     }
 
     private static Past past(boolean isRestored) {
@@ -77,7 +78,7 @@ class SnapshotOrPowerCutTest {
         batch.add(at(31), "example.org", "/", 200L, 1L, 1L);
         assertThat(site.save(null, batch.build()).isPresent()).isEqualTo(isRestored);
         runUntil(world, 44);
-        return new Past(westsDisk, logs, answer(world, east));
+        return new Past(westsDisk, logs, ((Hub.Found) read(world, east, WINDOW)).answer());
     }
 
     /** A new world draws the same delays after either past, so only what the disks hold could make a difference. */
@@ -95,13 +96,14 @@ class SnapshotOrPowerCutTest {
             }
         });
         for (int i = 0; i < past.logs.size(); i++) {
-            world.sites().get(i).replaceLog(past.logs.get(i));
+            world.sites().get(i).replaceLog(past.logs.get(i).onCopiedFolders());
             world.sites().get(i).nodes().forEach(SimulatedNode::start);
         }
         west.replaceDisk(past.westsDisk.afterCrash(new SplittableRandom(1)));
         west.start();
         runUntil(world, 50 + 20 * 60);
-        return new Present(sentToWest, answer(world, west));
+        return new Present(
+                sentToWest, read(world, west, WINDOW), ((Hub.Found) read(world, west, at(20 * 60))).answer());
     }
 
     private static World newWorld() {
@@ -119,12 +121,12 @@ class SnapshotOrPowerCutTest {
         return entries;
     }
 
-    private static Answer answer(World world, SimulatedHub hub) {
+    private static Hub.Lookup read(World world, SimulatedHub hub, long start) {
         CompletableFuture<Hub.Lookup> reply = hub.serving()
                 .orElseThrow()
-                .answer("n", WINDOW, null, hub.machine().now());
-        world.timeline().runFor(1_000);
-        return ((Hub.Found) reply.getNow(null)).answer();
+                .answer("n", start, null, hub.machine().now());
+        world.timeline().runFor(2_000);
+        return reply.getNow(null);
     }
 
     private static void runUntil(World world, int second) {

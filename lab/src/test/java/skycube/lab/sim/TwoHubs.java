@@ -12,6 +12,7 @@ import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
 
@@ -73,6 +74,19 @@ final class TwoHubs {
         machine(hub).kill();
         machine(hub).replaceDisk(disk);
         machine(hub).start();
+    }
+
+    /** Restarts the hub with a topology that leaves out the other. */
+    void askToRemoveOtherAt(int hub) {
+        machine(hub).kill();
+        machine(hub)
+                .setFile(Topologies.withHubs(
+                        machine(hub).file(), List.of(machine(hub).name())));
+        machine(hub).start();
+    }
+
+    void stopSite(int site) {
+        world.sites().get(site).nodes().forEach(SimulatedNode::kill);
     }
 
     Hub.Status status(int hub) {

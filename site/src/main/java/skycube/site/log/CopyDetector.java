@@ -13,7 +13,7 @@ import skycube.cube.Disk;
 /**
  * Tells whether a node's folder has been copied or restored since the node last caught up. The folder holds an empty file
  * and a note of that file's change time, which the kernel sets and no copying program can preserve. A snapshot of a whole
- * file system does preserve it, and is not noticed. Safe for any thread.
+ * file system does preserve it, so a folder also counts as a copy after its machine has rebooted. Safe for any thread.
  */
 final class CopyDetector {
     private static final Logger LOG = LoggerFactory.getLogger(CopyDetector.class);
@@ -28,6 +28,13 @@ final class CopyDetector {
         note = folder.resolve("original.ctime");
         isNoted = matchesNote();
         isCopy = !isNoted && Files.exists(note);
+    }
+
+    /** Nothing tells a snapshot from the disk itself now. The marker is deleted, so that a further restart knows that too. */
+    void onStartWithoutHint() {
+        var _ = marker.toFile().delete(); // A new folder has none.
+        isNoted = false;
+        isCopy = Files.exists(note);
     }
 
     boolean isCopy() {

@@ -121,6 +121,9 @@ public final class ReplicatedLog implements SiteLog {
         }
         gate = new Gate(hint, () -> segments.suspectCount() == 0);
         var incarnations = new Incarnations(config.node(), hint);
+        if (incarnations.recalled() == Incarnations.NONE) {
+            copies.onStartWithoutHint();
+        }
         membership = new Membership(config.node(), incarnations, gate, peers, surroundings::now);
         engine = new Engine(
                 replica,

@@ -9,25 +9,28 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real processes lose power, and some of them start again on copies of their folders. */
+/** Real processes are killed, and some of them start again on rebooted machines, or on copies of their folders there. */
 class CopiedFoldersTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
 
     @Test
-    void theLogSaysWhenTwoNodesHaveStartedOnCopiesAndNotAfterAPowerCutOrOneCopy() throws Exception {
+    void theLogSaysWhenTwoNodesHaveStartedOnCopiesOrRebootedAndNotAfterARestartOrOneCopy() throws Exception {
         try (var site = new TestSite(folder)) {
             site.save(5);
 
-            assertThat(epochsOnCopiesAfterCopying(site, 0)).isZero();
-            assertThat(epochsOnCopiesAfterCopying(site, 1)).isZero();
-            int noticed = epochsOnCopiesAfterCopying(site, 2);
-            assertThat(noticed).isPositive();
-            assertThat(epochsOnCopiesAfterCopying(site, 0)).isEqualTo(noticed);
+            assertThat(epochsOnCopiesAfter(site, 0, 0)).isZero();
+            assertThat(epochsOnCopiesAfter(site, 1, 1)).isZero();
+            int afterCopies = epochsOnCopiesAfter(site, 2, 3);
+            assertThat(afterCopies).isPositive();
+            assertThat(epochsOnCopiesAfter(site, 0, 0)).isEqualTo(afterCopies);
+            assertThat(epochsOnCopiesAfter(site, 0, 3))
+                    .as("a snapshot looks just so")
+                    .isGreaterThan(afterCopies);
         }
     }
 
-    private static int epochsOnCopiesAfterCopying(TestSite site, int count) throws Exception {
+    private static int epochsOnCopiesAfter(TestSite site, int count, int reboots) throws Exception {
         site.assertEveryNodeHasEveryReceiptOnce();
         site.await("every node to note its folder", () -> site.nodes.stream().allMatch(CopiedFoldersTest::isNoted));
         for (NodeProcess node : site.nodes) {
@@ -38,7 +41,7 @@ class CopiedFoldersTest {
             node.keepMachine("backup" + count);
             node.returnToMachine("backup" + count);
         }
-        for (NodeProcess node : site.nodes) {
+        for (NodeProcess node : site.nodes.subList(0, reboots)) {
             node.powerOff();
         }
         site.startAll();

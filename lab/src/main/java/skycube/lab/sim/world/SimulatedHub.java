@@ -27,6 +27,7 @@ public final class SimulatedHub {
     private int disksLost;
     private @Nullable Hub hub;
     private Layout file;
+    private Optional<String> lostHub = Optional.empty();
     /** A fault and an operator may both have stopped it. It runs again once each has started it. */
     private int stops;
 
@@ -62,6 +63,11 @@ public final class SimulatedHub {
     /** It reads the file at its next start. */
     public void setFile(Layout next) {
         file = next;
+    }
+
+    /** From its next start on, it runs as with {@code --lost}. */
+    public void declareLost(String other) {
+        lostHub = Optional.of(other);
     }
 
     /** The listener hears when the hub has exited over its topology file, and must start it again. */
@@ -171,6 +177,7 @@ public final class SimulatedHub {
 
         Process(Hub running) {
             this.running = running;
+            lostHub.ifPresent(running::declareLost);
             running.onWindowFailure((window, failure) -> onWindowFailure.accept(window, failure));
         }
 

@@ -1,0 +1,177 @@
+package skycube.hub.answers;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Now;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.hub.Store;
+import skycube.hub.links.Peer;
+
+/**
+ * Regains the other hub's final answers after a start on a disk that may be empty or old. It goes through each query's past
+ * windows, newest first, and has the {@link Copier} ask for those that have no final here. It opens no question, so it needs
+ * no site, and little memory.
+ *
+ * <pre>
+ * 'R'     no value: the other hub may have finals that this one lacks
+ * </pre>
+ */
+final class FinalsRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(FinalsRecovery.class);
+    private static final byte[] KEY = {'R'};
+
+    /** Each is one read of the store, so they take some milliseconds of a turn together. */
+    private static final int WINDOWS_AT_ONCE = 2_048;
+
+    private record Wanted(Topic topic, Span window) {}
+
+    /** The windows of one query that have yet to be looked at: from the first of the series, up to {@code newest}. */
+    private static final class Walk {
+        final Query query;
+        final Series windows;
+        long newest;
+
+        Walk(Query query, Series windows, long time) {
+            this.query = query;
+            this.windows = windows;
+            newest = windows.endingAfter(time).first() - windows.slide();
+        }
+
+        boolean isOver() {
+            return newest < windows.first() || !query.topic().queries().contains(query);
+        }
+    }
+
+    private final Store store;
+    private final Finals finals;
+    private final Copier copier;
+    private final Peer peer;
+    private final Deque<Walk> walks = new ArrayDeque<>();
+    private final Set<Wanted> unanswered = new LinkedHashSet<>();
+
+    private boolean isUnderWay;
+    private boolean isNoted;
+    private boolean hasBegun;
+    /** Whether the queries of the other hub have been among those that it goes through. */
+    private boolean hasPeersQueries;
+
+    FinalsRecovery(Store store, Finals finals, Copier copier, Peer peer) {
+        this.store = store;
+        this.finals = finals;
+        this.copier = copier;
+        this.peer = peer;
+        isNoted = store.get(KEY) != null;
+        isUnderWay = isNoted || !store.isKnownCurrent();
+    }
+
+    /** The disk has turned out to be empty or old. */
+    void startOver() {
+        isUnderWay = true;
+        hasBegun = false;
+        note();
+    }
+
+    boolean isUnderWay() {
+        return isUnderWay;
+    }
+
+    /** False after a mere reboot, until the other hub has been in reach: nothing then shows that it has more. */
+    boolean isKnownToLackFinals() {
+        return isNoted;
+    }
+
+    void onCopyEnded(Copier.Outcome outcome) {
+        unanswered.remove(new Wanted(outcome.topic(), outcome.window()));
+    }
+
+    /** Returns true once, when nothing is left to ask for. */
+    boolean poll(Collection<Query> queries, boolean hasPeersCatalog, long time, Now now) {
+        if (!isUnderWay) {
+            return false;
+        }
+        if (!hasBegun || (hasPeersCatalog && !hasPeersQueries)) {
+            begin(queries, time);
+            hasPeersQueries = hasPeersCatalog;
+        }
+        askAgain(now);
+        walk(now);
+        if (peer.name().isEmpty() || (walks.isEmpty() && unanswered.isEmpty())) {
+            finish();
+            return true;
+        }
+        if (peer.isUp()) {
+            note();
+        }
+        return false;
+    }
+
+    private void begin(Collection<Query> queries, long time) {
+        hasBegun = true;
+        walks.clear();
+        unanswered.clear();
+        for (Query query : queries) {
+            if (!query.definition().isLookBack()) {
+                // Unless an earlier try was cut short, the disk's own note of how far the query is final holds.
+                Series kept = query.keptWindows(time);
+                walks.add(new Walk(query, isNoted ? kept : kept.startingFrom(query.finalBeforeAtStart()), time));
+            }
+        }
+    }
+
+    private void askAgain(Now now) {
+        unanswered.removeIf(wanted -> !copier.isCopying(wanted.topic, wanted.window)
+                && (wanted.topic.queries().isEmpty() || isFinal(wanted)));
+        unanswered.forEach(wanted -> copier.begin(wanted.topic, wanted.window, Copier.Urgency.BULK, now));
+    }
+
+    private void walk(Now now) {
+        for (int looked = 0; looked < WINDOWS_AT_ONCE && !walks.isEmpty(); looked++) {
+            Walk walk = walks.element();
+            if (walk.isOver()) {
+                walks.remove();
+                continue;
+            }
+            var wanted = new Wanted(walk.query.topic(), walk.windows.window(walk.newest));
+            if (!isFinal(wanted)) {
+                if (!copier.hasRoom(Copier.Urgency.BULK)) {
+                    return;
+                }
+                walk.query.holdFinal(wanted.window);
+                copier.begin(wanted.topic, wanted.window, Copier.Urgency.BULK, now);
+                unanswered.add(wanted);
+            }
+            walk.newest -= walk.windows.slide();
+        }
+    }
+
+    private boolean isFinal(Wanted wanted) {
+        return finals.has(wanted.topic.plan().fingerprint(), wanted.window);
+    }
+
+    private void note() {
+        if (!isNoted) {
+            isNoted = true;
+            store.write(List.of(new Store.Put(KEY, new byte[0])));
+            store.sync();
+        }
+    }
+
+    private void finish() {
+        if (isNoted) {
+            LOG.info("This hub has no final answer left to copy from another");
+            store.write(List.of(new Store.Delete(KEY)));
+            store.sync();
+        }
+        isUnderWay = false;
+        isNoted = false;
+        walks.clear();
+        unanswered.clear();
+    }
+}

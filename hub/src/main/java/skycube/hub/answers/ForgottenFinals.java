@@ -1,0 +1,93 @@
+package skycube.hub.answers;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Now;
+import skycube.hub.Store;
+import skycube.hub.links.Peer;
+import skycube.wire.Message.ForgottenUpTo;
+import skycube.wire.Session;
+
+/**
+ * Tells which final answers may have been lost with both hubs' disks, and cannot be made the same again: those with a site that
+ * has since been written off, or has lost records. Each hub knows up to when its own disk may lack finals, and tells the other.
+ *
+ * <pre>
+ * 'G'     the time up to which this disk may lack finals that were given
+ * </pre>
+ */
+final class ForgottenFinals {
+    private static final byte[] KEY = {'G'};
+
+    private final Store store;
+    private final Peer peer;
+    private long upTo;
+    private long fleetVersion;
+
+    private @Nullable ForgottenUpTo heard;
+    private @Nullable ForgottenUpTo told;
+    private @Nullable Session toldOn;
+
+    ForgottenFinals(Store store, Peer peer) {
+        this.store = store;
+        this.peer = peer;
+        upTo = store.get(KEY) instanceof byte[] stored ? new ByteReader(stored).signed() : Long.MIN_VALUE;
+    }
+
+    void onFleet(long version) {
+        fleetVersion = version;
+    }
+
+    /** The disk has turned out to be empty or old. The write of the fleet that follows makes the note last. */
+    void onDiskFoundOld(long time) {
+        save(Math.max(upTo, time));
+    }
+
+    /** This hub now has every final that the other has. */
+    void onRecovered() {
+        peersUpTo().ifPresent(theirs -> save(Math.min(upTo, theirs)));
+    }
+
+    void onPeersWord(ForgottenUpTo word) {
+        heard = word;
+    }
+
+    void poll(Now now) {
+        var word = new ForgottenUpTo(fleetVersion, upTo);
+        if (peer.session() != toldOn || !word.equals(told)) {
+            peer.send(word, now);
+            told = word;
+            toldOn = peer.session();
+        }
+    }
+
+    /** Whether the window may have had another final than it would get now, for all that this hub has heard. */
+    boolean mayInclude(Question question) {
+        long bothUpTo = Math.min(upTo, peersUpTo().orElse(Long.MAX_VALUE));
+        return question.needsPeersWord()
+                && question.window().end() <= bothUpTo
+                && question.topic().wasAskedBefore(question.window(), bothUpTo)
+                && question.topic().mayHaveHadOtherFinal(question.window());
+    }
+
+    /** Whether that is so, and the other hub has said that it neither has that final nor would know of it. */
+    boolean includes(Question question) {
+        return mayInclude(question)
+                && (peer.name().isEmpty() || (peersUpTo().isPresent() && !question.isUnsettledAtPeer()));
+    }
+
+    /** A hub that lacks the newest fleet has yet to find out whether its disk is old. */
+    private OptionalLong peersUpTo() {
+        return heard != null && heard.fleetVersion() == fleetVersion
+                ? OptionalLong.of(heard.time())
+                : OptionalLong.empty();
+    }
+
+    private void save(long time) {
+        upTo = time;
+        store.write(List.of(new Store.Put(KEY, new ByteWriter().signed(time).toArray())));
+    }
+}

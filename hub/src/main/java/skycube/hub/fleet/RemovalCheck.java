@@ -1,0 +1,61 @@
+package skycube.hub.fleet;
+
+import java.util.Optional;
+import skycube.cube.Now;
+import skycube.hub.answers.Answers;
+import skycube.hub.links.Links;
+
+/** Decides whether the other hub may be removed, as this hub's topology asks. */
+final class RemovalCheck {
+    /** A site's new leader greets both hubs at once, and has reached the other well within this time. */
+    private static final long GREETING_MILLIS = 4_000;
+
+    private final Links links;
+    private final Answers answers;
+    private Optional<String> declaredLost = Optional.empty();
+    private long firstAskedAt = Long.MAX_VALUE;
+    private boolean hasHungUp;
+
+    RemovalCheck(Links links, Answers answers) {
+        this.links = links;
+        this.answers = answers;
+    }
+
+    void declareLost(String hub) {
+        declaredLost = Optional.of(hub);
+    }
+
+    boolean hasBegun() {
+        return firstAskedAt != Long.MAX_VALUE;
+    }
+
+    /** Why that hub must not be removed, if it must not. */
+    Optional<String> objectionTo(String other, Now now) {
+        if (links.isOtherHubAlive(now)) {
+            return Optional.of("the topology leaves out the hub " + other
+                    + ", which is running. Put it back, or stop it first if it is to be removed");
+        }
+        if (answers.isKnownToLackFinals() && !declaredLost.equals(Optional.of(other))) {
+            return Optional.of(
+                    ("the topology leaves out the hub %s, whose final answers this hub has not yet copied. Put it"
+                                    + " back, and run both until `skycube status` no longer says so. If its folder is lost for good, start"
+                                    + " this hub with `--lost %s`")
+                            .formatted(other, other));
+        }
+        return Optional.empty();
+    }
+
+    /**
+     * Whether a running hub would have shown by now. A site tells of it only in its greeting, so this hangs up once to be
+     * greeted anew. Call it in every turn from when a site has been heard.
+     */
+    boolean hasListened(boolean isPatient, Now now) {
+        firstAskedAt = Math.min(firstAskedAt, now.elapsed());
+        if (!hasHungUp && now.since(firstAskedAt) >= GREETING_MILLIS) {
+            hasHungUp = true;
+            links.hangUpOnSites();
+            return false;
+        }
+        return hasHungUp && !isPatient;
+    }
+}

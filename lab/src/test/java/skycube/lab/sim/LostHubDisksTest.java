@@ -1,0 +1,120 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+
+/** What becomes of the finals that only the hubs have, when their disks are lost. */
+@Execution(CONCURRENT)
+class LostHubDisksTest {
+    private static final String COUNT = "SELECT count(*) AS n FROM requests";
+
+    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final List<String> refusals = new ArrayList<>();
+
+    @BeforeEach
+    void putQuery() {
+        hubs.machine(WEST).onRefusal(refusal -> refusals.add(refusal.getMessage()));
+        hubs.put(EAST, "all", COUNT);
+    }
+
+    @Test
+    void hubsThatAreEmptiedInTurnKeepEveryFinalOfASiteThatIsAway() {
+        var since = new Hub.Request("old", COUNT, 5_000, 5_000, 5_000, false, OptionalLong.of(at(-7_200)), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(since, now));
+        hubs.runUntil(150);
+        assertThat(hubs.answer(EAST, "old", -7_200).isFinal()).isTrue();
+        hubs.stopSite(1);
+        hubs.run(60);
+
+        for (int hub : List.of(WEST, EAST)) {
+            hubs.restartOn(hub, new Disk());
+            hubs.awaitServing(hub);
+            assertThat(hubs.status(hub).isCopyingFinals()).isTrue();
+            hubs.run(10);
+            assertThat(hubs.status(hub).isCopyingFinals()).isFalse();
+        }
+
+        hubs.machine(WEST).kill();
+        assertThat(IntStream.iterate(-7_200, second -> second < 140, second -> second + 5))
+                .allMatch(second -> hubs.answer(EAST, "old", second).isFinal());
+    }
+
+    @Test
+    void aHubWhoseFinalsAreNotYetCopiedIsRemovedOnlyIfItIsDeclaredLost() {
+        hubs.runUntil(50);
+        hubs.stopSite(1);
+        hubs.machine(EAST).kill();
+        hubs.restartOn(WEST, new Disk());
+        hubs.run(30);
+
+        hubs.askToRemoveOtherAt(WEST);
+        hubs.run(20);
+        assertThat(refusals).singleElement().asString().contains("--lost east");
+
+        hubs.machine(WEST).declareLost("east");
+        hubs.machine(WEST).start();
+        hubs.run(20);
+        assertThat(hubs.hub(WEST).fleet().hubNames()).containsExactly("west");
+        assertThat(hubs.status(WEST).isCopyingFinals()).isFalse();
+    }
+
+    @ParameterizedTest(name = "they have backups: {0}")
+    @ValueSource(booleans = {false, true})
+    void aFinalWithAWrittenOffSiteIsNotMadeAgainWithoutIt(boolean haveBackups) {
+        List<Disk> disks = hubs.world().hubs().stream()
+                .map(hub -> haveBackups ? hub.copyOfDisk() : new Disk())
+                .toList();
+        writeOffAfterAFinal();
+
+        hubs.machine(WEST).kill();
+        hubs.restartOn(EAST, disks.get(EAST));
+        hubs.machine(WEST).replaceDisk(disks.get(WEST));
+        hubs.machine(WEST).start();
+        hubs.run(60);
+
+        for (int hub : List.of(WEST, EAST)) {
+            assertThat(hubs.read(hub, "all", 30)).isInstanceOf(Hub.Expired.class);
+            assertThat(hubs.answer(hub, "all", 55).isFinal())
+                    .as("s1 never sealed it")
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void thatFinalOutlivesDisksThatAreLostInTurn() {
+        Answer first = writeOffAfterAFinal();
+
+        for (int hub : List.of(WEST, EAST, WEST)) {
+            hubs.restartOn(hub, new Disk());
+            hubs.run(20);
+            assertThat(hubs.answer(hub, "all", 30).sites()).isEqualTo(first.sites());
+        }
+    }
+
+    private Answer writeOffAfterAFinal() {
+        hubs.runUntil(50);
+        Answer first = hubs.answer(EAST, "all", 30);
+        assertThat(first.isFinal()).isTrue();
+        hubs.stopSite(1);
+        hubs.runUntil(70);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        return first;
+    }
+}

@@ -1,0 +1,61 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Seams;
+
+/** Streams that begin long before the present. */
+@Execution(CONCURRENT)
+class OldWindowStreamsTest {
+    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+
+    @Test
+    void everyWindowIsShownAlthoughASiteIsAway() {
+        hubs.stopSite(1);
+        hubs.runUntil(40);
+        putSince(-1_800);
+
+        List<Answer> shown = hubs.follow(EAST, "old", OptionalLong.of(at(-1_800)));
+        hubs.run(60);
+
+        assertThat(shown.stream()
+                        .map(answer -> answer.window().start())
+                        .filter(start -> start < at(0))
+                        .distinct())
+                .hasSize(360);
+    }
+
+    @Test
+    void aStreamFromAYearAgoSoonReachesThePresent() {
+        int yearAgo = -365 * 86_400;
+        hubs.world().hubs().forEach(hub -> hub.keepFinalsFor(Duration.ofMinutes(10)));
+        hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
+        hubs.runUntil(40);
+        putSince(yearAgo);
+        hubs.runUntil(61);
+
+        List<Answer> shown = hubs.follow(EAST, "old", OptionalLong.of(at(yearAgo)));
+        hubs.run(20);
+
+        assertThat(shown.stream()
+                        .filter(Answer::isFinal)
+                        .map(answer -> answer.window().start()))
+                .contains(at(-300), at(60));
+    }
+
+    private void putSince(int second) {
+        String sql = "SELECT count(*) AS n FROM requests";
+        var request = new Hub.Request("old", sql, 5_000, 5_000, 5_000, false, OptionalLong.of(at(second)), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+    }
+}
