@@ -80,7 +80,7 @@ final class AnswerHandlers {
             if (!desk.ask((hub, now) -> checking(after, () -> hub.follow(name, from, after, mailbox, now)))) {
                 throw QueryHandlers.unknown(name);
             }
-            new EventStream(call, name, limit, pages, mailbox).run();
+            new EventStream(call, name, limit, pages, mailbox).run(desk::isStalled);
         } finally {
             mailbox.close();
             streams.release();

@@ -33,28 +33,35 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
 
     /** @param expectedMillis how long the hub may take by design */
     <T> T await(long expectedMillis, Question<CompletableFuture<T>> question) {
-        requireRoom();
+        requireRunning();
         return join(
                 loop.submit(now -> put(question, now)).thenCompose(reply -> reply), expectedMillis + PATIENCE_MILLIS);
     }
 
     /** The answer, if it is at hand. This does not wait for the loop. */
     Optional<Answer> peek(String name, long start) {
-        requireRoom();
+        requireRunning();
         return hub.peek(name, start, Clock.now());
     }
 
     /** The one question that a hub answers while it is catching up. */
     Hub.Status status() {
-        requireRoom();
+        requireRunning();
         return join(loop.submit(hub::status), PATIENCE_MILLIS);
     }
 
-    /** A hub that is paused for a full disk is 503 at once, so that its clients turn to the other. */
-    private void requireRoom() {
+    boolean isStalled() {
+        return hub.isStalled(Clock.now());
+    }
+
+    /** A hub that is paused for a full disk, or has stalled, is 503 at once, so that its clients turn to the other. */
+    private void requireRunning() {
         reserve.shortage().ifPresent(why -> {
             throw new Problem(503, why);
         });
+        if (isStalled()) {
+            throw new Problem(503, "this hub has stalled, for want of CPU or on its disk; ask again, or ask the other hub");
+        }
     }
 
     private <T> CompletableFuture<T> put(Question<CompletableFuture<T>> question, Now now) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import skycube.app.Clock;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.Page;
@@ -39,7 +40,8 @@ final class EventStream {
         this.out = new BufferedOutputStream(call.stream("text/event-stream"), 16 << 10);
     }
 
-    void run() throws IOException, InterruptedException {
+    /** @param isHubStalled no heartbeat is sent while it holds, so that the client turns to the other hub */
+    void run(BooleanSupplier isHubStalled) throws IOException, InterruptedException {
         List<Span> due = List.of();
         do {
             call.bearer(); // throws once the token is revoked
@@ -47,7 +49,7 @@ final class EventStream {
             for (Span window : due) {
                 wasRefused |= !send(window);
             }
-            if (Clock.elapsed() - wroteAt >= HEARTBEAT_MILLIS) {
+            if (Clock.elapsed() - wroteAt >= HEARTBEAT_MILLIS && !isHubStalled.getAsBoolean()) {
                 write(":\n\n");
             }
             out.flush();

@@ -15,7 +15,7 @@ final class HubMetrics {
     static void report(Desk desk, Metrics metrics) {
         boolean isPaused = desk.reserve().shortage().isPresent();
         metrics.flag("skycube_hub_disk_full", "Whether the hub is paused until its disk has room.", isPaused);
-        if (isPaused) {
+        if (isPaused || desk.isStalled()) {
             metrics.flag("skycube_hub_serving", SERVING, false);
             return;
         }

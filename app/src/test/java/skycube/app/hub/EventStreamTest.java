@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +34,7 @@ class EventStreamTest {
     private final AtomicLong elapsed = new AtomicLong();
     private final CompletableFuture<Mailbox> following = new CompletableFuture<>();
     private final CompletableFuture<Boolean> handlerEnded = new CompletableFuture<>();
+    private final AtomicBoolean isHubStalled = new AtomicBoolean();
     private HttpServer server;
     private BufferedReader reader;
     private Mailbox mailbox;
@@ -45,7 +47,7 @@ class EventStreamTest {
         server = cluster.open("east").serve(new Routes().add("GET", "/stream", Routes.Access.OPERATOR, call -> {
                     following.complete(new Mailbox(elapsed::get, call::disconnect));
                     try {
-                        new EventStream(call, "q", 100_000, pages, following.join()).run();
+                        new EventStream(call, "q", 100_000, pages, following.join()).run(isHubStalled::get);
                     } finally {
                         handlerEnded.complete(true);
                     }
@@ -86,6 +88,16 @@ class EventStreamTest {
                         .mapToObj(window -> 5_000 * window)
                         .toList());
         assertThat(lines).hasSizeLessThan(2_000).startsWith("event: answer").endsWith("event: deleted", "data: {}");
+    }
+
+    @Test
+    void aStalledHubSendsNoHeartbeat() throws Exception {
+        isHubStalled.set(true);
+        Thread.sleep(3_500);
+        mailbox.onEnd();
+
+        assertThat(reader.lines().filter(line -> !line.isEmpty()))
+                .containsExactly(":", "event: deleted", "data: {}");
     }
 
     @Test

@@ -48,16 +48,15 @@ record PeerLog(KnownLog heard, Optional<Span> divergence) {
 
     /**
      * If the site has started on copied folders and the other hub has not been heard to follow it since, returns the
-     * copies' sealed time. The other hub may have counted records that they lack. One that has never been heard to know
-     * the log is not waited for.
+     * copies' sealed time. The other hub may have counted records that they lack. That holds also if nothing
+     * is known of what it has heard, as after this hub has lost its disk.
      */
     OptionalLong unconfirmedCopyIn(KnownLog own) {
         List<Epoch> theirs = heard.history().epochs();
         OptionalLong from = OptionalLong.empty();
         for (Epoch epoch : own.history().epochs().reversed()) {
-            if (theirs.isEmpty()
-                    || theirs.contains(epoch)
-                    || epoch.afterPosition() < theirs.getLast().afterPosition()) {
+            if (theirs.contains(epoch)
+                    || (!theirs.isEmpty() && epoch.afterPosition() < theirs.getLast().afterPosition())) {
                 break;
             }
             from = epoch.beganOnCopies() ? OptionalLong.of(epoch.sealedBefore()) : from;

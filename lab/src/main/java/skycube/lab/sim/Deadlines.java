@@ -35,6 +35,27 @@ record Deadlines(Watched watched, int hub) {
         }
     }
 
+    /** A hub that was away may refuse to answer, but an answer that it gives at that time is not stale for that reason. */
+    void checkGiven(Revision given, long now) {
+        Span window = given.answer().window();
+        watched.sitesOwing(window, hub)
+                .filter(site -> !given.answer().missing().contains(name(site)))
+                .forEach(site -> watched.simulation()
+                        .histories()
+                        .get(site)
+                        .newest(window, now - FRESH_MILLIS)
+                        .filter(batch -> batch.at() >= watched.acknowledgedAt() + FRESH_MILLIS
+                                && excuses().mustReachOnReturn(site, hub, batch.at(), now))
+                        .ifPresent(batch -> Promise.ANSWERS_ARE_FRESH.require(
+                                given.through(name(site)) >= batch.position(),
+                                "%s is not missing, and saved position %d at %s, but %s is %s",
+                                name(site),
+                                batch.position(),
+                                Timeline.format(batch.at()),
+                                watched.describe(window, hub),
+                                summary(given))));
+    }
+
     static String summary(@Nullable Revision revision) {
         return revision == null
                 ? "no answer"

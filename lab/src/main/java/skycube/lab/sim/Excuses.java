@@ -42,6 +42,13 @@ final class Excuses {
                 < Fault.Weight.EXCUSED.ordinal();
     }
 
+    /** The same, if the hub had run all the time. What it says once it is back must be as fresh, or name the site. */
+    boolean mustReachOnReturn(int site, int hub, long from, long to) {
+        return during(from, to)
+                .filter(fault -> fault.kind().part() != Fault.Part.HUB || fault.target() != hub)
+                .allMatch(fault -> fault.weight(site, hub) == Fault.Weight.NONE);
+    }
+
     /** Whether nothing at all was wrong with that site, or with a hub. */
     boolean isHealthy(int site, long from, long to) {
         return during(from, to).noneMatch(fault -> fault.concerns(site));

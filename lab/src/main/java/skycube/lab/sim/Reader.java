@@ -115,7 +115,7 @@ final class Reader {
                             if (isCurrent(askedIn)) {
                                 asked.remove(window);
                                 if (lookup instanceof Hub.Found(Answer answer)) {
-                                    accept(answer);
+                                    accept(answer, now);
                                 }
                                 deadlines.check(window, latest.get(window), now);
                             }
@@ -134,10 +134,12 @@ final class Reader {
         }
     }
 
-    private void accept(Answer answer) {
+    private void accept(Answer answer, long askedAt) {
         Revision earlier = latest.get(answer.window());
         if (earlier == null || earlier.answer() != answer) {
-            latest.put(answer.window(), watched.check(answer, number, earlier));
+            Revision given = watched.check(answer, number, earlier);
+            latest.put(answer.window(), given);
+            deadlines.checkGiven(given, askedAt);
         }
         if (answer.isFinal()) {
             confirmed.add(answer.window());
@@ -159,7 +161,7 @@ final class Reader {
         public void onAnswer(Answer answer) {
             watched.simulation().world().timeline().after(0, () -> {
                 if (isOpen()) {
-                    accept(answer);
+                    accept(answer, watched.now());
                 }
             });
         }

@@ -23,6 +23,7 @@ import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.Timeline;
+import skycube.testing.KnownBug;
 import skycube.wire.Message;
 import skycube.wire.Messages;
 
@@ -95,6 +96,25 @@ class DataLossTest {
         runUntil(130);
 
         assertThat(entriesOf(shown, 30)).containsExactly(entry(atEast));
+    }
+
+    @Test
+    void aHubThatHasLostItsDiskWaitsForThatCheckToo() {
+        restoreWhileBothHubsAreDown(true);
+
+        hubs.restartOn(WEST, new Disk());
+        runUntil(140);
+
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Hub.NotYet.class);
+        assertThat(answer(WEST, 120).isFinal()).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "a snapshot that includes the machines' memory leaves no trace", failsWith = "the hubs' finals")
+    void finalsAreTheSameAfterASiteWentBackUnnoticed() {
+        Answer atEast = restoreWhileBothHubsAreDown(false);
+
+        assertThat(answer(WEST, 30).sites()).as("the hubs' finals").isEqualTo(atEast.sites());
     }
 
     @Test

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.lab.sim.world.Seams;
+import skycube.testing.KnownBug;
 import skycube.wire.Layout;
 
 /** East's topology leaves out west, which still runs. */
@@ -59,6 +60,25 @@ class HubRemovalTest {
         hubs.join("east", "s1");
         hubs.run(20);
         assertThat(hubs.hub(EAST).fleet().site("s2").orElseThrow().until()).isEqualTo(at(600));
+    }
+
+    @Test
+    @KnownBug(value = "a hidden hub and site cannot be told from lost ones", failsWith = "the hubs' finals")
+    void finalsAreTheSameIfAHiddenSiteIsWrittenOff() {
+        hubs.put(EAST, "s1", "SELECT count(*) AS n FROM requests WHERE site = 's1'");
+        hubs.runUntil(25);
+        hubs.separate("west", "east", "s0", "s2");
+        hubs.separate("east", "s1");
+        hubs.run(10);
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(40), now));
+        hubs.run(20);
+
+        assertThat(hubs.answer(WEST, "s1", 50).sites())
+                .as("the hubs' finals")
+                .isEqualTo(hubs.answer(EAST, "s1", 50).sites());
     }
 
     private void edit(UnaryOperator<Layout> edit) {

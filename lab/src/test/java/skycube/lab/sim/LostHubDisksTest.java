@@ -19,6 +19,7 @@ import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
+import skycube.testing.KnownBug;
 
 /** What becomes of the finals that only the hubs have, when their disks are lost. */
 @Execution(CONCURRENT)
@@ -105,6 +106,25 @@ class LostHubDisksTest {
             hubs.restartOn(hub, new Disk());
             hubs.run(20);
             assertThat(hubs.answer(hub, "all", 30).sites()).isEqualTo(first.sites());
+        }
+    }
+
+    @Test
+    @KnownBug(value = "a hub cannot know of a final that only a lost hub had", failsWith = "the final")
+    void aFinalThatOnlyTheLostHubHadIsNotMadeAgainWithoutItsSite() {
+        hubs.machine(WEST).kill();
+        hubs.runUntil(50);
+        Answer first = hubs.answer(EAST, "all", 30);
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, new Disk());
+        hubs.machine(WEST).start();
+        hubs.run(20);
+
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        hubs.run(30);
+
+        if (hubs.read(WEST, "all", 30) instanceof Hub.Found(Answer again)) {
+            assertThat(again.sites()).as("the final").isEqualTo(first.sites());
         }
     }
 

@@ -15,6 +15,7 @@ import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
+import skycube.testing.KnownBug;
 
 /** West loses its disk, and then hears only the site s1, which was cut off while the fleet changed. */
 @Execution(CONCURRENT)
@@ -73,6 +74,26 @@ class MissedChangeTest {
         hubs.join("west", "s0");
         hubs.run(20);
         assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(value = "a write-off must be possible while no site can store it", failsWith = "the hubs' finals")
+    void itMakesNoOtherFinalAfterAWriteOffThatNoSiteHasStored() {
+        hubs.separate("east", "s0", "s1", "s2");
+        hubs.separate("west", "s0", "s1", "s2");
+        hubs.runUntil(50);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        hubs.run(10);
+
+        hubs.join("west", "s0", "s2");
+        hubs.separate("west", "east");
+        hubs.restartOn(WEST, new Disk());
+        hubs.join("west", "s1");
+        hubs.run(60);
+
+        assertThat(hubs.answer(WEST, "s1", 30).sites())
+                .as("the hubs' finals")
+                .isEqualTo(hubs.answer(EAST, "s1", 30).sites());
     }
 
     private void restartBesideS1(Disk disk) {
