@@ -60,7 +60,8 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
             throw new Problem(503, why);
         });
         if (isStalled()) {
-            throw new Problem(503, "this hub has stalled, for want of CPU or on its disk; ask again, or ask the other hub");
+            throw new Problem(
+                    503, "this hub has stalled, for want of CPU or on its disk; ask again, or ask the other hub");
         }
     }
 

@@ -96,8 +96,7 @@ class EventStreamTest {
         Thread.sleep(3_500);
         mailbox.onEnd();
 
-        assertThat(reader.lines().filter(line -> !line.isEmpty()))
-                .containsExactly(":", "event: deleted", "data: {}");
+        assertThat(reader.lines().filter(line -> !line.isEmpty())).containsExactly(":", "event: deleted", "data: {}");
     }
 
     @Test

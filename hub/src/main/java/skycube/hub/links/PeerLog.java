@@ -56,7 +56,8 @@ record PeerLog(KnownLog heard, Optional<Span> divergence) {
         OptionalLong from = OptionalLong.empty();
         for (Epoch epoch : own.history().epochs().reversed()) {
             if (theirs.contains(epoch)
-                    || (!theirs.isEmpty() && epoch.afterPosition() < theirs.getLast().afterPosition())) {
+                    || (!theirs.isEmpty()
+                            && epoch.afterPosition() < theirs.getLast().afterPosition())) {
                 break;
             }
             from = epoch.beganOnCopies() ? OptionalLong.of(epoch.sealedBefore()) : from;
