@@ -1,13 +1,13 @@
-# A hub whose disk hung looked alive
+# A hub with a stalled disk looked alive
 
-**How it showed.** While a hub's syncs hung, it went on giving a followed answer, frozen and with no site missing. Its streams kept
-their heartbeats, and `/health` took 20 s to fail. The independent check of the promises found it.
+**How it showed.** While its syncs stalled, a hub went on giving frozen answers with no site missing, 40 s after the site had died.
+Its streams sent heartbeats, so no reader changed hub, and `/health` hung. The independent check of the promises found it.
 
-**Cause.** Those replies come from the requests' own threads, and only the stuck thread aged them.
+**Cause.** Answers at hand and heartbeats are served without the hub's thread, and only that thread aged them.
 
-**Fix.** The hub publishes when its thread last ran. After 5 s every request is 503 at once, `/metrics` says that it does not serve, and
-streams send no heartbeat. When the thread runs again, the hub [catches up](hub-answers-too-soon.md) as after a pause.
+**Fix.** Once that thread has stood still for 5 s, every request is 503 at once, and streams end (`Desk.requireRunning`).
 
-**Cost.** A request that comes over 5 s into a long turn is refused, where it used to wait. One that comes earlier still waits.
+**Cost.** A hub that is so overloaded that one turn takes 5 s also refuses meanwhile. A request that comes in those first 5 s
+still waits for the thread, `/health` too.
 
-**Tests.** `ReturningHubTest.aFollowedAnswerIsNotAtHandAfterAPause`, `EventStreamTest`.
+**Tests.** `StalledHubTest`, and `EventStreamTest.aStreamEndsInsteadOfSendingHeartbeatsForAHubThatStandsStill`.

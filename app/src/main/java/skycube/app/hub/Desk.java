@@ -50,19 +50,20 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
         return join(loop.submit(hub::status), PATIENCE_MILLIS);
     }
 
-    boolean isStalled() {
-        return hub.isStalled(Clock.now());
+    /** Why the hub's thread stands still, if it does. This does not wait for that thread. */
+    Optional<String> standstill() {
+        return reserve.shortage()
+                .or(() -> hub.isStalled(Clock.now())
+                        ? Optional.of(
+                                "this hub has stood still for some seconds, perhaps for its disk; ask the other hub")
+                        : Optional.empty());
     }
 
-    /** A hub that is paused for a full disk, or has stalled, is 503 at once, so that its clients turn to the other. */
-    private void requireRunning() {
-        reserve.shortage().ifPresent(why -> {
+    /** A hub that stands still is 503 at once, so that its clients turn to the other. */
+    void requireRunning() {
+        standstill().ifPresent(why -> {
             throw new Problem(503, why);
         });
-        if (isStalled()) {
-            throw new Problem(
-                    503, "this hub has stalled, for want of CPU or on its disk; ask again, or ask the other hub");
-        }
     }
 
     private <T> CompletableFuture<T> put(Question<CompletableFuture<T>> question, Now now) {

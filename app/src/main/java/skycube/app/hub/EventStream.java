@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import skycube.app.Clock;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.Page;
@@ -36,20 +35,23 @@ final class EventStream {
         this.limit = limit;
         this.pages = pages;
         this.mailbox = mailbox;
-        call.replyHeader("Cache-Control", "no-store").replyHeader("X-Accel-Buffering", "no");
+        call.replyHeader("Cache-Control", "no-store")
+                .replyHeader("X-Accel-Buffering", "no")
+                .replyHeader("Skycube-Unfinished-From", Long.toString(mailbox.unfinishedFrom()));
         this.out = new BufferedOutputStream(call.stream("text/event-stream"), 16 << 10);
     }
 
-    /** @param isHubStalled no heartbeat is sent while it holds, so that the client turns to the other hub */
-    void run(BooleanSupplier isHubStalled) throws IOException, InterruptedException {
+    /** @param requireRunning it throws if the hub stands still, since heartbeats would then keep the reader from the other */
+    void run(Runnable requireRunning) throws IOException, InterruptedException {
         List<Span> due = List.of();
         do {
             call.bearer(); // throws once the token is revoked
+            requireRunning.run();
             boolean wasRefused = false;
             for (Span window : due) {
                 wasRefused |= !send(window);
             }
-            if (Clock.elapsed() - wroteAt >= HEARTBEAT_MILLIS && !isHubStalled.getAsBoolean()) {
+            if (Clock.elapsed() - wroteAt >= HEARTBEAT_MILLIS) {
                 write(":\n\n");
             }
             out.flush();

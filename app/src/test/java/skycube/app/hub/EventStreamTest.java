@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +25,7 @@ import skycube.app.Web;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.Answers;
 import skycube.app.http.HttpServer;
+import skycube.app.http.Problem;
 import skycube.app.http.Routes;
 import skycube.hub.Answer;
 
@@ -34,7 +34,7 @@ class EventStreamTest {
     private final AtomicLong elapsed = new AtomicLong();
     private final CompletableFuture<Mailbox> following = new CompletableFuture<>();
     private final CompletableFuture<Boolean> handlerEnded = new CompletableFuture<>();
-    private final AtomicBoolean isHubStalled = new AtomicBoolean();
+    private volatile boolean isHubStalled;
     private HttpServer server;
     private BufferedReader reader;
     private Mailbox mailbox;
@@ -47,7 +47,7 @@ class EventStreamTest {
         server = cluster.open("east").serve(new Routes().add("GET", "/stream", Routes.Access.OPERATOR, call -> {
                     following.complete(new Mailbox(elapsed::get, call::disconnect));
                     try {
-                        new EventStream(call, "q", 100_000, pages, following.join()).run(isHubStalled::get);
+                        new EventStream(call, "q", 100_000, pages, following.join()).run(this::requireRunning);
                     } finally {
                         handlerEnded.complete(true);
                     }
@@ -91,15 +91,6 @@ class EventStreamTest {
     }
 
     @Test
-    void aStalledHubSendsNoHeartbeat() throws Exception {
-        isHubStalled.set(true);
-        Thread.sleep(3_500);
-        mailbox.onEnd();
-
-        assertThat(reader.lines().filter(line -> !line.isEmpty())).containsExactly(":", "event: deleted", "data: {}");
-    }
-
-    @Test
     void aReaderThatFallsAMinuteBehindIsDisconnected() throws Exception {
         for (int window = 0; window < 200; window++) {
             mailbox.onAnswer(Answers.of(5_000L * window, "r", true, new Answers.Counting(100_000)));
@@ -111,6 +102,20 @@ class EventStreamTest {
         assertThat(mailbox.isOpen()).isFalse();
         handlerEnded.get();
         assertThatThrownBy(() -> reader.transferTo(Writer.nullWriter())).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void aStreamEndsInsteadOfSendingHeartbeatsForAHubThatStandsStill() throws Exception {
+        isHubStalled = true;
+
+        handlerEnded.get();
+        assertThatThrownBy(() -> reader.transferTo(Writer.nullWriter())).isInstanceOf(IOException.class);
+    }
+
+    private void requireRunning() {
+        if (isHubStalled) {
+            throw new Problem(503, "it stands still");
+        }
     }
 
     @Test
