@@ -52,7 +52,7 @@ final class Reader {
     }
 
     Stream<Span> openWindows() {
-        return watched.windows().filter(window -> !isFinal(window));
+        return watched.windows().filter(this::isOwed);
     }
 
     Optional<Violation> unfinished() {
@@ -69,7 +69,7 @@ final class Reader {
         boolean all = turn++ % TURNS_BETWEEN_OLD == 0;
         List<Span> due = watched.windows()
                 .filter(window -> all || window.end() > now - RECENT_MILLIS)
-                .filter(window -> !isFinal(window))
+                .filter(this::isOwed)
                 .toList();
         Hub serving = hub.serving().orElse(null);
         if (serving != null && watched.query().streamed()) {
@@ -96,6 +96,10 @@ final class Reader {
             asked.clear();
             confirmed.clear();
         }
+    }
+
+    private boolean isOwed(Span window) {
+        return !isFinal(window) && !watched.isForgotten(window, number);
     }
 
     private boolean isFinal(Span window) {

@@ -34,7 +34,7 @@ final class Roamer {
     }
 
     void act() {
-        if (window == null || (seen == null && random.nextInt(10) == 0)) {
+        if (window == null || watched.isForgotten(window, hub) || (seen == null && random.nextInt(10) == 0)) {
             List<Span> windows = watched.windows().toList();
             window = windows.isEmpty()
                     ? null

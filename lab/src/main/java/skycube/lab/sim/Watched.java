@@ -1,13 +1,16 @@
 package skycube.lab.sim;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.hub.Answer;
+import skycube.hub.Hub;
 import skycube.lab.sim.judge.Oracle;
 import skycube.lab.sim.judge.Revision;
 import skycube.lab.sim.judge.Violation;
+import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.Timeline;
 import skycube.wire.Definition;
 
@@ -58,6 +61,26 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
         } catch (Violation violation) {
             throw violation.in(describe(window, hub) + " " + answer.sites());
         }
+    }
+
+    /**
+     * Whether that hub says 410 of the window, and may: both hubs have lost a disk, and a final answer could have had
+     * records that no longer count.
+     */
+    boolean isForgotten(Span window, int number) {
+        List<SimulatedHub> hubs = simulation.world().hubs();
+        SimulatedHub hub = hubs.get(number);
+        return hubs.stream().allMatch(each -> each.disksLost() > 0)
+                && hub.serving()
+                        .filter(it -> it.fleet().sites().stream().anyMatch(site -> site.wasChangedAfter(window)))
+                        .map(it -> it.answer(
+                                        definition.name(),
+                                        window.start(),
+                                        null,
+                                        hub.machine().now())
+                                .getNow(null))
+                        .filter(Hub.Expired.class::isInstance)
+                        .isPresent();
     }
 
     String describe(Span window, int hub) {

@@ -20,25 +20,28 @@ final class CopyDetector {
 
     private final Path marker;
     private final Path note;
-    private volatile boolean isCopy;
-    private boolean isNoted;
+    private volatile boolean isNoted;
 
     CopyDetector(Path folder) {
         marker = folder.resolve("original");
         note = folder.resolve("original.ctime");
         isNoted = matchesNote();
-        isCopy = !isNoted && Files.exists(note);
     }
 
     /** Nothing tells a snapshot from the disk itself now. The marker is deleted, so that a further restart knows that too. */
     void onStartWithoutHint() {
         var _ = marker.toFile().delete(); // A new folder has none.
         isNoted = false;
-        isCopy = Files.exists(note);
     }
 
+    /** An emptied folder counts too, since it cannot show that a copy on another node is old. */
     boolean isCopy() {
-        return isCopy;
+        return !isNoted;
+    }
+
+    /** False in a new site, whose folders are all empty and lack nothing. */
+    boolean hasEverCaughtUp() {
+        return Files.exists(note);
     }
 
     /** The folder now has all that the site has, whatever it was before. One thread calls it. */
@@ -46,7 +49,6 @@ final class CopyDetector {
         if (isNoted) {
             return;
         }
-        isCopy = false;
         isNoted = true;
         try {
             Disk.replace(marker, new byte[0]);

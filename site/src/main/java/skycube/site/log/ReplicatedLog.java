@@ -396,7 +396,7 @@ public final class ReplicatedLog implements SiteLog {
                 .flatMap(peer -> peer.lastStatus().stream())
                 .filter(Status::isOnCopy)
                 .count();
-        return peersOnCopies + (copies.isCopy() ? 1 : 0) >= 2;
+        return peersOnCopies + (copies.isCopy() ? 1 : 0) >= 2 && copies.hasEverCaughtUp();
     }
 
     /** A folder counts as a copy until the log has an epoch that can say so. */

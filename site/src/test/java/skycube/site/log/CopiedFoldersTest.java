@@ -30,17 +30,40 @@ class CopiedFoldersTest {
         }
     }
 
-    private static int epochsOnCopiesAfter(TestSite site, int count, int reboots) throws Exception {
-        site.assertEveryNodeHasEveryReceiptOnce();
-        site.await("every node to note its folder", () -> site.nodes.stream().allMatch(CopiedFoldersTest::isNoted));
-        for (NodeProcess node : site.nodes) {
-            node.kill();
+    @Test
+    void soItDoesAfterOneFolderWasRestoredAndTheOthersEmptied() throws Exception {
+        try (var site = new TestSite(folder)) {
+            site.save(5);
+            stopOnceNoted(site);
+            site.nodes.getFirst().keepMachine("backup");
+            site.nodes.getFirst().returnToMachine("backup");
+            for (NodeProcess node : site.nodes.subList(1, 3)) {
+                node.wipe();
+            }
+
+            assertThat(epochsOnCopiesAfterRebooting(site, 3)).isPositive();
         }
+    }
+
+    private static int epochsOnCopiesAfter(TestSite site, int count, int reboots) throws Exception {
+        stopOnceNoted(site);
         List<NodeProcess> copied = site.nodes.subList(0, count);
         for (NodeProcess node : copied) {
             node.keepMachine("backup" + count);
             node.returnToMachine("backup" + count);
         }
+        return epochsOnCopiesAfterRebooting(site, reboots);
+    }
+
+    private static void stopOnceNoted(TestSite site) throws Exception {
+        site.assertEveryNodeHasEveryReceiptOnce();
+        site.await("every node to note its folder", () -> site.nodes.stream().allMatch(CopiedFoldersTest::isNoted));
+        for (NodeProcess node : site.nodes) {
+            node.kill();
+        }
+    }
+
+    private static int epochsOnCopiesAfterRebooting(TestSite site, int reboots) throws Exception {
         for (NodeProcess node : site.nodes.subList(0, reboots)) {
             node.powerOff();
         }
