@@ -35,8 +35,17 @@ final class AnswerGate {
         awayUntil = links.latestTime(now);
     }
 
+    /** The time at which the hub caught up was read from a wrong clock. */
+    void onTimeCorrected(long time) {
+        awayUntil = time;
+    }
+
     void onFleetKnown() {
         knowsFleet = true;
+    }
+
+    boolean knowsFleet() {
+        return knowsFleet;
     }
 
     /** False while the hub may have missed a change of the fleet, or have lost a different final answer of that window. */

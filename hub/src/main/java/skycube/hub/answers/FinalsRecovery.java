@@ -12,7 +12,7 @@ import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.Store;
-import skycube.hub.links.Peer;
+import skycube.hub.links.Links;
 
 /**
  * Regains the other hub's final answers after a start on a disk that may be empty or old. It goes through each query's past
@@ -52,7 +52,7 @@ final class FinalsRecovery {
     private final Store store;
     private final Finals finals;
     private final Copier copier;
-    private final Peer peer;
+    private final Links links;
     private final Deque<Walk> walks = new ArrayDeque<>();
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
 
@@ -62,11 +62,11 @@ final class FinalsRecovery {
     /** Whether the queries of the other hub have been among those that it goes through. */
     private boolean hasPeersQueries;
 
-    FinalsRecovery(Store store, Finals finals, Copier copier, Peer peer) {
+    FinalsRecovery(Store store, Finals finals, Copier copier, Links links) {
         this.store = store;
         this.finals = finals;
         this.copier = copier;
-        this.peer = peer;
+        this.links = links;
         isNoted = store.get(KEY) != null;
         isUnderWay = isNoted || !store.isKnownCurrent();
     }
@@ -76,6 +76,11 @@ final class FinalsRecovery {
         isUnderWay = true;
         hasBegun = false;
         note();
+    }
+
+    /** A wrong time may have left out windows that have ended. */
+    void onTimeCorrected() {
+        hasBegun = false;
     }
 
     boolean isUnderWay() {
@@ -92,21 +97,21 @@ final class FinalsRecovery {
     }
 
     /** Returns true once, when nothing is left to ask for. */
-    boolean poll(Collection<Query> queries, boolean hasPeersCatalog, long time, Now now) {
+    boolean poll(Collection<Query> queries, long time, Now now) {
         if (!isUnderWay) {
             return false;
         }
-        if (!hasBegun || (hasPeersCatalog && !hasPeersQueries)) {
+        if (!hasBegun || (links.hasPeersCatalog() && !hasPeersQueries)) {
             begin(queries, time);
-            hasPeersQueries = hasPeersCatalog;
+            hasPeersQueries = links.hasPeersCatalog();
         }
         askAgain(now);
         walk(now);
-        if (peer.name().isEmpty() || (walks.isEmpty() && unanswered.isEmpty())) {
+        if (links.peer().name().isEmpty() || (walks.isEmpty() && unanswered.isEmpty())) {
             finish();
             return true;
         }
-        if (peer.isUp()) {
+        if (links.peer().isUp()) {
             note();
         }
         return false;
@@ -118,8 +123,11 @@ final class FinalsRecovery {
         unanswered.clear();
         for (Query query : queries) {
             if (!query.definition().isLookBack()) {
+                // A hub that hears no site has no seal, but the other hub tells it how far finals have expired.
+                Series kept = query.keptWindows(Math.max(
+                        links.time().sealed(),
+                        links.time().expiredBy() + query.topic().finalsMillis()));
                 // Unless an earlier try was cut short, the disk's own note of how far the query is final holds.
-                Series kept = query.keptWindows(time);
                 walks.add(new Walk(query, isNoted ? kept : kept.startingFrom(query.finalBeforeAtStart()), time));
             }
         }

@@ -66,9 +66,11 @@ final class ForgottenFinals {
 
     /** Whether the window may have had another final than it would get now, for all that this hub has heard. */
     boolean mayInclude(Question question) {
+        if (!question.needsPeersWord()) {
+            return false;
+        }
         long bothUpTo = Math.min(upTo, peersUpTo().orElse(Long.MAX_VALUE));
-        return question.needsPeersWord()
-                && question.window().end() <= bothUpTo
+        return question.window().end() <= bothUpTo
                 && question.topic().wasAskedBefore(question.window(), bothUpTo)
                 && question.topic().mayHaveHadOtherFinal(question.window());
     }

@@ -52,6 +52,8 @@ import skycube.wire.LogHistory;
 public final class ReplicatedLog implements SiteLog {
     private static final Duration TICK = Duration.ofMillis(100);
 
+    private static final Duration DISK_WATCH = Duration.ofMillis(250);
+
     /** Callers hold memory until a proposal ends, so none may hang for ever, whatever Ratis does. */
     private static final Duration PROPOSAL_LIFE = Duration.ofMinutes(2);
 
@@ -73,6 +75,8 @@ public final class ReplicatedLog implements SiteLog {
     private final long fieldsDigest;
     private final Arrivals arrivals = new Arrivals();
     private final Deadlines deadlines = new Deadlines();
+    private final StallDetector syncs = new StallDetector(Duration.ofSeconds(5), DISK_WATCH);
+    private final StallDetector commits = new StallDetector(Duration.ofMillis(1_500), TICK);
     private final SiteClock clock = new SiteClock();
     private final SegmentFolder segments;
     private final SegmentStore store;
@@ -106,7 +110,7 @@ public final class ReplicatedLog implements SiteLog {
                 .toList();
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
-        mender = new Mender(store, segments, () -> List.copyOf(reachablePeers()));
+        mender = new Mender(store, segments, this::sourcesOfRecords, this::keptFromAtPeers);
         admission = new Admission(surroundings.maxWaitingBytes(), deadlines);
         sealer = new Sealer(config, proposer);
         settingsRequest = new SettingsRequest(config.folder().resolve("settings"), config.settings(), this::configure);
@@ -140,20 +144,22 @@ public final class ReplicatedLog implements SiteLog {
                         PeerCall.FORWARD.method,
                         user),
                 new TunnelPort(config.self(), tls, this::serveTunnel),
+                new SpareRoom(config.folder()),
                 config.onFatal());
-        recovery = new Recovery(config, engine, replica, gate, membership, segments, peers);
+        recovery = new Recovery(config, engine, replica, gate, membership, segments, mender, peers);
         loops = new Loops(engine::onFailure);
     }
 
     /**
      * Returns at once. The node then finds its peers and catches up, as {@link #health} tells.
      *
-     * @throws skycube.wire.TopologyRefusedException if the folder holds a log with other fields than the schema's
+     * @throws skycube.wire.TopologyRefusedException if the folder holds a log of other fields or nodes than the topology's
      */
     public static ReplicatedLog open(LogConfig config) {
         try {
             Disk.makeFolder(config.folder());
             FieldAgreement.claim(config.folder(), config.schema());
+            MemberNames.claim(config.folder(), config.members());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -174,13 +180,14 @@ public final class ReplicatedLog implements SiteLog {
         log.loops.start("log-proposer", Duration.ZERO, log.proposer::turn);
         log.loops.start("log-checkpoints", TICK.multipliedBy(5), log::tendFiles);
         log.loops.start("log-deadlines", TICK.multipliedBy(2), log.deadlines::enforce);
+        log.loops.start("log-disk-watch", DISK_WATCH, log::watchDisk);
         log.loops.start("log-mender", Duration.ZERO, log::mend);
         return log;
     }
 
     /** Whether a node has ever taken part in a log on that folder. */
     public static boolean existsIn(Path folder) throws IOException {
-        return Files.isDirectory(folder) && FieldAgreement.holdsLog(folder);
+        return Files.isDirectory(folder) && FolderLabel.holdsLog(folder);
     }
 
     @Override
@@ -310,7 +317,7 @@ public final class ReplicatedLog implements SiteLog {
                 store.bytes(),
                 admission.waitingBytes(),
                 reachablePeers().size(),
-                segments.suspectCount(),
+                segments.unverifiedCount(),
                 mender.mended());
     }
 
@@ -342,12 +349,18 @@ public final class ReplicatedLog implements SiteLog {
             }
             unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
         }
-        sealer.poll(term, replica.summary(), holdings(), savingPeers(), unsettledMillis, now);
+        boolean isStuck = commits.poll(raft.map(Raft::committingAfter).orElse(OptionalLong.empty()));
+        sealer.poll(term, replica.summary(), holdings(), savingPeers(isStuck), unsettledMillis, now);
         if (term.isPresent()
                 && fullDisks().refusal().isPresent()
                 && !reachablePeers().isEmpty()) {
             sealer.expire(holdings(), now);
         }
+    }
+
+    /** Ratis commits nothing that the leader has not synced itself, yet goes on leading. This thread touches no file. */
+    private void watchDisk() {
+        gate.setStalled(syncs.poll(engine.raft().map(Raft::syncingAfter).orElse(OptionalLong.empty())));
     }
 
     private Holdings holdings() {
@@ -408,9 +421,9 @@ public final class ReplicatedLog implements SiteLog {
         }
     }
 
-    /** To the seals, a full disk is a failed node, and a site that refuses records has no quorum. */
-    private int savingPeers() {
-        return fullDisks().refusal().isPresent()
+    /** To the seals, a full disk is a failed node, and a site that refuses records or commits none has no quorum. */
+    private int savingPeers(boolean areCommitsStuck) {
+        return areCommitsStuck || fullDisks().refusal().isPresent()
                 ? 0
                 : (int) peers.stream()
                         .flatMap(peer -> peer.status().stream())
@@ -426,11 +439,18 @@ public final class ReplicatedLog implements SiteLog {
     private void tendFiles() throws IOException {
         if (!gate.isAside()) {
             engine.checkpointIfDue();
-            return;
+        } else if (isDiskFull) {
+            store.deleteExpired(keptFromAtPeers());
         }
-        for (PeerNode peer : peers) {
-            store.deleteExpired(peer.status().map(Status::keptFrom).orElse(0L));
-        }
+    }
+
+    /** Records before this time have expired by an entry that is committed, though this node may not have it yet. */
+    private long keptFromAtPeers() {
+        return peers.stream()
+                .flatMap(peer -> peer.status().stream())
+                .mapToLong(Status::keptFrom)
+                .max()
+                .orElse(0);
     }
 
     private void mend() throws IOException, InterruptedException {
@@ -549,6 +569,14 @@ public final class ReplicatedLog implements SiteLog {
 
     private List<PeerNode> reachablePeers() {
         return peers.stream().filter(PeerNode::isReachable).toList();
+    }
+
+    /** The reachable first, since a call to any other may take long to fail. */
+    private List<Mender.Source> sourcesOfRecords() {
+        return Stream.concat(reachablePeers().stream(), peers.stream().filter(PeerNode::mayAnswer))
+                .distinct()
+                .map(Mender.Source.class::cast)
+                .toList();
     }
 
     private Now siteNow() {

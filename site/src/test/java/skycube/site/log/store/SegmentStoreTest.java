@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,7 +83,11 @@ class SegmentStoreTest {
                     .<Mender.Source>map(
                             peer -> (name, offset) -> Disk.read(peer.segments.file(name), offset, Mender.CHUNK_BYTES))
                     .toList();
-            return new Mender(store, segments, () -> sources);
+            LongSupplier keptFrom = () -> Stream.of(peers)
+                    .mapToLong(peer -> peer.store.keptFrom())
+                    .max()
+                    .orElse(0);
+            return new Mender(store, segments, () -> sources, keptFrom);
         }
 
         Path file(int number) {
@@ -148,9 +153,7 @@ class SegmentStoreTest {
         var random = new SplittableRandom(10);
         extendHistory(random, 10);
         var source = new Node("a").catchUp().checkpoint();
-        var node = new Node("b");
-        node.checkpoints.install(Files.readAllBytes(source.checkpointFile));
-        node.checkpoints.load();
+        Node node = adopting(source);
         extendHistory(random, 10);
         source.catchUp().checkpoint();
 
@@ -159,7 +162,7 @@ class SegmentStoreTest {
             node.checkpoints.load();
             return Disk.read(source.segments.file(name), offset, Mender.CHUNK_BYTES);
         };
-        new Mender(node.store, node.segments, () -> List.of(adoptsMeanwhile)).turn();
+        new Mender(node.store, node.segments, () -> List.of(adoptsMeanwhile), () -> 0).turn();
 
         assertThat(node.segments.suspectCount()).isOne();
     }
@@ -198,6 +201,42 @@ class SegmentStoreTest {
     }
 
     @Test
+    void anAcceptedLossGivesUpOnlyWhatNoPeerHasAndEvenThatIsCopiedOnceOneDoes() throws Exception {
+        extendHistory(new SplittableRandom(13), 500);
+        var source = new Node("a").catchUp().checkpoint();
+        Node node = adopting(source);
+        byte[] lost = Files.readAllBytes(source.file(1));
+        flipBit(source.file(1), 60);
+
+        Mender mender = node.menderFrom(source);
+        mender.acceptLoss();
+        mender.turn();
+        assertThat(node.segments.suspectCount()).isZero();
+        assertThat(node.segments.unverifiedCount()).isOne();
+        assertThat(node.file(0)).hasSameBinaryContentAs(source.file(0));
+
+        Files.write(source.file(1), lost);
+        mender.turn();
+        assertThat(node.file(1)).hasBinaryContent(lost);
+        assertThat(node.segments.unverifiedCount()).isZero();
+    }
+
+    @Test
+    void anAcceptedLossGivesUpNothingWhileAPeerThatMayHaveItIsSilent() throws Exception {
+        extendHistory(new SplittableRandom(14), 10);
+        Node node = adopting(new Node("a").catchUp().checkpoint());
+        Mender.Source restarting = (_, _) -> {
+            throw new IOException("connection refused");
+        };
+
+        var mender = new Mender(node.store, node.segments, () -> List.of(restarting), () -> 0);
+        mender.acceptLoss();
+        mender.turn();
+
+        assertThat(node.segments.suspectCount()).isOne();
+    }
+
+    @Test
     void everyFlippedBitAndEveryCutIsNoticed() throws IOException {
         extendHistory(new SplittableRandom(6), 6);
         var node = new Node("a").catchUp().checkpoint();
@@ -230,6 +269,22 @@ class SegmentStoreTest {
         assertThat(oldest).doesNotExist();
         long lastPosition = history.size() - 1; // Settings take no position.
         assertAnswers(new Node("a").store, new Span(keepFrom, Long.MAX_VALUE), lastPosition);
+    }
+
+    @Test
+    void aNodeThatDeletedExpiredFilesWhileItWasFullDoesNotWaitForThemAfterARestart() throws Exception {
+        extendHistory(new SplittableRandom(12), 800);
+        var full = new Node("b").catchUp().checkpoint();
+        history.add(new Command.Configure(new SiteSettings(Map.of(SiteSettings.Key.RECORDS, 5_000L))));
+        history.add(new Command.Seal(sealed += 5_000, Span.sliceOf((START + sealed) / 2)));
+        var peer = new Node("a").catchUp().checkpoint();
+        full.store.deleteExpired(peer.store.keptFrom());
+        assertThat(full.file(0)).doesNotExist();
+
+        var restarted = new Node("b");
+        restarted.menderFrom(peer).turn();
+
+        assertThat(restarted.segments.suspectCount()).isZero();
     }
 
     @Test
@@ -269,6 +324,12 @@ class SegmentStoreTest {
             node.checkpoint();
         }
         assertThat(stray).doesNotExist();
+    }
+
+    /** An empty node that has just adopted that one's checkpoint. */
+    private Node adopting(Node source) throws IOException {
+        new Node("b").checkpoints.install(Files.readAllBytes(source.checkpointFile));
+        return new Node("b");
     }
 
     private long bytesToRefresh(Node node) {
