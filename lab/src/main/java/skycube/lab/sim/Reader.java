@@ -52,7 +52,7 @@ final class Reader {
     }
 
     Stream<Span> openWindows() {
-        return watched.windows().filter(window -> !isFinal(window));
+        return watched.windows().filter(this::isOwed);
     }
 
     Optional<Violation> unfinished() {
@@ -69,7 +69,7 @@ final class Reader {
         boolean all = turn++ % TURNS_BETWEEN_OLD == 0;
         List<Span> due = watched.windows()
                 .filter(window -> all || window.end() > now - RECENT_MILLIS)
-                .filter(window -> !isFinal(window))
+                .filter(this::isOwed)
                 .toList();
         Hub serving = hub.serving().orElse(null);
         if (serving != null && watched.query().streamed()) {
@@ -98,6 +98,10 @@ final class Reader {
         }
     }
 
+    private boolean isOwed(Span window) {
+        return !isFinal(window) && !watched.isForgotten(window, number);
+    }
+
     private boolean isFinal(Span window) {
         return confirmed.contains(window) && life == hub.machine().life();
     }
@@ -115,7 +119,7 @@ final class Reader {
                             if (isCurrent(askedIn)) {
                                 asked.remove(window);
                                 if (lookup instanceof Hub.Found(Answer answer)) {
-                                    accept(answer);
+                                    accept(answer, now);
                                 }
                                 deadlines.check(window, latest.get(window), now);
                             }
@@ -134,10 +138,12 @@ final class Reader {
         }
     }
 
-    private void accept(Answer answer) {
+    private void accept(Answer answer, long askedAt) {
         Revision earlier = latest.get(answer.window());
         if (earlier == null || earlier.answer() != answer) {
-            latest.put(answer.window(), watched.check(answer, number, earlier));
+            Revision given = watched.check(answer, number, earlier);
+            latest.put(answer.window(), given);
+            deadlines.checkGiven(given, askedAt);
         }
         if (answer.isFinal()) {
             confirmed.add(answer.window());
@@ -159,7 +165,7 @@ final class Reader {
         public void onAnswer(Answer answer) {
             watched.simulation().world().timeline().after(0, () -> {
                 if (isOpen()) {
-                    accept(answer);
+                    accept(answer, watched.now());
                 }
             });
         }

@@ -13,25 +13,35 @@ import skycube.cube.Disk;
 /**
  * Tells whether a node's folder has been copied or restored since the node last caught up. The folder holds an empty file
  * and a note of that file's change time, which the kernel sets and no copying program can preserve. A snapshot of a whole
- * file system does preserve it, and is not noticed. Safe for any thread.
+ * file system does preserve it, so a folder also counts as a copy after its machine has rebooted. Safe for any thread.
  */
 final class CopyDetector {
     private static final Logger LOG = LoggerFactory.getLogger(CopyDetector.class);
 
     private final Path marker;
     private final Path note;
-    private volatile boolean isCopy;
-    private boolean isNoted;
+    private volatile boolean isNoted;
 
     CopyDetector(Path folder) {
         marker = folder.resolve("original");
         note = folder.resolve("original.ctime");
         isNoted = matchesNote();
-        isCopy = !isNoted && Files.exists(note);
     }
 
+    /** Nothing tells a snapshot from the disk itself now. The marker is deleted, so that a further restart knows that too. */
+    void onStartWithoutHint() {
+        var _ = marker.toFile().delete(); // A new folder has none.
+        isNoted = false;
+    }
+
+    /** An emptied folder counts too, since it cannot show that a copy on another node is old. */
     boolean isCopy() {
-        return isCopy;
+        return !isNoted;
+    }
+
+    /** False in a new site, whose folders are all empty and lack nothing. */
+    boolean hasEverCaughtUp() {
+        return Files.exists(note);
     }
 
     /** The folder now has all that the site has, whatever it was before. One thread calls it. */
@@ -39,7 +49,6 @@ final class CopyDetector {
         if (isNoted) {
             return;
         }
-        isCopy = false;
         isNoted = true;
         try {
             Disk.replace(marker, new byte[0]);

@@ -125,6 +125,9 @@ public final class ReplicatedLog implements SiteLog {
         }
         gate = new Gate(hint, () -> segments.suspectCount() == 0);
         var incarnations = new Incarnations(config.node(), hint);
+        if (incarnations.recalled() == Incarnations.NONE) {
+            copies.onStartWithoutHint();
+        }
         membership = new Membership(config.node(), incarnations, gate, peers, surroundings::now);
         engine = new Engine(
                 replica,
@@ -406,7 +409,7 @@ public final class ReplicatedLog implements SiteLog {
                 .flatMap(peer -> peer.lastStatus().stream())
                 .filter(Status::isOnCopy)
                 .count();
-        return peersOnCopies + (copies.isCopy() ? 1 : 0) >= 2;
+        return peersOnCopies + (copies.isCopy() ? 1 : 0) >= 2 && copies.hasEverCaughtUp();
     }
 
     /** A folder counts as a copy until the log has an epoch that can say so. */
