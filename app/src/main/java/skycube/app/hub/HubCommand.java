@@ -2,9 +2,11 @@ package skycube.app.hub;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import skycube.app.Node;
 import skycube.app.NodeOptions;
 import skycube.app.OverwriteDetector;
@@ -20,12 +22,17 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private NodeOptions options = new NodeOptions();
 
+    @Option(
+            names = "--lost",
+            paramLabel = "HUB",
+            description = "Let the topology remove that hub although this one has not copied all its final answers.")
+    private Optional<String> lostHub = Optional.empty();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         var warmUp = WarmUp.start(() -> FrameRehearsal.run(FrameCodec.STANDARD), WARM_UP_LIMIT);
         Node node = options.open(Identity.Role.HUB);
-
-        HubProcess hub = HubProcess.start(node, warmUp);
+        HubProcess hub = HubProcess.start(node, warmUp, lostHub);
         OverwriteDetector.watch(node.data());
         hub.http().join();
         return 0;

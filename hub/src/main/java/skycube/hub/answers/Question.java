@@ -204,6 +204,11 @@ final class Question {
         return evaluatedAt;
     }
 
+    /** Whether it has been seen to lack only sites that were out of reach. */
+    boolean isInArrears() {
+        return arrearsAt != Now.LONG_AGO;
+    }
+
     boolean isEvaluating() {
         return evaluating;
     }

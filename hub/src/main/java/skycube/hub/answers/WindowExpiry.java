@@ -9,7 +9,7 @@ import skycube.hub.links.Links;
 
 /**
  * The one place where a hub decides that a window has expired. A window that is open does so only if it can never be final:
- * a site that counts in it no longer has it, and neither has the other hub. Any other window expires by its age, measured by
+ * a site that counts in it, or did in a lost final, no longer has it, and neither has the other hub. Any other window expires by its age, measured by
  * the sites' seals. Both verdicts are stored, so neither a restart nor a longer retention undoes them.
  */
 final class WindowExpiry {
@@ -21,8 +21,10 @@ final class WindowExpiry {
     private final Topics topics;
     private final Finals finals;
     private final Links links;
+    private final ForgottenFinals forgotten;
 
-    WindowExpiry(Topics topics, Finals finals, Links links) {
+    WindowExpiry(Topics topics, Finals finals, Links links, ForgottenFinals forgotten) {
+        this.forgotten = forgotten;
         this.topics = topics;
         this.finals = finals;
         this.links = links;
@@ -53,7 +55,8 @@ final class WindowExpiry {
         giveUp(
                 topics.all().stream()
                         .flatMap(topic -> topic.questions().values().stream())
-                        .filter(question -> question.isExpiredAtSite() && (isOnlyHub || question.isLostAtPeer()))
+                        .filter(question -> forgotten.includes(question)
+                                || (question.isExpiredAtSite() && (isOnlyHub || question.isLostAtPeer())))
                         .toList(),
                 GONE);
     }
