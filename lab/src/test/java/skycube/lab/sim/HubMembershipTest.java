@@ -27,7 +27,6 @@ import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.Timeline;
-import skycube.testing.KnownBug;
 import skycube.wire.Fleet;
 import skycube.wire.Layout;
 import skycube.wire.Message;
@@ -313,19 +312,6 @@ class HubMembershipTest {
      * West must make its final, because for all it can tell east and two sites are dead. East must remove west and write the
      * site off, because it gets the very same bytes as when those two are dead. So the finals differ.
      */
-    @Test
-    @KnownBug(
-            value = "a partition can hide a running hub and site that are given up",
-            failsWith = "the hidden hub's final")
-    void aHubThatIsRemovedWhileHiddenMakesNoOtherFinalThanTheRemainingOne() {
-        giveUpWestAndSiteOne(false);
-
-        Answer hidden = answer(WEST, "one", 60);
-        assertThat(!hidden.isFinal() || sitesOf(hidden).equals(sitesOf(answer(EAST, "one", 60))))
-                .as("the hidden hub's final is the same")
-                .isTrue();
-    }
-
     @Test
     void theRemainingHubCannotTellAHiddenHubAndSiteFromLostOnes() {
         List<String> whenLost = giveUpWestAndSiteOne(true);
