@@ -7,7 +7,7 @@ The independent check of the operators' procedures found it.
 **Cause.** For a query that it had already, a hub took an old confirmation as proof that the query still existed.
 
 **Fix.** A deletion is acknowledged once the other hub or a site in service has stored it. So such a `PUT` now asks the other
-hub for its latest changes, or else every site in service (`DeletionQuorum`). One of them has the deletion.
+hub for its latest changes, or else every site in service (`CatalogQuorum`). One of them has the deletion.
 
 **Not chosen.** Waiting some seconds for news does not cover hubs that are apart. A hidden copy of the query, which takes
 the name if the deletion turns out to be older, would never refuse. But it orders the two requests by two hubs' clocks.

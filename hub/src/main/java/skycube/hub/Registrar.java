@@ -45,7 +45,7 @@ final class Registrar {
     private final Links links;
     private final Answers answers;
     private final Supplier<Now> polledAt;
-    private final DeletionQuorum deletions;
+    private final CatalogQuorum quorum;
     private final Waits waits = new Waits();
     private final UnconfirmedDeletions unconfirmedDeletions = new UnconfirmedDeletions();
 
@@ -60,7 +60,7 @@ final class Registrar {
         this.links = links;
         this.answers = answers;
         this.polledAt = polledAt;
-        deletions = new DeletionQuorum(links, polledAt);
+        quorum = new CatalogQuorum(links, polledAt);
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
         nextId = parts.random().nextLong();
     }
@@ -89,7 +89,11 @@ final class Registrar {
     CompletableFuture<Registration> register(Request request, Now now) {
         Plan.compile(parts.layout().schema(), request.sql());
         if (links.time().hasSecondClock(now) || registry.byName().containsKey(request.name())) {
-            return register(request, CONFIRM_MILLIS, now);
+            // The query that has the name may just have been deleted at the other hub.
+            return register(request, CONFIRM_MILLIS, now)
+                    .thenCompose(outcome -> outcome instanceof NameTaken
+                            ? awaitChanges(now).thenCompose(_ -> register(request, CONFIRM_MILLIS, polledAt.get()))
+                            : CompletableFuture.completedFuture(outcome));
         }
         // This machine's clock alone must not choose the first window, and a hub that hears nobody could confirm
         // nothing.
@@ -124,7 +128,7 @@ final class Registrar {
         // The second machine may know more than this hub did: that the holder is deleted, or that an older one has the
         // name.
         boolean isNew = holder == wanted;
-        BooleanSupplier knowsDeletions = isNew ? () -> true : deletions.inquire(now);
+        BooleanSupplier knowsDeletions = isNew ? () -> true : quorum.inquire(now);
         return waits.await(() -> knowsDeletions.getAsBoolean() && links.isStoredElsewhere(holder), confirmMillis, now)
                 .thenApply(stored -> registry.names()
                         .nameOf(holder)
@@ -134,9 +138,28 @@ final class Registrar {
     }
 
     CompletableFuture<Deletion> delete(String name, OptionalLong id, Now now) {
+        if (targetOf(name, id) != null) {
+            return deleteAsKnown(name, id, now);
+        }
+        // The query may just have been added at the other hub.
+        return awaitChanges(now)
+                .thenCompose(isCurrent -> isCurrent
+                        ? deleteAsKnown(name, id, polledAt.get())
+                        : CompletableFuture.completedFuture(Deletion.UNCONFIRMED));
+    }
+
+    /** Completes with whether every change has arrived that was acknowledged before now. */
+    private CompletableFuture<Boolean> awaitChanges(Now now) {
+        return waits.await(quorum.inquire(now), CONFIRM_MILLIS, now);
+    }
+
+    private @Nullable Definition targetOf(String name, OptionalLong id) {
+        return id.isPresent() ? withId(name, id.getAsLong()) : registry.byName().get(name);
+    }
+
+    private CompletableFuture<Deletion> deleteAsKnown(String name, OptionalLong id, Now now) {
         NameIndex names = registry.names();
-        Definition target =
-                id.isPresent() ? withId(name, id.getAsLong()) : names.live().get(name);
+        Definition target = targetOf(name, id);
         if (target == null) {
             // An earlier try may have deleted it here alone, and "unknown" would then end the client's tries too soon.
             return confirm(names.deletedAs(name), Deletion.UNKNOWN, now);
@@ -172,7 +195,7 @@ final class Registrar {
     }
 
     private CompletableFuture<Deletion> confirm(List<Definition> tombstones, Deletion outcome, Now now) {
-        return waits.await(() -> tombstones.stream().allMatch(deletions::isConfirmed), CONFIRM_MILLIS, now)
+        return waits.await(() -> tombstones.stream().allMatch(quorum::isConfirmed), CONFIRM_MILLIS, now)
                 .thenApply(stored -> {
                     if (stored) {
                         tombstones.forEach(tombstone -> unconfirmedDeletions.remove(tombstone.id()));

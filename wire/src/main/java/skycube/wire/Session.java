@@ -89,9 +89,9 @@ public final class Session {
         }
     }
 
-    /** Whether all has arrived that the peer had when that request reached it. */
-    public boolean hasChanges(long request) {
-        return answeredRequest >= request;
+    /** The newest request that the peer has answered, or 0. All has arrived that the peer had when that one reached it. */
+    public long answeredRequest() {
+        return answeredRequest;
     }
 
     /** What has arrived and is not yet known to be on this end's disk. */

@@ -96,7 +96,8 @@ final class SiteNode {
         repeat("panes", Duration.ofSeconds(1), () -> cube.freeDisk(disk.bytesToFree()));
         repeat("catalog", PAUSE, () -> {
             catalog.refresh();
-            log.note(fleetNews());
+            long regionsKnownThrough = uplink.confirmRegions(log.figures().sealedBefore());
+            log.note(new FleetNews(regionsKnownThrough, uplink.schemaConflict()));
             cube.follow(log.leadersPanes());
         });
     }
@@ -122,15 +123,6 @@ final class SiteNode {
 
     private FleetSite member() {
         return catalog.site(node.site().layout());
-    }
-
-    /**
-     * A new region holds from at least 10 s after it was proposed, and the uplink notices a silent hub sooner. So while a hub
-     * says that the site has its whole catalog, the site knows its region for all time that is sealed.
-     */
-    private FleetNews fleetNews() {
-        long sealedBefore = log.figures().sealedBefore();
-        return new FleetNews(uplink.knowsAllQueries() ? sealedBefore : 0, uplink.schemaConflict());
     }
 
     private static void repeat(String name, Duration pause, Runnable turn) {

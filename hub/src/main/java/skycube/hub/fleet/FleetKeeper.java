@@ -84,6 +84,11 @@ public final class FleetKeeper {
                 && ((agreement.isInDoubt() && links.peer().isUp()) || !copies.isAtSiteIfPossible(now));
     }
 
+    /** Whether the other hub may have committed a version that this one has not heard of. */
+    public boolean isInDoubt() {
+        return agreement.isInDoubt();
+    }
+
     /** Sentences for an operator, on everything that keeps the file and the fleet apart. */
     public List<String> warnings(Now now) {
         List<String> differences = TopologyRequest.differences(file, active.get(), links.latestTime(now));

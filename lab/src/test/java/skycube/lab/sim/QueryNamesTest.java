@@ -154,6 +154,22 @@ class QueryNamesTest {
         assertThat(idAt(WEST)).isEqualTo(id);
     }
 
+    @Test
+    void aHubAsksForNewsBeforeItSaysThatANameIsUnknownOrTaken() {
+        hubs.cut(EAST, "west");
+        hubs.run(10);
+
+        hubs.put(EAST, "q", FIRST);
+        assertThat(delete(WEST, "q")).isEqualTo(DELETED);
+        hubs.run(5);
+        hubs.put(EAST, "q", FIRST);
+        hubs.run(5);
+        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+        assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(Hub.Registered.class);
+
+        assertBothList("q " + SECOND);
+    }
+
     /** The first try may only find out that the query has been deleted. */
     private void putUntilAcknowledged(int hub) {
         if (!(hubs.put(hub, "q", FIRST) instanceof Hub.Registered)) {

@@ -200,6 +200,27 @@ class RegionChangesTest {
     }
 
     @Test
+    void aHubThatIsInDoubtDoesNotTellASiteThatItHasTheWholeCatalog() {
+        var isProposed = new AtomicBoolean();
+        var hasWholeCatalog = new AtomicBoolean(true);
+        hubs.world().network().addTap((from, to, bytes, _) -> {
+            Message message = Messages.decode(bytes);
+            if (message instanceof Message.Proposal && !isProposed.getAndSet(true)) {
+                hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
+            } else if (message instanceof Message.Outlook outlook && from.equals("east") && to.equals("s1")) {
+                hasWholeCatalog.set(outlook.knowsAllQueries());
+            }
+        });
+        restart(EAST, moved);
+        hubs.run(30);
+        assertThat(hasWholeCatalog).isFalse();
+
+        hubs.machine(WEST).start();
+        hubs.run(30);
+        assertThat(hasWholeCatalog).isTrue();
+    }
+
+    @Test
     void aHubThatDoesNotKnowTheOutcomeNamesTheSitesThatDependOnItAsMissing() {
         put("by-region", "SELECT region, count(*) AS n FROM requests GROUP BY region", OptionalLong.empty());
         var from = new AtomicLong();

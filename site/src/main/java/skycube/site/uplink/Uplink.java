@@ -103,6 +103,8 @@ public final class Uplink implements Endpoint {
     private long bytesSent;
     private volatile HubNeeds needs = HubNeeds.UNKNOWN;
     private volatile boolean knowsAllQueries;
+    private volatile long sealedBefore;
+    private volatile long regionsKnownThrough;
     private volatile Optional<String> schemaConflict = Optional.empty();
 
     public Uplink(Parts parts) {
@@ -170,6 +172,9 @@ public final class Uplink implements Endpoint {
         }
         knowsAllQueries = lines.stream().anyMatch(HubLine::knowsAllQueries);
         shareCatalog(catalog, now);
+        for (HubLine line : lines) {
+            regionsKnownThrough = Math.max(regionsKnownThrough, line.confirmCatalog(sealedBefore, now));
+        }
         renewChain(leading.getAsLong(), now);
         try {
             if (broadcast != null) {
@@ -208,6 +213,15 @@ public final class Uplink implements Endpoint {
     /** Whether this node leads, and its catalog has every query that either hub has acknowledged. Any thread may ask. */
     public boolean knowsAllQueries() {
         return knowsAllQueries;
+    }
+
+    /**
+     * The site has every change of region that holds from the returned time or an earlier one, since hubs agree on a region
+     * before it holds. The uplink goes on to find that out for the given time. Any thread may ask.
+     */
+    public long confirmRegions(long sealedTime) {
+        sealedBefore = sealedTime;
+        return regionsKnownThrough;
     }
 
     /** Says why no hub could ever count this site's records, if a hub has shown so. Any thread may ask. */

@@ -3,6 +3,7 @@ package skycube.site.uplink;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,6 +15,7 @@ import skycube.wire.Connection;
 import skycube.wire.LinkBudget;
 import skycube.wire.LogHistory;
 import skycube.wire.Message;
+import skycube.wire.Session;
 
 final class HubLineTest implements Connection {
     private static final Message.Origin ORIGIN =
@@ -134,6 +136,17 @@ final class HubLineTest implements Connection {
         time += 30_000;
         late.poll(1, Catalog.EMPTY, false, now());
         assertThat(late.hasJustReturned(line)).isFalse();
+    }
+
+    @Test
+    void onlyAReplyAfterASealShowsThatTheSiteHasTheCatalogOfThatTime() {
+        Session session = requireNonNull(line.session());
+        line.onOutlook(session, new Message.Outlook(true, 0, true, 1, 1, List.of()));
+
+        session.handle(new Message.Pulse());
+        assertThat(line.confirmCatalog(5_000, now())).isZero();
+        session.handle(new Message.ChangesSent(5_000));
+        assertThat(line.confirmCatalog(10_000, now())).isEqualTo(5_000);
     }
 
     private HubLine upAfter(long millis) {

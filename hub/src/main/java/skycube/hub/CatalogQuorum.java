@@ -10,12 +10,12 @@ import skycube.wire.Definition;
 import skycube.wire.Session;
 
 /**
- * Keeps a hub from acknowledging a query whose deletion the other hub has acknowledged already.
+ * Keeps a hub from answering a PUT or a DELETE by a catalog that lacks a change which the other hub has acknowledged.
  *
  * <p>A deletion is acknowledged once the other hub or one site in service has stored it. So a hub learns of every such
  * deletion by asking the other hub, or else all sites in service. No clock takes part.
  */
-final class DeletionQuorum {
+final class CatalogQuorum {
     /** The sites are asked too if the other hub, which seems to be connected, has not replied within this time. */
     private static final long PEER_REPLY_MILLIS = 1_000;
 
@@ -23,7 +23,7 @@ final class DeletionQuorum {
     private final Supplier<Now> polledAt;
     private long requests;
 
-    DeletionQuorum(Links links, Supplier<Now> polledAt) {
+    CatalogQuorum(Links links, Supplier<Now> polledAt) {
         this.links = links;
         this.polledAt = polledAt;
     }
@@ -38,7 +38,7 @@ final class DeletionQuorum {
     }
 
     /**
-     * Returns a condition that holds once every deletion has arrived that was acknowledged before this call. Testing it
+     * Returns a condition that holds once every change has arrived that was acknowledged before this call. Testing it
      * sends the request over each connection that has not had it, so it must be tested in every turn.
      */
     BooleanSupplier inquire(Now began) {
@@ -59,7 +59,7 @@ final class DeletionQuorum {
 
     private boolean hasReplied(Optional<Session> session, long request) {
         session.ifPresent(open -> open.requestChanges(request, polledAt.get()));
-        return session.filter(open -> open.hasChanges(request)).isPresent();
+        return session.filter(open -> open.answeredRequest() >= request).isPresent();
     }
 
     private boolean isOnlyHub() {
