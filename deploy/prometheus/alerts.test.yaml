@@ -1,5 +1,5 @@
 # promtool test rules alerts.test.yaml
-rule_files: [alerts.yaml]
+rule_files: [answers.yaml, alerts.yaml]
 tests:
   - name: a site that either hub still hears is not missing
     interval: 1m
@@ -35,3 +35,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, query: errors}
             exp_annotations: {summary: "Scrapes of errors leave out rows, which no rule can alert on", runbook: a-scrape-is-cut-short}
+  - name: each job has the answer of its hub that misses the fewest sites
+    interval: 1m
+    input_series:
+      - {series: 'per_hub:skycube_answer_window_end_timestamp_seconds{job="ended", instance="east", query="q"}', values: 60x2}
+      - {series: 'per_hub:skycube_answer_sites{job="ended", instance="east", query="q", state="missing"}', values: 3x2}
+      - {series: 'per_hub:skycube_answer_value{job="ended", instance="east", query="q"}', values: 0x2}
+      - {series: 'per_hub:skycube_answer_window_end_timestamp_seconds{job="ended", instance="west", query="q"}', values: 60x2}
+      - {series: 'per_hub:skycube_answer_sites{job="ended", instance="west", query="q", state="missing"}', values: 0x2}
+      - {series: 'per_hub:skycube_answer_value{job="ended", instance="west", query="q"}', values: 7x2}
+      - {series: 'per_hub:skycube_answer_window_end_timestamp_seconds{job="open", instance="east", query="q"}', values: 120x2}
+      - {series: 'per_hub:skycube_answer_sites{job="open", instance="east", query="q", state="missing"}', values: 0x2}
+      - {series: 'per_hub:skycube_answer_value{job="open", instance="east", query="q"}', values: 2x2}
+    promql_expr_test:
+      - expr: sum by (job) (skycube_answer_value)
+        eval_time: 1m
+        exp_samples: [{labels: '{job="ended"}', value: 7}, {labels: '{job="open"}', value: 2}]

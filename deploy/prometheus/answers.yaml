@@ -1,12 +1,12 @@
 # Both hubs are scraped, so that either may be lost, and a sum over both would count everything twice. So the scrape job
-# renames their series to per_hub:skycube_answer_*, and these rules record skycube_answer_* from one hub for each query.
+# renames their series to per_hub:skycube_answer_*, and these rules record skycube_answer_* from one hub for each job and query.
 groups:
   - name: skycube-answers
     rules:
       # The hub whose answer misses the fewest sites, and of two such the one with the later window.
       - record: per_hub:chosen
         expr: >
-          topk by (query) (1, per_hub:skycube_answer_window_end_timestamp_seconds
+          topk by (job, query) (1, per_hub:skycube_answer_window_end_timestamp_seconds
             - ignoring (state) 1e6 * per_hub:skycube_answer_sites{state="missing"})
       - record: skycube_answer_value
         expr: max without (instance) (per_hub:skycube_answer_value and on (job, instance, query) per_hub:chosen)
