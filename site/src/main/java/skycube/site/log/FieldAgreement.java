@@ -22,7 +22,10 @@ final class FieldAgreement {
     /** @throws TopologyRefusedException if the folder holds a log with other fields */
     static void claim(Path folder, Schema schema) throws IOException {
         String fields = describe(schema);
-        new FolderLabel(folder, "fields").claim(fields, found -> refusal(fields, folder, found));
+        var label = new FolderLabel(folder, "fields");
+        if (!label.check(fields, found -> refusal(fields, folder, found))) {
+            label.write(fields);
+        }
     }
 
     /** For a node that has not joined: it is refused if a peer takes part in the site's log with other fields. */

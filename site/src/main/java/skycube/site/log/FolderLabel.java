@@ -14,24 +14,30 @@ import skycube.wire.TopologyRefusedException;
 
 /**
  * A file that notes something of the topology which cannot change in a log's life. It is one line: {@code 1 DIGEST TEXT}.
- * It is written anew if it is damaged, or if the folder holds no log yet.
+ * It binds nothing if it is damaged, or if the folder holds no log yet.
  */
 record FolderLabel(Path folder, String name) {
     /**
+     * Returns whether the file has that text already.
+     *
      * @param refusal makes the message from the text that was found
      * @throws TopologyRefusedException if the folder holds a log with another text
      */
-    void claim(String text, UnaryOperator<String> refusal) throws IOException {
+    boolean check(String text, UnaryOperator<String> refusal) throws IOException {
         Path file = folder.resolve(name);
         String found = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
         String foundText = found.strip().replaceFirst("1 \\S+ ", "");
         if (found.equals(line(text))) {
-            return;
+            return true;
         }
         if (found.equals(line(foundText)) && holdsLog(folder)) {
             throw new TopologyRefusedException(refusal.apply(foundText));
         }
-        Disk.replace(file, line(text).getBytes(UTF_8));
+        return false;
+    }
+
+    void write(String text) throws IOException {
+        Disk.replace(folder.resolve(name), line(text).getBytes(UTF_8));
     }
 
     /** A node that never took part has written only Ratis's note of its term, and small files of its own. */

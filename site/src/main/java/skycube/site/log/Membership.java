@@ -39,6 +39,12 @@ final class Membership {
         return incarnations.hasJoined();
     }
 
+    /** Whether all three nodes have taken part in the log since this process began. */
+    boolean haveAllJoined() {
+        return hasJoined()
+                && heard().stream().filter(peer -> peer.standing().hasJoined()).count() == peers.size();
+    }
+
     StatusRequest introduce(Replica.Summary own) {
         return new StatusRequest(self, incarnations.claimed(), own.tip());
     }

@@ -83,6 +83,7 @@ public final class ReplicatedLog implements SiteLog {
     private final List<PeerNode> peers;
     private final Hint hint;
     private final CopyDetector copies;
+    private final MemberNames names;
     private final Gate gate;
     private final Membership membership;
     private final Admission admission;
@@ -119,6 +120,7 @@ public final class ReplicatedLog implements SiteLog {
                 (producer, batch) -> sealer.onBatch(producer, batch, siteNow()),
                 config.listener()::discardFrom);
         hint = new Hint(surroundings.hints(), config.folder());
+        names = new MemberNames(config.folder(), config.members());
         copies = new CopyDetector(config.folder());
         if (copies.isCopy()) {
             segments.suspectAllAtNextLoad();
@@ -159,7 +161,7 @@ public final class ReplicatedLog implements SiteLog {
         try {
             Disk.makeFolder(config.folder());
             FieldAgreement.claim(config.folder(), config.schema());
-            MemberNames.claim(config.folder(), config.members());
+            new MemberNames(config.folder(), config.members()).claim();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -439,6 +441,9 @@ public final class ReplicatedLog implements SiteLog {
     private void tendFiles() throws IOException {
         if (!gate.isAside()) {
             engine.checkpointIfDue();
+            if (!isDiskFull && membership.haveAllJoined()) {
+                names.note();
+            }
         } else if (isDiskFull) {
             store.deleteExpired(keptFromAtPeers());
         }

@@ -1,11 +1,11 @@
 package skycube.site.log;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,17 +17,29 @@ class MemberNamesTest {
 
     @Test
     void aFolderWithALogTakesOtherAddressesAndAnotherOrderButNoOtherName() throws IOException {
-        MemberNames.claim(folder, members("old.example", "n1", "n2", "slip"));
-        MemberNames.claim(folder, members("old.example", "n1", "n2", "n3"));
+        names("old.example", "n1", "n2", "slip").claim();
+        names("old.example", "n1", "n2", "n3").claim();
         Files.createFile(folder.resolve("checkpoint"));
 
-        MemberNames.claim(folder, members("new.example", "n3", "n1", "n2"));
-        assertThatThrownBy(() -> MemberNames.claim(folder, members("new.example", "n1", "n2", "n4")))
+        names("new.example", "n3", "n1", "n2").claim();
+        assertThatThrownBy(names("new.example", "n1", "n2", "n4")::claim)
                 .isInstanceOf(TopologyRefusedException.class)
                 .hasMessageContaining("holds a log of n1, n2, n3");
     }
 
-    private static List<LogConfig.Member> members(String host, String... names) {
-        return Stream.of(names).map(name -> new LogConfig.Member(name, host, 1)).toList();
+    @Test
+    void aSlipInANameAtTheFirstStartAfterAnUpgradeBindsNothing() throws IOException {
+        Files.createFile(folder.resolve("checkpoint"));
+        names("old.example", "n1", "n2", "slip").claim();
+
+        assertThatNoException().isThrownBy(names("old.example", "n1", "n2", "n3")::claim);
+    }
+
+    private MemberNames names(String host, String... names) {
+        return new MemberNames(
+                folder,
+                Stream.of(names)
+                        .map(name -> new LogConfig.Member(name, host, 1))
+                        .toList());
     }
 }
