@@ -10,8 +10,8 @@ and says 503, and the other two elect a leader. Ratis's queue of writes is now l
 the lock that the watch needs.
 
 The independent check of the promises then showed late records without a full stop: under syncs of 3 s at the leader, or stalls at both followers.
-So while entries wait and none has been committed for 1.5 s, the seals count the quorum as gone.
+So while an entry has waited 2 s to be committed, the seals count the quorum as gone.
 
-**The cost.** A sync of over 5 s costs an election, and one of over 1.5 s holds final answers for 15 s or more. No format changed.
+**The cost.** A sync of over 5 s costs an election, and a commit of over 2 s holds final answers for 15 s or more. No format changed.
 
 **The tests.** In `StalledDiskTest`: `twoSoundNodesGoOnSavingWhileTheLeadersDiskHangs` and `aLeaderWhoseSyncsTakeSecondsMakesNoRecordLate`.

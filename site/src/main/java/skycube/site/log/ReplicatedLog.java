@@ -76,7 +76,7 @@ public final class ReplicatedLog implements SiteLog {
     private final Arrivals arrivals = new Arrivals();
     private final Deadlines deadlines = new Deadlines();
     private final StallDetector syncs = new StallDetector(Duration.ofSeconds(5), DISK_WATCH);
-    private final StallDetector commits = new StallDetector(Duration.ofMillis(1_500), TICK);
+    private final StallDetector commits = new StallDetector(Duration.ofSeconds(2), TICK);
     private final SiteClock clock = new SiteClock();
     private final SegmentFolder segments;
     private final SegmentStore store;
@@ -351,7 +351,8 @@ public final class ReplicatedLog implements SiteLog {
             }
             unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
         }
-        boolean isStuck = commits.poll(raft.map(Raft::committingAfter).orElse(OptionalLong.empty()));
+        Raft.Progress progress = progress();
+        boolean isStuck = commits.poll(progress.committed(), progress.appended());
         sealer.poll(term, replica.summary(), holdings(), savingPeers(isStuck), unsettledMillis, now);
         if (term.isPresent()
                 && fullDisks().refusal().isPresent()
@@ -362,7 +363,13 @@ public final class ReplicatedLog implements SiteLog {
 
     /** Ratis commits nothing that the leader has not synced itself, yet goes on leading. This thread touches no file. */
     private void watchDisk() {
-        gate.setStalled(syncs.poll(engine.raft().map(Raft::syncingAfter).orElse(OptionalLong.empty())));
+        Raft.Progress progress = progress();
+        // Any sync that ends shows that the disk answers.
+        gate.setStalled(syncs.poll(progress.synced(), Math.min(progress.synced() + 1, progress.appended())));
+    }
+
+    private Raft.Progress progress() {
+        return engine.raft().map(Raft::progress).orElse(Raft.Progress.NONE);
     }
 
     private Holdings holdings() {
@@ -423,7 +430,7 @@ public final class ReplicatedLog implements SiteLog {
         }
     }
 
-    /** To the seals, a full disk is a failed node, and a site that refuses records or commits none has no quorum. */
+    /** To the seals, a full disk is a failed node, and a site that refuses records or commits them too slowly has no quorum. */
     private int savingPeers(boolean areCommitsStuck) {
         return areCommitsStuck || fullDisks().refusal().isPresent()
                 ? 0

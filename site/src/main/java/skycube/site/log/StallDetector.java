@@ -1,15 +1,14 @@
 package skycube.site.log;
 
 import java.time.Duration;
-import java.util.OptionalLong;
 
 /**
- * Notices an index of the log that stands still while later entries wait. It counts polls, not time, so that a pause of the
+ * Notices an index of the log that takes too long to reach its goal. It counts polls, not time, so that a pause of the
  * whole process is not taken for that. One thread polls it.
  */
 final class StallDetector {
     private final long stalledPolls;
-    private OptionalLong lastIndex = OptionalLong.empty();
+    private long awaited = Long.MIN_VALUE;
     private long polls;
 
     /** @param interval how often it is polled */
@@ -18,13 +17,17 @@ final class StallDetector {
     }
 
     /**
-     * Returns whether the index has stood still for the limit.
+     * Returns whether the index has failed for the limit to reach what was then its goal.
      *
-     * @param index empty while no entry waits
+     * @param goal it may fall, as when the log is cut back
      */
-    boolean poll(OptionalLong index) {
-        polls = index.isPresent() && index.equals(lastIndex) ? polls + 1 : 0;
-        lastIndex = index;
+    boolean poll(long index, long goal) {
+        if (index >= Math.min(awaited, goal)) {
+            awaited = goal;
+            polls = 0;
+        } else {
+            polls++;
+        }
         return polls >= stalledPolls;
     }
 }

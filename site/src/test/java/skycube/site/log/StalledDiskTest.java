@@ -46,6 +46,19 @@ class StalledDiskTest {
         }
     }
 
+    /** Were each entry to travel and be synced on its own, every batch would outwait its five seconds. */
+    @Test
+    void manyProducersGetTheirReceiptsFromDisksThatAreAllSlow() throws Exception {
+        try (var site = TestSite.onFaultyDisks(folder)) {
+            site.startLoad(40);
+            site.nodes.forEach(node -> node.setDisk("slow 400"));
+
+            site.awaitReceipts(300);
+            site.nodes.forEach(node -> node.setDisk("sound"));
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
     @Test
     void theOnlyNodeThatCanLeadStandsAgainAfterItFailedToStoreItsTerm() throws Exception {
         try (var site = TestSite.onFaultyDisks(folder)) {

@@ -61,6 +61,11 @@ public final class Raft implements Closeable {
             MethodDescriptor<?, ?> quickMethod,
             User user) {}
 
+    /** The indexes of the last entry that is synced, of the last that is committed, and of the last of all. */
+    public record Progress(long synced, long committed, long appended) {
+        public static final Progress NONE = new Progress(-1, -1, -1);
+    }
+
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private final ElectionWatch elections = new ElectionWatch();
@@ -173,14 +178,14 @@ public final class Raft implements Closeable {
         return elections.isStuck(division.getInfo().isCandidate(), System.nanoTime());
     }
 
-    /** The last entry that is synced, while later ones wait for that. It touches no file. */
-    public OptionalLong syncingAfter() {
-        return ifEntriesFollow(division.getRaftLog().getFlushIndex());
-    }
-
-    /** The last entry that is committed, while later ones wait for that. */
-    public OptionalLong committingAfter() {
-        return ifEntriesFollow(division.getRaftLog().getLastCommittedIndex());
+    /** It touches no file. */
+    public Progress progress() {
+        RaftLog log = division.getRaftLog();
+        try {
+            return new Progress(log.getFlushIndex(), log.getLastCommittedIndex(), log.getNextIndex() - 1);
+        } catch (IllegalArgumentException | IllegalStateException _) {
+            return Progress.NONE; // That is how Ratis says that this run has just been closed.
+        }
     }
 
     /** Whether the leader has said that its log no longer reaches back to this node's. */
@@ -207,14 +212,6 @@ public final class Raft implements Closeable {
     @Override
     public void close() throws IOException {
         server.close();
-    }
-
-    private OptionalLong ifEntriesFollow(long index) {
-        try {
-            return index < division.getRaftLog().getNextIndex() - 1 ? OptionalLong.of(index) : OptionalLong.empty();
-        } catch (IllegalArgumentException | IllegalStateException _) {
-            return OptionalLong.empty(); // That is how Ratis says that this run has just been closed.
-        }
     }
 
     private Parameters parameters(Parts parts) {

@@ -21,7 +21,7 @@ import org.apache.ratis.util.TimeDuration;
 final class Settings {
     static final RaftGroupId GROUP = RaftGroupId.valueOf(UUID.fromString("00000000-0000-4000-8000-000000000001"));
 
-    /** Ratis keeps a buffer of this size, and up to eight requests of it for each follower. */
+    /** Ratis keeps a buffer of this size, and a request of it for each follower. */
     static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf(Raft.MAX_ENTRY_BYTES + 4096);
 
     private Settings() {}
@@ -35,6 +35,8 @@ final class Settings {
         GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
         // A forwarded batch travels whole, and 16 MiB of lines may hardly compress.
         GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf("24MB"));
+        // A follower syncs each request on its own, so small ones that queue there would each add a sync to every wait.
+        GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 1);
         setTimes(properties);
         setLog(properties);
         return properties;
