@@ -29,6 +29,16 @@ final class FormatCheck {
         this.whenUnsure = whenUnsure;
     }
 
+    /**
+     * Whether the newest lines of a log should wait for more. A few that do not fit may be garbled, or be the first in
+     * another layout, and only the next lines can tell.
+     */
+    boolean isUndecided(Path log, byte[] lines) {
+        return Lines.forwards(lines).limit(LineFormat.CONVINCING_LINES).count() < LineFormat.CONVINCING_LINES
+                && !format.hasRecord(lines)
+                && unfitRequest(log, lines).isPresent();
+    }
+
     /** Once one line of a log has fitted the format, that log's other lines are the site's to judge. */
     void check(List<LinesRead.Part> parts) {
         for (LinesRead.Part part : parts) {
@@ -37,21 +47,21 @@ final class FormatCheck {
             }
         }
         for (LinesRead.Part part : parts) {
-            if (!logsThatFit.contains(part.log()) && whenUnsure == WhenUnsure.REFUSE) {
-                refuseRequests(part);
-            }
+            unfitRequest(part.log(), part.lines()).ifPresent(line -> {
+                throw new Failure(part.log() + ": no new line fits --format and --log-format. Mend them, or have"
+                        + " the site reject such lines with --when-unsure=send. One of them begins: " + line);
+            });
         }
     }
 
-    private static void refuseRequests(LinesRead.Part part) {
-        new String(part.lines(), ISO_8859_1)
+    private Optional<String> unfitRequest(Path log, byte[] lines) {
+        if (logsThatFit.contains(log) || whenUnsure != WhenUnsure.REFUSE) {
+            return Optional.empty();
+        }
+        return new String(lines, ISO_8859_1)
                 .lines()
                 .map(line -> line.substring(0, Math.min(EXCERPT_CHARS, line.length())))
                 .filter(line -> REQUEST.matcher(line).find())
-                .findFirst()
-                .ifPresent(line -> {
-                    throw new Failure(part.log() + ": no new line fits --format and --log-format. Mend them, or have"
-                            + " the site reject such lines with --when-unsure=send. One of them begins: " + line);
-                });
+                .findFirst();
     }
 }

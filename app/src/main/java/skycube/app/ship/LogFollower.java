@@ -49,13 +49,13 @@ final class LogFollower implements Closeable {
         locks = new LogLocks(options.cluster());
         var finder = new LogFinder(logs, whereabouts.logs(), whereabouts.places(), locks);
         files = new OpenFiles(finder, locks);
-        unsent = new UnsentLines(progress, options.format(), options.whenUnsure());
+        formatCheck = new FormatCheck(options.format(), options.whenUnsure());
+        unsent = new UnsentLines(progress, options.format(), options.whenUnsure(), formatCheck);
         var search = new FolderSearch(finder, options.state());
         var places = new RotationPlaces(search, whereabouts.places(), progress, unsent, options);
         movedFiles = new MovedFiles(search, places);
         emptyLogs = new EmptyLogs(logs, whereabouts.emptyLogs(), progress, movedFiles, places);
         reader = new LogReader(files, progress, unsent, options.format());
-        formatCheck = new FormatCheck(options.format(), options.whenUnsure());
     }
 
     /** Skips what is not to be sent, and returns the marks of the new logs, for which the site must be asked. */

@@ -41,9 +41,11 @@ final class UnsentLines {
     private final FileMatcher matcher;
     private final CopiedLines copiedLines;
     private final FilePieces pieces;
+    private final FormatCheck formatCheck;
     private final Map<LogFile, Integer> looksInDoubt = new HashMap<>();
 
-    UnsentLines(ProgressTable table, LineFormat format, WhenUnsure whenUnsure) {
+    UnsentLines(ProgressTable table, LineFormat format, WhenUnsure whenUnsure, FormatCheck formatCheck) {
+        this.formatCheck = formatCheck;
         this.table = table;
         this.format = format;
         this.whenUnsure = whenUnsure;
@@ -160,7 +162,8 @@ final class UnsentLines {
             }
         }
         looksInDoubt.remove(file);
-        FileProgress progress = send(match, file, lines, searchedUntil, batch);
+        boolean waits = file.isLive() && match.continuesText() && next.isAll() && formatCheck.isUndecided(file.listed().log(), lines);
+        FileProgress progress = send(match, file, waits ? new byte[0] : lines, searchedUntil, batch);
         if (progress != match.progress() || match.kind() == Kind.COMPLETE) {
             progress.readIn(file, !next.isAll());
         }

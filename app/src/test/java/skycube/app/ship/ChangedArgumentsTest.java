@@ -152,6 +152,23 @@ class ChangedArgumentsTest extends ShippingFixture {
     }
 
     @Test
+    void oneGarbledLineAfterARestartWaitsForTheNextButANewLayoutIsRefused() throws Exception {
+        String unfit = "[05/Jan/2027:10:00:00 +0000] GET / HTTP/1.1\n";
+        write(log, 1);
+        ship();
+        Files.writeString(log, unfit, APPEND);
+        ship();
+        assertThat(site.saved).hasSize(1);
+        write(log, 1);
+        ship();
+        assertEachSavedOnce();
+
+        Files.writeString(log, unfit.repeat(LineFormat.CONVINCING_LINES), APPEND);
+
+        assertThatThrownBy(this::ship).hasMessageContaining("no new line fits --format");
+    }
+
+    @Test
     void theByteOrderMarkOfEachLogIsLeftOut() throws Exception {
         arguments = List.of(log, home.resolve("api.log"));
         for (Path file : arguments) {
