@@ -10,6 +10,7 @@ import skycube.app.Clock;
 import skycube.app.Failure;
 import skycube.app.Halt;
 import skycube.app.Node;
+import skycube.app.SpillCollector;
 import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpServer;
 import skycube.app.link.LinkListener;
@@ -30,6 +31,7 @@ record HubProcess(HttpServer http) {
             Halt.because(cause);
         });
         var reserve = DiskReserve.of(node.data().path());
+        SpillCollector.start(node.data().path(), reserve::spareBytes);
         Hub hub = recover(node, loop, reserve);
         warmUp.await();
         var addresses = node.topology().hub(node.name());
@@ -62,7 +64,9 @@ record HubProcess(HttpServer http) {
 
     private static Hub open(Node node, LinkLoop loop, RocksStore store) {
         try {
-            return new Hub(parts(node, loop, store), Clock.now());
+            var hub = new Hub(parts(node, loop, store), Clock.now());
+            store.onDamage(Halt::because);
+            return hub;
         } catch (TopologyRefusedException e) {
             throw new Failure(String.valueOf(e.getMessage()));
         } catch (CorruptException e) {
