@@ -17,5 +17,8 @@ a second takes the old path, and a thread's start.
 
 **Test.** `OutageTest`, with links, `rotate 1` and `copytruncate`, kills, a first start and a lost state.
 
+**On the way.** `RandomSlipsTest` took minutes for one seed, because each crash made a first start ask the site for all its marks again. The
+answers are now stored as they come.
+
 **Not taken.** A trial only held the new files open between attempts. A kill then lost every file that had been deleted, and
 `copytruncate` lost lines without one.

@@ -29,6 +29,8 @@ final class Shipper implements Closeable {
     /** Well inside the 2 s after which a record is late. */
     private static final long BATCH_MILLIS = 200;
 
+    private static final int MARKS_PER_CHECKPOINT = 16;
+
     /**
      * @param cluster any text that all shippers to one cluster share
      * @param fromEnd whether to skip what the logs hold if there is no state yet
@@ -199,8 +201,7 @@ final class Shipper implements Closeable {
 
     /** Asks the site whether it has lines of the new logs already, as it has if a state was lost. */
     private void checkNewLogs() throws IOException, InterruptedException {
-        List<Long> asked = List.copyOf(checkpoint.marksToAsk());
-        List<Long> known = readAheadDuring(() -> marks.known(asked));
+        List<Long> known = askForMarks();
         if (!known.isEmpty()) {
             List<LogFile> files = logs.filesWithAnyOf(known);
             Predicate<Records> isInDoubt = records -> !Collections.disjoint(known, records.marks());
@@ -211,6 +212,18 @@ final class Shipper implements Closeable {
         }
         checkpoint.marksToAsk().clear();
         save(checkpoint);
+    }
+
+    /** Returns the marks that the site has. The others are struck off on the way, so a restart does not begin anew. */
+    private List<Long> askForMarks() throws IOException, InterruptedException {
+        List<Long> all = List.copyOf(checkpoint.marksToAsk());
+        for (int from = 0; from < all.size(); from += MARKS_PER_CHECKPOINT) {
+            List<Long> asked = all.subList(from, Math.min(all.size(), from + MARKS_PER_CHECKPOINT));
+            List<Long> known = readAheadDuring(() -> marks.known(asked));
+            checkpoint.marksToAsk().removeIf(mark -> asked.contains(mark) && !known.contains(mark));
+            save(checkpoint);
+        }
+        return List.copyOf(checkpoint.marksToAsk());
     }
 
     private boolean decideToResend(List<LogFile> files) throws IOException {

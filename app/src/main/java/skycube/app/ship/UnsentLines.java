@@ -162,7 +162,10 @@ final class UnsentLines {
             }
         }
         looksInDoubt.remove(file);
-        boolean waits = file.isLive() && match.continuesText() && next.isAll() && formatCheck.isUndecided(file.listed().log(), lines);
+        boolean waits = file.isLive()
+                && match.continuesText()
+                && next.isAll()
+                && formatCheck.isUndecided(file.listed().log(), lines);
         FileProgress progress = send(match, file, waits ? new byte[0] : lines, searchedUntil, batch);
         if (progress != match.progress() || match.kind() == Kind.COMPLETE) {
             progress.readIn(file, !next.isAll());
