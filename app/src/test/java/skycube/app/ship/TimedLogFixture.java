@@ -3,13 +3,23 @@ package skycube.app.ship;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import org.junit.jupiter.api.BeforeEach;
 
 /** Writes logs as nginx does, with times in whole seconds. */
 abstract class TimedLogFixture extends ShippingFixture {
+    /** Where a file system keeps none, Java gives the time of the last change, and the shipper refuses more often. */
+    @BeforeEach
+    void requireCreationTimes() throws IOException {
+        Path file = Files.setLastModifiedTime(Files.createFile(home.resolve("new")), FileTime.fromMillis(0));
+        assumeTrue(!Files.getAttribute(file, "creationTime").equals(FileTime.fromMillis(0)));
+    }
+
     /** Writes ten different requests for each second. */
     void serve(Path file, int fromSecond, int seconds) throws IOException {
         for (int line = 0; line < 10 * seconds; line++) {
