@@ -26,6 +26,7 @@ import skycube.hub.ledger.Board;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.sql.Row;
+import skycube.testing.KnownBug;
 import skycube.wire.Report;
 
 /** One hub gets totals of one window that pass its checks, and that it then fails on. */
@@ -73,6 +74,18 @@ class WindowFailureTest {
 
         assertThat(failures).containsOnly(spoilt);
         assertSameFinals(spoilt.start());
+    }
+
+    @Test
+    @KnownBug(value = "a window that no hub can evaluate is never suspended", failsWith = "kept from")
+    void aWindowThatNoHubCanEvaluateKeepsNoRecordsFromExpiring() {
+        begin(WindowFailureTest::withWideHistogram);
+        hubs.machine(WEST).kill();
+        hubs.run(900);
+
+        assertThat(hubs.status(EAST).sites().getFirst().keeping().neededFrom())
+                .as("kept from")
+                .isGreaterThan(spoilt.start());
     }
 
     @Test
