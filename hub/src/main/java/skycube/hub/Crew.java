@@ -92,6 +92,15 @@ public final class Crew {
         }
     }
 
+    /** As {@link #attempt}, for work without a result. */
+    public boolean succeeds(Span window, Runnable work) {
+        return attempt(window, () -> {
+                    work.run();
+                    return window;
+                })
+                .isPresent();
+    }
+
     /** Any thread may report a failure that costs only that window. */
     public void report(Span window, RuntimeException failure) {
         onWindowFailure.accept(window, failure);

@@ -32,6 +32,8 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
     static final float WITHHELD_SHARE = (float) (0.9 * WATCHED_SHARE);
     private static final double PROMISED_WIDTH = 0.02;
     private static final int MOST_WATCHED = 4_000;
+    /** The most that the names in one answer's orders or asks may take of the heap. Strangers choose how long they are. */
+    static final int MOST_NAME_BYTES = 4 << 20;
 
     public static final Focus NONE = new Focus(new int[0], new int[0], Blur.NONE, Optional.empty());
 
@@ -63,7 +65,10 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
             int[] candidates = plan.percentiles().isEmpty() || result.exact() ? new int[0] : result.undecided();
             long withheld = (long) (WITHHELD_SHARE * records);
             return new Focus(
-                    candidates, large, blurred ? Blur.WIDE : Blur.NONE, Optional.of(new Limit(0, withheld, withheld)));
+                    candidates,
+                    withinNameBytes(groups, large),
+                    blurred ? Blur.WIDE : Blur.NONE,
+                    Optional.of(new Limit(0, withheld, withheld)));
         }
         int shown = Math.min(plan.limit().orElse(MOST_WATCHED), MOST_WATCHED);
         int[] leaders = result.leaders(2 * shown);
@@ -86,7 +91,15 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
                         Arrays.copyOf(leaders, Math.min(shown, leaders.length)),
                         candidates,
                         candidates.length <= mostWatchedCandidates);
-        return new Focus(candidates, watch, blur, limit);
+        return new Focus(candidates, withinNameBytes(groups, watch), blur, limit);
+    }
+
+    private static int[] withinNameBytes(Groups groups, int[] rows) {
+        int count = 0;
+        for (long bytes = 0; count < rows.length && bytes < MOST_NAME_BYTES; count++) {
+            bytes += groups.keys().length(rows[count]);
+        }
+        return Arrays.copyOf(rows, count);
     }
 
     /** @param areWatched whether all the candidates are. Where thousands tie, waiting for a few of them is no use. */

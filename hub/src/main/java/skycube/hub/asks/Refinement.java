@@ -32,8 +32,6 @@ public final class Refinement {
     private static final int MOST_NAMES = 4_000;
 
     private static final int MOST_RANGES = 20_000;
-    /** Of one round's splits. They are held until the sites have replied. */
-    private static final int MOST_NAME_BYTES = 2 << 20;
 
     private final Plan plan;
     private final Evidence evidence;
@@ -144,15 +142,29 @@ public final class Refinement {
      * @param ifPressed only of sites that will be long in sending all, so that the large groups need not wait for that
      */
     private void name(int[] rows, boolean ifPressed) {
-        for (int row : rows) {
-            for (Witness witness : evidence.witnesses(row)) {
-                if (witness.isComplete()
-                        && (!ifPressed || witness.isPressed())
-                        && !requireNonNull(witness.sheet()).isExact(evidence.boardRow(row))) {
-                    draft(witness).groups.add(evidence.name(row));
-                }
+        for (int i = 0; i < rows.length && hasRoomForNames(); i++) {
+            int row = rows[i];
+            List<Witness> lacking = evidence.witnesses(row).stream()
+                    .filter(witness -> witness.isComplete()
+                            && (!ifPressed || witness.isPressed())
+                            && !requireNonNull(witness.sheet()).isExact(evidence.boardRow(row)))
+                    .toList();
+            if (!lacking.isEmpty()) {
+                Name name = nameOf(row);
+                lacking.forEach(witness -> draft(witness).groups.add(name));
             }
         }
+    }
+
+    /** What one round has no room for is asked in the next. */
+    private boolean hasRoomForNames() {
+        return nameBytes < Focus.MOST_NAME_BYTES;
+    }
+
+    private Name nameOf(int row) {
+        Name name = evidence.name(row);
+        nameBytes += name.bytes().length;
+        return name;
     }
 
     private void split() {
@@ -160,7 +172,7 @@ public final class Refinement {
         int firstSlot = plan.view().measures().size();
         int ranges = 0;
         for (int row : plan.percentiles().isEmpty() ? new int[0] : focus.candidates()) {
-            for (int i = 0; i < plan.percentiles().size() && ranges < MOST_RANGES && nameBytes < MOST_NAME_BYTES; i++) {
+            for (int i = 0; i < plan.percentiles().size() && ranges < MOST_RANGES && hasRoomForNames(); i++) {
                 long low = groups.low()[firstSlot + i][row];
                 long high = groups.high()[firstSlot + i][row];
                 if (low < high
@@ -180,8 +192,7 @@ public final class Refinement {
         if (!witnesses.stream().allMatch(Witness::isComplete)) {
             return 0;
         }
-        Name name = evidence.name(row);
-        nameBytes += name.bytes().length;
+        Name name = nameOf(row);
         int bucket = Buckets.of(low);
         for (Witness witness : witnesses) {
             for (Piece piece : Percentiles.pieces(

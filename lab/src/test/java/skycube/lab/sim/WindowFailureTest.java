@@ -153,6 +153,39 @@ class WindowFailureTest {
         assertThat(((Hub.Found) read(EAST, "long", start)).answer().sites()).hasSameSizeAs(before.sites());
     }
 
+    @Test
+    void aFailureInShowingOneQuerysOpenAnswersStopsNeitherTheHubNorItsFinals() {
+        begin(totals -> totals);
+        var failing = new Hub.Follower() {
+            @Override
+            public void onAnswer(Answer answer) {
+                if (!answer.isFinal() && answer.window().equals(spoilt)) {
+                    throw new IllegalStateException("a bug in showing");
+                }
+            }
+
+            @Override
+            public void onEnd() {}
+
+            @Override
+            public boolean isOpen() {
+                return true;
+            }
+        };
+        hubs.hub(EAST)
+                .follow(
+                        "p90",
+                        OptionalLong.empty(),
+                        null,
+                        failing,
+                        hubs.machine(EAST).machine().now());
+
+        hubs.run(30);
+
+        assertThat(failures).containsOnly(spoilt);
+        assertSameFinals(spoilt.start());
+    }
+
     /** Totals that pass the hub's checks of a frame, and fail when the ledger reads them. */
     private static Partial failingToSpill(Partial totals) {
         return new Partial(totals.groups(), new AbstractList<>() {

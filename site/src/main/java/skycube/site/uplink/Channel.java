@@ -30,6 +30,9 @@ import skycube.wire.Report.Status;
  * position and sends more of what was withheld, so it can only tighten an answer.
  */
 final class Channel {
+    private static final int LONG_KEY_BYTES = 256;
+    private static final long MAX_SHARED_EXCESS_BYTES = 16 << 20;
+
     private final View view;
     private final long idOnLink;
     private final long idInCube;
@@ -221,7 +224,7 @@ final class Channel {
     /** Increments that several windows want whole cross once, in shared blocks. The rest go into outboxes. */
     private List<Block> handOutIncrements(int maxCells) {
         List<Partial> all = pending.values().stream().flatMap(List::stream).toList();
-        boolean fits = all.stream().mapToLong(Price::cellsOf).sum() <= maxCells;
+        boolean fits = all.stream().mapToLong(Price::cellsOf).sum() <= maxCells && !hasTooLongKeysToShare(all);
         int groups = all.stream()
                 .mapToInt(increment -> increment.groups().size())
                 .max()
@@ -244,6 +247,16 @@ final class Channel {
         var blocks = new ArrayList<Block>();
         panes.forEach((outboxes, increments) -> blocks.add(share(increments, outboxes)));
         return blocks;
+    }
+
+    /** A shared block crosses once, but a hub stores its keys for each window, and holds all that until it has synced it. */
+    private boolean hasTooLongKeysToShare(List<Partial> increments) {
+        long excessBytes = increments.stream()
+                .map(increment -> increment.groups().keys())
+                .mapToLong(keys -> keys.keyBytes() - (long) LONG_KEY_BYTES * keys.size())
+                .sum();
+        return excessBytes > 0
+                && excessBytes * windows.containing(pending.lastKey()).size() > MAX_SHARED_EXCESS_BYTES;
     }
 
     private Block share(List<Partial> increments, List<Outbox> outboxes) {
