@@ -23,6 +23,7 @@ import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.Timeline;
+import skycube.testing.KnownBug;
 import skycube.wire.Message;
 import skycube.wire.Messages;
 
@@ -70,7 +71,8 @@ class DataLossTest {
     void onCopiedFoldersASiteHasNoFinalUntilTheOtherHubHasCheckedItsLog() {
         Answer atEast = restoreWhileBothHubsAreDown(true);
 
-        assertThat(answer(WEST, 30).isFinal()).isFalse();
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Hub.NotYet.class);
+        assertThat(answer(WEST, 70).isFinal()).isFalse();
         assertThat(entry(answer(WEST, 70)).complete()).isTrue();
         assertThat(status(WEST).finalsHeldAfter()).isPresent();
         hubs.machine(EAST).start();
@@ -82,6 +84,37 @@ class DataLossTest {
         assertThat(answer(WEST, 70).isFinal()).isTrue();
         assertThat(answer(WEST, 70).sites()).isEqualTo(answer(EAST, 70).sites());
         assertThat(entry(answer(WEST, 70)).dataLoss()).isTrue();
+    }
+
+    @Test
+    void noAnswerCountsARestoredLogAndThenFallsToTheOtherHubsFinal() {
+        Answer atEast = restoreWhileBothHubsAreDown(true);
+        List<Answer> shown = follow(WEST, 30);
+        runUntil(100);
+
+        hubs.machine(EAST).start();
+        runUntil(130);
+
+        assertThat(entriesOf(shown, 30)).containsExactly(entry(atEast));
+    }
+
+    @Test
+    void aHubThatHasLostItsDiskWaitsForThatCheckToo() {
+        restoreWhileBothHubsAreDown(true);
+
+        hubs.restartOn(WEST, new Disk());
+        runUntil(140);
+
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Hub.NotYet.class);
+        assertThat(answer(WEST, 120).isFinal()).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "a snapshot that includes the machines' memory leaves no trace", failsWith = "the hubs' finals")
+    void finalsAreTheSameAfterASiteWentBackUnnoticed() {
+        Answer atEast = restoreWhileBothHubsAreDown(false);
+
+        assertThat(answer(WEST, 30).sites()).as("the hubs' finals").isEqualTo(atEast.sites());
     }
 
     @Test

@@ -9,36 +9,62 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real processes lose power, and some of them start again on copies of their folders. */
+/** Real processes are killed, and some of them start again on rebooted machines, or on copies of their folders there. */
 class CopiedFoldersTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
 
     @Test
-    void theLogSaysWhenTwoNodesHaveStartedOnCopiesAndNotAfterAPowerCutOrOneCopy() throws Exception {
+    void theLogSaysWhenTwoNodesHaveStartedOnCopiesOrRebootedAndNotAfterARestartOrOneCopy() throws Exception {
         try (var site = new TestSite(folder)) {
             site.save(5);
 
-            assertThat(epochsOnCopiesAfterCopying(site, 0)).isZero();
-            assertThat(epochsOnCopiesAfterCopying(site, 1)).isZero();
-            int noticed = epochsOnCopiesAfterCopying(site, 2);
-            assertThat(noticed).isPositive();
-            assertThat(epochsOnCopiesAfterCopying(site, 0)).isEqualTo(noticed);
+            assertThat(epochsOnCopiesAfter(site, 0, 0)).isZero();
+            assertThat(epochsOnCopiesAfter(site, 1, 1)).isZero();
+            int afterCopies = epochsOnCopiesAfter(site, 2, 3);
+            assertThat(afterCopies).isPositive();
+            assertThat(epochsOnCopiesAfter(site, 0, 0)).isEqualTo(afterCopies);
+            assertThat(epochsOnCopiesAfter(site, 0, 3))
+                    .as("a snapshot looks just so")
+                    .isGreaterThan(afterCopies);
         }
     }
 
-    private static int epochsOnCopiesAfterCopying(TestSite site, int count) throws Exception {
-        site.assertEveryNodeHasEveryReceiptOnce();
-        site.await("every node to note its folder", () -> site.nodes.stream().allMatch(CopiedFoldersTest::isNoted));
-        for (NodeProcess node : site.nodes) {
-            node.kill();
+    @Test
+    void soItDoesAfterOneFolderWasRestoredAndTheOthersEmptied() throws Exception {
+        try (var site = new TestSite(folder)) {
+            site.save(5);
+            stopOnceNoted(site);
+            site.nodes.getFirst().keepMachine("backup");
+            site.nodes.getFirst().returnToMachine("backup");
+            for (NodeProcess node : site.nodes.subList(1, 3)) {
+                node.wipe();
+            }
+
+            assertThat(epochsOnCopiesAfterRebooting(site, 3)).isPositive();
         }
+    }
+
+    private static int epochsOnCopiesAfter(TestSite site, int count, int reboots) throws Exception {
+        stopOnceNoted(site);
         List<NodeProcess> copied = site.nodes.subList(0, count);
         for (NodeProcess node : copied) {
             node.keepMachine("backup" + count);
             node.returnToMachine("backup" + count);
         }
+        return epochsOnCopiesAfterRebooting(site, reboots);
+    }
+
+    private static void stopOnceNoted(TestSite site) throws Exception {
+        site.assertEveryNodeHasEveryReceiptOnce();
+        site.await("every node to note its folder", () -> site.nodes.stream().allMatch(CopiedFoldersTest::isNoted));
         for (NodeProcess node : site.nodes) {
+            node.kill();
+        }
+    }
+
+    private static int epochsOnCopiesAfterRebooting(TestSite site, int reboots) throws Exception {
+        for (NodeProcess node : site.nodes.subList(0, reboots)) {
             node.powerOff();
         }
         site.startAll();
