@@ -37,6 +37,9 @@ public final class SealPolicy {
     /** The 10 s that a producer may spend on one node, and one for the next to get its batch. */
     private static final long RETRY_MILLIS = 11_000;
 
+    /** A stranger's first hold is shorter by what it lags beyond this, or a chain of them could hold a slice for 34 s. */
+    private static final long STRANGER_LAG_MILLIS = 8_000;
+
     /** The policy is polled many times a second, so a longer gap means that this node was paused. */
     private static final long PAUSE_MILLIS = 1_500;
 
@@ -95,7 +98,11 @@ public final class SealPolicy {
         boolean excused = !holds.isEmpty() || now.since(quorumSince) < QUORUM_HOLD_MILLIS;
         // A stranger that is far behind holds nothing, or a stream of new names could hold the seal for ever.
         if (excused || known != null || now.wall() - reached <= latenessMillis + HOLD_MILLIS) {
-            producers.computeIfAbsent(producer, _ -> new Progress()).advance(reached, latenessMillis, excused, now);
+            Progress progress = producers.computeIfAbsent(producer, _ -> new Progress());
+            progress.advance(reached, latenessMillis, excused, now);
+            if (known == null && !excused) {
+                progress.renewedAt -= Math.max(0, now.wall() - reached - latenessMillis - STRANGER_LAG_MILLIS);
+            }
         }
     }
 

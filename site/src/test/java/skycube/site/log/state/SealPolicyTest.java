@@ -94,6 +94,15 @@ class SealPolicyTest {
     }
 
     @Test
+    void aChainOfNewProducersThatAllLagKeepsNoSliceOpenForThirtySeconds() {
+        runTo(4_000, () -> send("first", elapsed));
+        runTo(120_000, () -> {
+            send("p" + elapsed, elapsed - 16_500);
+            assertThat(START + elapsed - (sealed + Span.SLICE_MILLIS)).isLessThan(28_000);
+        });
+    }
+
+    @Test
     void aNodeThatComesAndGoesDelaysSealsButDoesNotStopThem() {
         runTo(300_000, () -> reachable = 1 + (int) (elapsed / 3_000 % 2));
         assertThat(sealed).isGreaterThanOrEqualTo(START + 275_000);
