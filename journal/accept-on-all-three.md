@@ -11,6 +11,9 @@ independent check of the runbook found it.
 ran within the last 30 s is silent. What it gave up stays in `skycube_site_suspect_segments`, and is tried again every five minutes. A node that
 has not joined takes the file for the peer that it waits for, as its `/health` says.
 
+By reading, a file that was created before the start was obeyed before any peer had been heard, so two old nodes could go on without a running
+third. A node now first listens for up to 10 s (`BadDiskTest.aNodeWhoseLossWasAcceptedBeforeItsStartFirstListensForItsPeers`).
+
 **The cost.** If a node has only just died, the operator may have to create the file a second time. The log says so. No format changed.
 
 **The tests.** In `SegmentStoreTest`: `anAcceptedLossGivesUpOnlyWhatNoPeerHasAndEvenThatIsCopiedOnceOneDoes` and

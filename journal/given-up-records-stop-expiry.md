@@ -10,9 +10,13 @@ records wait for the roll-up. The uplink tried the window for ever.
 **The fix.** Such a read now fails with `LostRecordsException`. The roll-up gives up that minute and its hour, as it does files that no node has,
 and asks again every ten minutes. A window or a question that needs those records ends as if they had expired: 410, and never a smaller count.
 
-**The cost.** The hour is 410 once its minutes have expired. No format changed.
+The independent attack on this fix noted that a restart made the node wait for the same file again. An empty file `*.lost` now keeps the
+operator's word. The node still asks its peers first.
 
-**The test.** `RollUpCopiesTest.recordsThatWereGivenUpCostOnlyTheirOwnMinuteAndKeepNothingFromExpiring`.
+**The cost.** The hour is 410 once its minutes have expired. Older releases ignore the new file.
 
-**What remains.** The operator's word lasts until the node restarts, as before. And while a hub that needs that minute is away, the site keeps
+**The tests.** `RollUpCopiesTest.recordsThatWereGivenUpCostOnlyTheirOwnMinuteAndKeepNothingFromExpiring`, and
+`SegmentStoreTest.aRestartDoesNotNeedTheSameLossAcceptedAgain`.
+
+**What remains.** While a hub that needs that minute is away, the site keeps
 records for it from there on, where it would otherwise keep totals.

@@ -14,5 +14,7 @@ both stall for two seconds steps down. It wrote one request at a time before, to
 
 **The test.** `ConfirmationGuardTest.anEntryThatWaitsForTheDiskIsNotConfirmedAfterAVoteForALogWithoutIt`.
 
+**The independent attempt to break it** lost no record, but found that [slow disks now stopped a site sooner](slow-disks-save-nothing.md), which is mended.
+
 **What was not enough.** To turn the queue off and no more [opens another loss](receipt-from-full-disk.md), and leaves
 [a third](receipt-from-old-term.md).

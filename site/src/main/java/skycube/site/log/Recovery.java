@@ -42,6 +42,9 @@ final class Recovery {
     /** A node that does not serve repeats why this often, so that the reason is near the end of its log. */
     private static final long REMIND_MILLIS = 30_000;
 
+    /** A node that has just started hears from each running peer well within this time. */
+    private static final long HEARING_MILLIS = 10_000;
+
     private static final String STALLED =
             "this node has stepped aside because its disk does not answer; it catches up by itself once it does";
 
@@ -57,6 +60,7 @@ final class Recovery {
     private final List<PeerNode> peers;
     private @Nullable EntryId target;
     private @Nullable Raft lastRun;
+    private long runningSince = Long.MAX_VALUE;
     private long comparedAt = Now.LONG_AGO;
     private long remindedAt = Now.LONG_AGO;
     private volatile @Nullable Raft caughtUpRun;
@@ -122,6 +126,7 @@ final class Recovery {
             say("the log is not running on this node: it is starting, or its disk is full");
             return;
         }
+        runningSince = Math.min(runningSince, now.elapsed());
         LogTip tip = replica.summary().tip();
         if (!membership.hasJoined()) {
             FieldAgreement.refuseIfSiteHasOthers(peers, config.schema());
@@ -139,7 +144,7 @@ final class Recovery {
                     "The entries after this folder's checkpoint may be of another history, so they will come from the peers");
             engine.stop();
             Raft.dropEntries(config.raftFolder());
-        } else if (Files.exists(overrideFile())) {
+        } else if (Files.exists(overrideFile()) && hasHadTimeToHearPeers(now)) {
             override(raft);
         } else if (membership.hasJoined() && mustTakeUpPeersTerm(raft)) {
             engine.stop();
@@ -270,6 +275,11 @@ final class Recovery {
         }
         say("adopting the leader's checkpoint, because its log no longer reaches back to this node's");
         install(bytes, checkpoint.state());
+    }
+
+    /** A file that was created before the start must not give up what a running peer still has. */
+    private boolean hasHadTimeToHearPeers(Now now) {
+        return now.since(runningSince) >= HEARING_MILLIS || peers.stream().allMatch(PeerNode::isReachable);
     }
 
     /** The operator's word is taken for what {@code /health} says that the node waits for. */

@@ -60,6 +60,20 @@ class BadDiskTest {
         }
     }
 
+    @Test
+    void aNodeWhoseLossWasAcceptedBeforeItsStartFirstListensForItsPeers() throws Exception {
+        try (var site = new TestSite(folder)) {
+            NodeProcess node = site.others(site.leader()).getFirst();
+            site.others(site.leader()).getLast().kill();
+            node.powerOff();
+            Files.createFile(node.folder.resolve(Recovery.OVERRIDE));
+            node.start();
+
+            site.awaitHealth(node, "waiting to hear from");
+            site.save(1);
+        }
+    }
+
     /** Ratis's leader would insist on what the follower once acknowledged, for as long as it leads. */
     @Test
     void aFollowerRolledBackToAnEntryThatWasNeverCommittedCatchesUp() throws Exception {

@@ -10,10 +10,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.CorruptException;
@@ -84,7 +86,7 @@ public final class Mender {
 
     /** Sees to the suspects. If none comes up in a little while, checks one other segment. */
     public void turn() throws IOException, InterruptedException {
-        boolean mayGiveUp = isLossAccepted.getAndSet(false);
+        boolean isAccepted = isLossAccepted.getAndSet(false);
         SegmentFolder.Suspects suspects = folder.awaitSuspects(SCRUB_PAUSE);
         if (suspects.names().isEmpty()) {
             retryGivenUp();
@@ -92,9 +94,7 @@ public final class Mender {
             return;
         }
         Map<Long, Result> left = clearAll(suspects);
-        if (mayGiveUp) {
-            giveUp(left);
-        }
+        giveUp(left, isAccepted);
         if (!left.isEmpty()) {
             Thread.sleep(RETRY_PAUSE);
         }
@@ -114,13 +114,17 @@ public final class Mender {
         return left;
     }
 
-    private void giveUp(Map<Long, Result> left) {
-        if (left.containsValue(Result.UNDECIDED)) {
+    /** @param isAccepted whether the operator has just accepted the loss of them all */
+    private void giveUp(Map<Long, Result> left, boolean isAccepted) throws IOException {
+        Set<Long> accepted = left.keySet().stream()
+                .filter(name -> isAccepted || folder.isLossAccepted(name))
+                .collect(Collectors.toSet());
+        if (!accepted.isEmpty() && !left.containsValue(Result.UNDECIDED)) {
+            LOG.warn("On the operator's word, going on without {} damaged segments", accepted.size());
+            folder.giveUp(accepted);
+        } else if (isAccepted && !left.isEmpty()) {
             LOG.warn(
                     "Giving up no segment, since a node that may have them has not answered. If this lasts, accept the loss again");
-        } else if (!left.isEmpty()) {
-            LOG.warn("On the operator's word, going on without {} damaged segments", left.size());
-            folder.giveUp(left.keySet());
         }
     }
 

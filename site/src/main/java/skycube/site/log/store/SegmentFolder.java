@@ -18,6 +18,7 @@ import skycube.cube.Disk;
 public final class SegmentFolder {
     private static final String RECORDS = ".records";
     private static final String SUSPECT = ".suspect";
+    private static final String LOST = ".lost";
 
     /** The suspects at one moment, the newest first. A verdict on them counts only while that index is in force. */
     record Suspects(List<Long> names, @Nullable Object index) {}
@@ -53,10 +54,18 @@ public final class SegmentFolder {
     }
 
     /** Stops waiting for the repair of those. Reading what is damaged in them fails. */
-    synchronized void giveUp(Set<Long> names) {
+    synchronized void giveUp(Set<Long> names) throws IOException {
+        for (long name : names) {
+            Disk.replace(lossNote(name), new byte[0]);
+        }
         givenUp.addAll(names);
         suspects.removeAll(names);
         notifyAll();
+    }
+
+    /** Whether an operator has accepted the loss of that segment, in this process or an earlier one. */
+    boolean isLossAccepted(long name) {
+        return Files.exists(lossNote(name));
     }
 
     synchronized boolean isGivenUp(long name) {
@@ -119,6 +128,7 @@ public final class SegmentFolder {
         if (indexInForce == null || indexInForce != among.index()) {
             return false;
         }
+        Files.deleteIfExists(lossNote(name));
         Files.deleteIfExists(marker(name));
         suspects.remove(name);
         givenUp.remove(name);
@@ -157,6 +167,7 @@ public final class SegmentFolder {
         for (long name : names) {
             Files.deleteIfExists(file(name));
             Files.deleteIfExists(marker(name));
+            Files.deleteIfExists(lossNote(name));
         }
     }
 
@@ -164,7 +175,7 @@ public final class SegmentFolder {
     void sweep(long position, Set<Long> kept) throws IOException {
         for (Path file : Disk.list(folder)) {
             String text = file.getFileName().toString();
-            if (text.matches("\\d{16}\\.(records|suspect)")) {
+            if (text.matches("\\d{16}\\.(records|suspect|lost)")) {
                 long name = Long.parseLong(text.substring(0, 16));
                 if (name <= position && !kept.contains(name)) {
                     Files.deleteIfExists(file);
@@ -176,6 +187,10 @@ public final class SegmentFolder {
     private boolean isMarkedOrShort(Segment.Content content) {
         return Files.exists(marker(content.name()))
                 || file(content.name()).toFile().length() < content.length();
+    }
+
+    private Path lossNote(long name) {
+        return folder.resolve("%016d%s".formatted(name, LOST));
     }
 
     private Path marker(long name) {

@@ -225,6 +225,19 @@ class SegmentStoreTest {
     }
 
     @Test
+    void aRestartDoesNotNeedTheSameLossAcceptedAgain() throws Exception {
+        extendHistory(new SplittableRandom(15), 10);
+        Mender mender = adopting(new Node("a").catchUp().checkpoint()).menderFrom();
+        mender.acceptLoss();
+        mender.turn();
+
+        var restarted = new Node("b");
+        restarted.menderFrom().turn();
+
+        assertThat(restarted.segments.suspectCount()).isZero();
+    }
+
+    @Test
     void anAcceptedLossGivesUpNothingWhileAPeerThatMayHaveItIsSilent() throws Exception {
         extendHistory(new SplittableRandom(14), 10);
         Node node = adopting(new Node("a").catchUp().checkpoint());
