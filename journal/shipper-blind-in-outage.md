@@ -17,7 +17,9 @@ a second takes the old path, and a thread's start.
 
 **Test.** `OutageTest`, with links, `rotate 1` and `copytruncate`, kills, a first start and a lost state.
 
-**On the way.** `RandomSlipsTest` took minutes for one seed, because each crash made a first start ask the site for all its marks again. The
+**On the way.** An independent attempt to break the fix showed that one slow reply put all of an old log into the backlog, ahead of a live
+log's lines, which turned late. A log that is far behind another is now read ahead only from files that have been deleted.
+`RandomSlipsTest` took minutes for one seed, because each crash made a first start ask the site for all its marks again. The
 answers are now stored as they come.
 
 **Not taken.** A trial only held the new files open between attempts. A kill then lost every file that had been deleted, and

@@ -16,6 +16,14 @@ final class LogFollower implements Closeable {
     /** A listing can miss a file in the midst of a rotation, so its absence is reported only if it lasts. */
     private static final long VANISHED_MILLIS = 5_000;
 
+    enum Mode {
+        FOLLOW,
+        /** The looks follow each other at once, so a file's absence cannot be waited out. */
+        ONCE,
+        /** The lines go to the backlog. */
+        AHEAD
+    }
+
     /**
      * @param isBehind whether so much was read that more is likely to be waiting
      * @param isDone whether nothing was read, and nothing is left
@@ -67,13 +75,12 @@ final class LogFollower implements Closeable {
         return marksToAsk;
     }
 
-    /** @param once whether the looks follow each other at once, so that a file's absence cannot be waited out */
-    Look read(boolean once) throws IOException {
+    Look read(Mode mode) throws IOException {
         progress.advance(1);
         long nowMillis = System.currentTimeMillis();
-        LogReader.Batch batch = reader.read();
+        LogReader.Batch batch = reader.read(mode == Mode.AHEAD);
         boolean hasFoundFile = emptyLogs.update(batch.files(), nowMillis);
-        hasFoundFile |= findVanished(batch, once);
+        hasFoundFile |= findVanished(batch, mode == Mode.ONCE);
         LinesRead lines = batch.lines();
         formatCheck.check(lines.parts());
         return new Look(

@@ -45,7 +45,7 @@ final class LogReader {
         this.reader = reader;
     }
 
-    Batch read() throws IOException {
+    Batch read(boolean isForBacklog) throws IOException {
         List<LogFile> all = look();
         var lines = new LinesRead();
         boolean isCaughtUp = true;
@@ -53,7 +53,7 @@ final class LogReader {
         boolean isBehind = false;
         boolean hasDoubt = false;
         List<LogFile> unfinished = unfinishedOf(inTurn(all));
-        Map<LogFile, Integer> shares = timeOrder.shares(unfinished);
+        Map<LogFile, Integer> shares = timeOrder.shares(unfinished, isForBacklog);
         for (LogFile file : unfinished) {
             files.keepOpen(file);
             int left = UnsentLines.BATCH_BYTES - lines.size();

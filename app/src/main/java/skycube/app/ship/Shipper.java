@@ -111,7 +111,7 @@ final class Shipper implements Closeable {
             ship(backlog.take());
             return false;
         }
-        LogFollower.Look look = logs.read(once);
+        LogFollower.Look look = logs.read(once ? LogFollower.Mode.ONCE : LogFollower.Mode.FOLLOW);
         nextLookNanos = System.nanoTime() + lookInterval.toNanos();
         if (!look.records().isEmpty()) {
             ship(look.records());
@@ -184,7 +184,7 @@ final class Shipper implements Closeable {
             }
             logs.holdUnread();
         } else {
-            LogFollower.Look look = logs.read(false);
+            LogFollower.Look look = logs.read(LogFollower.Mode.AHEAD);
             isBehind = look.isBehind();
             if (!look.records().isEmpty()) {
                 backlog.append(look.records());

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -33,32 +34,37 @@ final class TimeOrder {
      * How many bytes each file may add to the next batch. One that is not listed may add what fits.
      *
      * @param unfinished each log's files in the order of their age
+     * @param isForBacklog whether the lines will queue. Those of a log that is far behind then stay in their files, for
+     *     as long as those have names, since every punctual line would have to wait behind them.
      */
-    Map<LogFile, Integer> shares(List<LogFile> unfinished) throws IOException {
+    Map<LogFile, Integer> shares(List<LogFile> unfinished, boolean isForBacklog) throws IOException {
         var byLog = unfinished.stream()
                 .collect(Collectors.groupingBy(file -> file.listed().log(), TreeMap::new, Collectors.toList()));
-        if (byLog.size() < 2) {
+        if (byLog.size() < 2 && !isForBacklog) {
             return Map.of();
         }
+        var shares = new HashMap<LogFile, Integer>();
         var next = new LinkedHashMap<LogFile, byte[]>();
         try {
             for (List<LogFile> files : byLog.values()) {
-                next.putAll(nextLinesOf(files));
+                Optional<Map<LogFile, byte[]>> ofLog = nextLinesOf(files);
+                ofLog.ifPresent(next::putAll);
+                if (ofLog.isEmpty() && isForBacklog) {
+                    files.stream().filter(LogFile::hasName).forEach(file -> shares.put(file, 0));
+                }
             }
         } catch (CompressedContent.NotReached _) {
-            return Map.of(); // That can take long, and new lines do not wait for it.
+            return shares; // That can take long, and new lines do not wait for it.
         }
-        if (bytesUntil(Long.MAX_VALUE, next.values()) < FILL_BYTES) {
-            return Map.of();
+        if (bytesUntil(Long.MAX_VALUE, next.values()) >= FILL_BYTES) {
+            long untilMillis = earliestThatFills(next.values());
+            next.forEach((file, lines) -> shares.put(file, bytesUntil(untilMillis, lines)));
         }
-        long untilMillis = earliestThatFills(next.values());
-        var shares = new HashMap<LogFile, Integer>();
-        next.forEach((file, lines) -> shares.put(file, bytesUntil(untilMillis, lines)));
         return shares;
     }
 
     /** Empty if the log is far behind what was read of another. Its lines are late as it is, and must hold up none. */
-    private Map<LogFile, byte[]> nextLinesOf(List<LogFile> filesOfLog) throws IOException {
+    private Optional<Map<LogFile, byte[]>> nextLinesOf(List<LogFile> filesOfLog) throws IOException {
         var next = new LinkedHashMap<LogFile, byte[]>();
         int bytes = 0;
         for (LogFile file : filesOfLog) {
@@ -68,20 +74,20 @@ final class TimeOrder {
             }
             byte[] lines = unsent.peek(file);
             bytes += lines.length;
-            if (bytes >= FILL_BYTES && isFarBehind(lines)) {
-                return Map.of();
+            if (bytes >= FILL_BYTES && isFarBehind(file, lines)) {
+                return Optional.empty();
             }
             if (lines.length > 0) {
                 next.put(file, lines);
             }
         }
-        return next;
+        return Optional.of(next);
     }
 
-    private boolean isFarBehind(byte[] lines) {
+    private boolean isFarBehind(LogFile file, byte[] lines) {
         return TimeSpan.of(lines, format).stream()
                 .anyMatch(times -> table.texts().stream()
-                        .filter(text -> !text.livePath().isEmpty())
+                        .filter(text -> !text.livePath().isEmpty() && !text.isOfSameLogAs(file))
                         .flatMap(text -> text.lastMillis().stream())
                         .anyMatch(reached -> times.lastMillis() < reached - ServerRepeats.FLUSH_MILLIS));
     }

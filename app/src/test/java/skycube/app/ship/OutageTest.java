@@ -122,6 +122,31 @@ class OutageTest extends ShippingFixture {
     }
 
     @Test
+    void aLogThatIsFarBehindIsReadAheadOnlyOnceItIsDeleted() throws Exception {
+        Path old = log.resolveSibling("old.log");
+        arguments = List.of(log, old);
+        Files.writeString(log, "{\"ts\":1799000000000}\n");
+        ship();
+        site.saved.clear();
+        writeBytes(old, 12 << 20);
+        String lastOld = written.getLast();
+        killAfter(() -> {
+            for (int looks = 0; looks < 12; looks++) {
+                written.add("{\"ts\":%d}".formatted(1_799_000_000_001L + looks));
+                Files.writeString(log, written.getLast() + "\n", APPEND);
+                awaitAllRead();
+            }
+            assertThat(isInBacklog(lastOld)).isFalse();
+            Files.delete(old);
+            await(() -> isInBacklog(lastOld));
+        });
+
+        ship();
+
+        assertEachSavedOnce();
+    }
+
+    @Test
     void aDamagedBacklogStopsTheShipper() throws Exception {
         write(log, 100);
         killAfter(this::awaitAllRead);
@@ -164,8 +189,12 @@ class OutageTest extends ShippingFixture {
     }
 
     private void awaitAllRead() throws Exception {
-        await(() -> new Backlog(state, stored().backlog(), 0)
-                .holds(records -> new String(records.jsonLines(), UTF_8).contains(written.getLast())));
+        await(() -> isInBacklog(written.getLast()));
+    }
+
+    private boolean isInBacklog(String line) throws IOException {
+        return new Backlog(state, stored().backlog(), 0)
+                .holds(records -> new String(records.jsonLines(), UTF_8).contains(line));
     }
 
     private ShipperCheckpoint stored() throws IOException {
