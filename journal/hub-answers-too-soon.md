@@ -18,5 +18,7 @@ if a node is away. A turn of over 5 s on an overloaded hub counts as a pause. Sp
 
 **Test.** `ReturningHubTest`.
 
+**Failed at first.** Readers were refused after 1 s, which the check of recorded histories flagged at a healthy hub. They now wait 5 s.
+
 **Not taken.** A trial refused only reads, and left streams and stale frames as they were. Naming every site as missing until
 its first new report would have named one that was heard seconds before a quick restart; `HubMembershipTest` caught that.

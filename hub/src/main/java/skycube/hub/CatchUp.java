@@ -1,9 +1,6 @@
 package skycube.hub;
 
-import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import skycube.cube.Now;
 import skycube.hub.fleet.FleetKeeper;
 import skycube.hub.links.Links;
@@ -33,14 +30,10 @@ final class CatchUp {
     /** When it first had a catalog to go by, moved forward by the time that the hub has not run since. */
     private long startedAt;
 
-    private boolean knowsFleet;
-    private final Set<String> sitesHeard = new HashSet<>();
-
     CatchUp(Links links, FleetKeeper keeper, boolean isStoreCurrent, Now start) {
         this.links = links;
         this.keeper = keeper;
         hasCatalog = isStoreCurrent;
-        knowsFleet = isStoreCurrent;
         startedAt = start.elapsed();
     }
 
@@ -56,21 +49,6 @@ final class CatchUp {
     /** The hub had been serving, and must now wait as it does after a start. */
     void onResumed(Now now) {
         startedAt = now.elapsed();
-    }
-
-    /**
-     * Whether the hub cannot have missed a change of the fleet. A change is stored at the other hub and at one site, which
-     * may be any. Call it when the catalogs that have arrived have been learnt, since they may add a site.
-     */
-    boolean knowsFleet(Now now) {
-        if (!knowsFleet) {
-            List<String> sites = links.linesInService(now).stream()
-                    .map(line -> line.site().name())
-                    .toList();
-            sites.stream().filter(links::hasCatalogOf).forEach(sitesHeard::add);
-            knowsFleet = links.hasPeersCatalog() || (hasCatalog && sitesHeard.containsAll(sites));
-        }
-        return knowsFleet;
     }
 
     /** Whether the hub has only just started, so that nodes which are silent may yet speak. */

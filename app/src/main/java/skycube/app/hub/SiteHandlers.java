@@ -56,9 +56,9 @@ record SiteHandlers(Desk desk, Node node) {
         }
         if (status.waitingFor().isEmpty() && !status.knowsFleet()) {
             warnings.add(
-                    "this hub may have missed a change of the fleet, so it makes no final answer, and gives no open one"
-                            + " that uses `region`, until it has heard the other hub or every site in service. Bring them back, or"
-                            + " remove the lost hub and write off the lost sites");
+                    "this hub may have missed a change of the fleet, so it makes no final answer, and may refuse open ones"
+                            + " that use `region`, until it has heard every site in service, or another hub that has kept its disk."
+                            + " Bring them back, or remove the lost hub and write off the lost sites");
         }
         return warnings;
     }

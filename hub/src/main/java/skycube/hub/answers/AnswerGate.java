@@ -15,7 +15,7 @@ final class AnswerGate {
     private final Links links;
     private final ForgottenFinals forgotten;
     private boolean isCatchingUp = true;
-    private boolean knowsFleet;
+    private FleetCertainty certainty = FleetCertainty.UNKNOWN;
     private long caughtUpAt;
     /** The cluster's time when the hub last caught up. */
     private long awayUntil = Long.MIN_VALUE;
@@ -40,17 +40,17 @@ final class AnswerGate {
         awayUntil = time;
     }
 
-    void onFleetKnown() {
-        knowsFleet = true;
+    void setFleetCertainty(FleetCertainty next) {
+        certainty = next;
     }
 
     boolean knowsFleet() {
-        return knowsFleet;
+        return certainty == FleetCertainty.PROVED;
     }
 
     /** False while the hub may have missed a change of the fleet, or have lost a different final answer of that window. */
     boolean allowsFinal(Question question) {
-        return knowsFleet && !forgotten.mayInclude(question);
+        return knowsFleet() && !forgotten.mayInclude(question);
     }
 
     /** Why the question's open answer must not be shown now, if it must not. */
@@ -58,7 +58,7 @@ final class AnswerGate {
         if (isCatchingUp) {
             return Optional.of("this hub is catching up after a pause");
         }
-        if (!knowsFleet && question.topic().plan().usesRegion()) {
+        if (certainty == FleetCertainty.UNKNOWN && question.topic().plan().usesRegion()) {
             return Optional.of(
                     "this hub may have missed a change of region. It must first hear the other hub, or every site"
                             + " in service");

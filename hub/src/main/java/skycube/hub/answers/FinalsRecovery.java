@@ -20,7 +20,7 @@ import skycube.hub.links.Links;
  * no site, and little memory.
  *
  * <pre>
- * 'R'     no value: the other hub may have finals that this one lacks
+ * 'R'     a recovery is under way. The value is empty if this hub is known to lack finals, and one byte if its disk only may be old
  * </pre>
  */
 final class FinalsRecovery {
@@ -57,7 +57,7 @@ final class FinalsRecovery {
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
 
     private boolean isUnderWay;
-    private boolean isNoted;
+    private boolean isKnownToLack;
     private boolean hasBegun;
     /** Whether the queries of the other hub have been among those that it goes through. */
     private boolean hasPeersQueries;
@@ -67,15 +67,19 @@ final class FinalsRecovery {
         this.finals = finals;
         this.copier = copier;
         this.links = links;
-        isNoted = store.get(KEY) != null;
-        isUnderWay = isNoted || !store.isKnownCurrent();
+        byte[] note = store.get(KEY);
+        isKnownToLack = note != null && note.length == 0;
+        isUnderWay = note != null || !store.isKnownCurrent();
+        if (isUnderWay && note == null) {
+            store.write(List.of(new Store.Put(KEY, new byte[1])));
+        }
     }
 
     /** The disk has turned out to be empty or old. */
     void startOver() {
         isUnderWay = true;
         hasBegun = false;
-        note();
+        noteLack();
     }
 
     /** A wrong time may have left out windows that have ended. */
@@ -89,7 +93,7 @@ final class FinalsRecovery {
 
     /** False after a mere reboot, until the other hub has been in reach: nothing then shows that it has more. */
     boolean isKnownToLackFinals() {
-        return isNoted;
+        return isKnownToLack;
     }
 
     void onCopyEnded(Copier.Outcome outcome) {
@@ -112,7 +116,7 @@ final class FinalsRecovery {
             return true;
         }
         if (links.peer().isUp()) {
-            note();
+            noteLack();
         }
         return false;
     }
@@ -128,7 +132,7 @@ final class FinalsRecovery {
                         links.time().sealed(),
                         links.time().expiredBy() + query.topic().finalsMillis()));
                 // Unless an earlier try was cut short, the disk's own note of how far the query is final holds.
-                walks.add(new Walk(query, isNoted ? kept : kept.startingFrom(query.finalBeforeAtStart()), time));
+                walks.add(new Walk(query, isKnownToLack ? kept : kept.startingFrom(query.finalBeforeAtStart()), time));
             }
         }
     }
@@ -163,22 +167,22 @@ final class FinalsRecovery {
         return finals.has(wanted.topic.plan().fingerprint(), wanted.window);
     }
 
-    private void note() {
-        if (!isNoted) {
-            isNoted = true;
+    private void noteLack() {
+        if (!isKnownToLack) {
+            isKnownToLack = true;
             store.write(List.of(new Store.Put(KEY, new byte[0])));
             store.sync();
         }
     }
 
     private void finish() {
-        if (isNoted) {
+        if (isKnownToLack) {
             LOG.info("This hub has no final answer left to copy from another");
-            store.write(List.of(new Store.Delete(KEY)));
-            store.sync();
         }
+        store.write(List.of(new Store.Delete(KEY)));
+        store.sync();
         isUnderWay = false;
-        isNoted = false;
+        isKnownToLack = false;
         walks.clear();
         unanswered.clear();
     }

@@ -37,8 +37,8 @@ final class Question {
 
     private static final long FORGET_MILLIS = 30_000;
     private static final long RETRY_MILLIS = 2_500;
-    /** A reader waits this long for an answer that is kept back, which covers a few round trips to the other hub. */
-    private static final long READER_WAIT_MILLIS = 1_000;
+    /** A reader waits this long for an answer that is kept back, which covers the sites' next reports or a copy. */
+    private static final long READER_WAIT_MILLIS = 5_000;
 
     /** An ask, and when it was first wanted and last sent. */
     static final class Want {

@@ -82,9 +82,6 @@ public final class ActiveFleet {
                 && !(next.sites().equals(fleet.sites()) && next.schema().equals(fleet.schema()))) {
             answers.discardFinals();
         }
-        if (!wasAskedAbout(next)) {
-            answers.onDiskFoundOld(now);
-        }
         write(store, KEY, next);
         fleet = next;
         LOG.info(

@@ -12,6 +12,7 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.Store;
 import skycube.hub.answers.Answers;
+import skycube.hub.answers.FleetCertainty;
 import skycube.hub.ledger.KnownLog;
 import skycube.hub.links.Links;
 import skycube.hub.links.SiteLine;
@@ -36,6 +37,8 @@ public final class FleetKeeper {
     private final SiteCopies copies;
     private final FleetChanges changes;
     private final RemovalCheck removal;
+    private final FleetProof proof;
+    private final Answers answers;
     private final Set<String> acceptingLoss = new HashSet<>();
     private TopologyRequest request;
     private List<String> outdated = List.of();
@@ -54,13 +57,33 @@ public final class FleetKeeper {
         agreement = new FleetAgreement(self, store, active, links, answers);
         copies = new SiteCopies(store, active, links);
         changes = new FleetChanges(active, links, agreement, copies);
+        this.answers = answers;
         removal = new RemovalCheck(links, answers);
+        proof = new FleetProof(store, links, active.get());
         // An emptied folder has no earlier file to compare with, so its file asks for nothing.
         Optional<Fleet> last = active.get().isDraft() ? Optional.empty() : ActiveFleet.read(store, LAST_FILE_KEY);
         request = new TopologyRequest(last.orElse(file), file);
         if (request.last().withHistory(file.history()).equals(file)) {
             isRequestSettled = true;
             ActiveFleet.write(store, LAST_FILE_KEY, request.last());
+        }
+    }
+
+    public FleetCertainty certainty() {
+        return proof.certainty();
+    }
+
+    /**
+     * Goes by a version that another node has sent, if it is newer. Every change needs this hub's word, so unless it is the
+     * outcome of its own proposal, the disk is empty or old, or the hub was no member.
+     */
+    public void learn(Fleet fleet, Now now) {
+        if (fleet.supersedes(active.get())) {
+            if (!agreement.isInDoubt() || fleet.version() > active.get().version() + 1) {
+                proof.onDiskFoundOld();
+                answers.onDiskFoundOld(now);
+            }
+            active.adopt(fleet, now);
         }
     }
 
@@ -71,7 +94,11 @@ public final class FleetKeeper {
 
     /** Whether the topology leaves out the other hub, and this one is still finding out if it may be removed. */
     public boolean isCheckingRemoval() {
-        return !isRequestSettled && removal.hasBegun() && hubToRemove().isPresent();
+        return !isRequestSettled
+                && removal.hasBegun()
+                && hubToRemove()
+                        .filter(other -> removal.whyWait(other).isEmpty())
+                        .isPresent();
     }
 
     public boolean isRequestSettled() {
@@ -101,6 +128,8 @@ public final class FleetKeeper {
     private String whyFileDiffers(Now now) {
         if (refusal.isPresent()) {
             return "its edit was refused: " + refusal.get();
+        } else if (!isRequestSettled && hubToRemove().flatMap(removal::whyWait).orElse(null) instanceof String reason) {
+            return reason;
         } else if (!isRequestSettled) {
             List<String> sites = copies.sitesLackingRemoval(now);
             return sites.isEmpty()
@@ -167,6 +196,7 @@ public final class FleetKeeper {
             case Message.Proposal proposal -> agreement.onProposal(proposal);
             case Message.Rejection rejection -> agreement.onRejection(rejection);
             case Message.SiteCopy copy -> copies.onPeersCopy(copy);
+            case Message.FleetSource word -> proof.onPeersWord(word);
             case Message.Removed(Fleet fleet) -> active.adopt(fleet, now);
         }
     }
@@ -186,6 +216,7 @@ public final class FleetKeeper {
             }
             acceptDeclaredLosses(now);
         }
+        proof.poll(active.get(), now);
         copies.poll(now);
         changes.poll(now);
         agreement.poll(now);
@@ -223,7 +254,9 @@ public final class FleetKeeper {
     private void askForRequest(boolean isPatient, Now now) {
         if (hubToRemove().orElse(null) instanceof String other) {
             refusal = removal.objectionTo(other, now);
-            if (refusal.isEmpty() && removal.hasListened(isPatient, now)) {
+            if (refusal.isEmpty()
+                    && removal.hasListened(isPatient, now)
+                    && removal.whyWait(other).isEmpty()) {
                 remove(other, now);
             }
             return;

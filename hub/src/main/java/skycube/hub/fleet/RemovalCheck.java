@@ -35,14 +35,18 @@ final class RemovalCheck {
             return Optional.of("the topology leaves out the hub " + other
                     + ", which is running. Put it back, or stop it first if it is to be removed");
         }
-        if (answers.isKnownToLackFinals() && !declaredLost.equals(Optional.of(other))) {
-            return Optional.of(
-                    ("the topology leaves out the hub %s, whose final answers this hub has not yet copied. Put it"
-                                    + " back, and run both until `skycube status` no longer says so. If its folder is lost for good, start"
-                                    + " this hub with `--lost %s`")
-                            .formatted(other, other));
-        }
         return Optional.empty();
+    }
+
+    /** What the removal waits for. The wait ends by itself if this hub makes all that it lacks again from the sites. */
+    Optional<String> whyWait(String other) {
+        if (!answers.isKnownToLackFinals() || declaredLost.equals(Optional.of(other))) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                ("the hub %s is not removed while it may have the only copy of some final answers. Put it back, and"
+                                + " run both until those are copied. If its folder is lost for good, start this hub with `--lost %s`")
+                        .formatted(other, other));
     }
 
     /**

@@ -3,6 +3,8 @@ package skycube.hub.fleet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -54,23 +56,23 @@ final class SiteCopies {
     /** Whether a site has stored the present version, or neither hub has a site within reach. */
     boolean isAtSiteIfPossible(Now now) {
         Fleet fleet = active.get();
-        if (links.isStoredAtSite(fleet)) {
+        if (anyCounts(links.sitesThatStored(fleet), now)) {
             return true;
         }
         if (!links.peer().isUp()) {
-            return !links.hasSiteInReach(now);
+            return !hasSiteInReach(now);
         }
         return heard != null
                 && heardOn == links.peer().session()
                 && heard.version() >= fleet.version()
-                && (heard.isStored() || !links.hasSiteInReach(now));
+                && (heard.isStored() || !hasSiteInReach(now));
     }
 
     /** Whether sites are in service, and none is heard, directly or through the other hub. */
     boolean areAllSitesAway(Now now) {
         return !links.linesInService(now).isEmpty()
-                && !links.hasSiteInReach(now)
-                && links.activeLines().stream().noneMatch(line -> line.isSpeaking(now));
+                && !hasSiteInReach(now)
+                && links.linesInService(now).stream().noneMatch(line -> line.isSpeaking(now));
     }
 
     /** The sites that may still report to a hub that was removed. */
@@ -84,14 +86,26 @@ final class SiteCopies {
                         .toList();
     }
 
+    private boolean hasSiteInReach(Now now) {
+        return anyCounts(links.sitesInReach(now), now);
+    }
+
+    /** A hub that has lost its disk asks only the sites in service, so others count only if there are none. */
+    private boolean anyCounts(Stream<String> sites, Now now) {
+        Set<String> inService = links.linesInService(now).stream()
+                .map(line -> line.site().name())
+                .collect(Collectors.toSet());
+        return sites.anyMatch(site -> inService.isEmpty() || inService.contains(site));
+    }
+
     private void tellPeer(Now now) {
         Fleet fleet = active.get();
         if (!(links.peer().session() instanceof Session session)
                 || (session == toldOn && new SiteCopy(fleet.version(), true).equals(told))) {
             return;
         }
-        var copy = new SiteCopy(fleet.version(), links.isStoredAtSite(fleet));
-        if ((copy.isStored() || !links.hasSiteInReach(now)) && (session != toldOn || !copy.equals(told))) {
+        var copy = new SiteCopy(fleet.version(), anyCounts(links.sitesThatStored(fleet), now));
+        if ((copy.isStored() || !hasSiteInReach(now)) && (session != toldOn || !copy.equals(told))) {
             session.send(copy, now);
             toldOn = session;
             told = copy;

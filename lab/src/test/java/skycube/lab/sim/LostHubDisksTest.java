@@ -6,7 +6,6 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -27,11 +26,9 @@ class LostHubDisksTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
 
     private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
-    private final List<String> refusals = new ArrayList<>();
 
     @BeforeEach
     void putQuery() {
-        hubs.machine(WEST).onRefusal(refusal -> refusals.add(refusal.getMessage()));
         hubs.put(EAST, "all", COUNT);
     }
 
@@ -67,13 +64,35 @@ class LostHubDisksTest {
 
         hubs.askToRemoveOtherAt(WEST);
         hubs.run(20);
-        assertThat(refusals).singleElement().asString().contains("--lost east");
+        assertThat(hubs.hub(WEST).fleet().hubNames()).containsExactly("east", "west");
+        assertThat(hubs.status(WEST).warnings()).singleElement().asString().contains("--lost east");
 
+        hubs.machine(WEST).kill();
         hubs.machine(WEST).declareLost("east");
         hubs.machine(WEST).start();
         hubs.run(20);
         assertThat(hubs.hub(WEST).fleet().hubNames()).containsExactly("west");
         assertThat(hubs.status(WEST).isCopyingFinals()).isFalse();
+    }
+
+    @Test
+    void aHubOnABackupStillSaysAfterARestartThatItMayLackFinals() {
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).setFile(Topologies.withUntil(hubs.machine(EAST).file(), "s1", at(60)));
+        hubs.machine(EAST).start();
+        hubs.runUntil(40);
+        Disk backup = hubs.machine(WEST).copyOfDisk();
+        hubs.runUntil(80);
+        hubs.stopSite(1);
+        hubs.machine(EAST).kill();
+        hubs.restartOn(WEST, backup);
+        hubs.run(30);
+
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.run(30);
+
+        assertThat(hubs.status(WEST).isCopyingFinals()).isTrue();
     }
 
     @ParameterizedTest(name = "they have backups: {0}")

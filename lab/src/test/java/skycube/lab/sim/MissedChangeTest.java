@@ -6,16 +6,19 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Place;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
+import skycube.wire.Layout;
 
 /** West loses its disk, and then hears only the site s1, which was cut off while the fleet changed. */
 @Execution(CONCURRENT)
@@ -50,6 +53,30 @@ class MissedChangeTest {
     }
 
     @Test
+    void twoEmptiedHubsDoNotProveTheFleetToEachOther() {
+        hubs.separate("s1", "east", "west");
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        hubs.machine(EAST).kill();
+        hubs.machine(WEST).kill();
+        for (int hub : List.of(EAST, WEST)) {
+            hubs.separate(hubs.machine(hub).name(), "s0", "s2");
+            hubs.machine(hub).replaceDisk(new Disk());
+            hubs.machine(hub).start();
+        }
+        hubs.join("s1", "east", "west");
+        hubs.run(60);
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.run(20);
+        assertThat(hubs.answer(WEST, "s1", 50).isFinal()).isFalse();
+
+        hubs.join("east", "s0", "s2");
+        hubs.run(30);
+        assertThat(hubs.answer(WEST, "s1", 50).isFinal()).isTrue();
+        assertThat(hubs.answer(WEST, "s1", 50).writtenOff()).containsExactly("s1");
+    }
+
+    @Test
     void itPutsNoSiteInARegionUntilItHasHeardEverySite() {
         restartBesideS1(new Disk());
         assertThat(hubs.read(WEST, "regions", 50)).isInstanceOf(Hub.NotYet.class);
@@ -61,7 +88,13 @@ class MissedChangeTest {
     }
 
     @Test
-    void anEditOfTheSitesWaitsUntilOneOfThemCanStoreIt() {
+    void anEditOfTheSitesWaitsUntilOneInServiceCanStoreIt() {
+        var idle = new Layout.Site(new Place("n0", "r0"), "east", at(9_000), Long.MAX_VALUE);
+        hubs.world().addSite(idle, Topologies.with(hubs.world().layout(), idle));
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).setFile(Topologies.with(hubs.world().layout(), idle));
+        hubs.machine(EAST).start();
+        hubs.run(20);
         hubs.separate("east", "s0", "s1", "s2");
         hubs.separate("west", "s0", "s1", "s2");
         hubs.run(20);
@@ -69,11 +102,11 @@ class MissedChangeTest {
         hubs.machine(EAST).setFile(Topologies.withUntil(hubs.machine(EAST).file(), "s2", at(600)));
         hubs.machine(EAST).start();
         hubs.run(30);
-        assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(1);
+        assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(2);
 
         hubs.join("west", "s0");
         hubs.run(20);
-        assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(2);
+        assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(3);
     }
 
     @Test

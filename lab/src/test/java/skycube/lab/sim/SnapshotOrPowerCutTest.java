@@ -125,7 +125,9 @@ class SnapshotOrPowerCutTest {
         CompletableFuture<Hub.Lookup> reply = hub.serving()
                 .orElseThrow()
                 .answer("n", start, null, hub.machine().now());
-        world.timeline().runFor(2_000);
+        for (int second = 0; second < 10 && !reply.isDone(); second++) {
+            world.timeline().runFor(1_000);
+        }
         return reply.getNow(null);
     }
 

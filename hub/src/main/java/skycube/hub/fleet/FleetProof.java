@@ -1,0 +1,90 @@
+package skycube.hub.fleet;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.hub.Store;
+import skycube.hub.answers.FleetCertainty;
+import skycube.hub.links.Links;
+import skycube.wire.Fleet;
+import skycube.wire.Message.FleetSource;
+import skycube.wire.Session;
+
+/**
+ * Decides whether this hub can have missed a change of the fleet. A change is stored at both hubs and at one site, which may
+ * be any. So a hub on a disk that may be old must hear the other hub, or every site in service. Two hubs whose disks were
+ * both found empty or old prove nothing to each other.
+ *
+ * <pre>
+ * 'U'     no value: the disk was found empty or old, and its fleet is not yet proved
+ * </pre>
+ */
+final class FleetProof {
+    private static final byte[] KEY = {'U'};
+
+    private final Store store;
+    private final Links links;
+    private final Set<String> sitesHeard = new HashSet<>();
+    private boolean isKnown;
+    private boolean isSecondHand;
+
+    private @Nullable FleetSource heard;
+    private @Nullable FleetSource told;
+    private @Nullable Session toldOn;
+
+    FleetProof(Store store, Links links, Fleet stored) {
+        this.store = store;
+        this.links = links;
+        isKnown = store.isKnownCurrent() && !stored.isDraft();
+        isSecondHand = store.get(KEY) != null;
+    }
+
+    FleetCertainty certainty() {
+        return !isKnown ? FleetCertainty.UNKNOWN : isSecondHand ? FleetCertainty.SHARED : FleetCertainty.PROVED;
+    }
+
+    /** The hub is about to take another node's fleet. The write of that fleet makes the note last. */
+    void onDiskFoundOld() {
+        isSecondHand = true;
+        store.write(List.of(new Store.Put(KEY, new byte[0])));
+    }
+
+    void onPeersWord(FleetSource word) {
+        heard = word;
+    }
+
+    /** Call it when the catalogs that have arrived have been learnt, since they may add a site. */
+    void poll(Fleet fleet, Now now) {
+        if (certainty() != FleetCertainty.PROVED) {
+            boolean hasHeardSites = hasHeardEverySite(now);
+            isKnown |= hasHeardSites || links.hasPeersCatalog();
+            if (isSecondHand && (hasHeardSites || new FleetSource(fleet.version(), false).equals(heard))) {
+                isSecondHand = false;
+                store.write(List.of(new Store.Delete(KEY)));
+            }
+        }
+        var word = new FleetSource(fleet.version(), isSecondHand);
+        if (links.peer().session() != toldOn || !word.equals(told)) {
+            links.peer().send(word, now);
+            told = word;
+            toldOn = links.peer().session();
+        }
+    }
+
+    /** With no site in service, it takes the catalog of any other node, if there is another hub. */
+    private boolean hasHeardEverySite(Now now) {
+        List<String> sites = links.linesInService(now).stream()
+                .map(line -> line.site().name())
+                .toList();
+        links.activeLines().stream()
+                .map(line -> line.site().name())
+                .filter(links::hasCatalogOf)
+                .forEach(sitesHeard::add);
+        return sitesHeard.containsAll(sites)
+                && (!sitesHeard.isEmpty()
+                        || links.hasPeersCatalog()
+                        || links.peer().name().isEmpty());
+    }
+}
