@@ -14,3 +14,7 @@ also deletes nothing until it knows that its fleet is current, since an old disk
 query with a `since` gets those windows.
 
 **Test.** `ExpiredWindowsTest.aLongerRetentionDoesNotMakeADeletedFinalAgainEvenAtAnEmptiedHub`.
+
+**A bug in the first fix.** That time also passed windows that were still open, as in an outage longer than the retention. The
+very restart that made the retention longer then turned them 410. The independent attempt to break the fix found it. The time
+now stops before the oldest window that is owed: `aLongerRetentionSavesAWindowThatHasBeenOpenForLongerThanTheOldOne`.

@@ -64,7 +64,8 @@ final class WindowExpiry {
     /** Deletes some of the finals that have outlived that retention. */
     void tidy(long finalsMillis, long time, Now now) {
         topics.all().forEach(topic -> giveUp(unrecoverable(topic, time, now), tooOld(topic)));
-        links.time().noteExpiry(finalsMillis);
+        // A window that is still owed has had no final to delete, and a longer retention may yet save it.
+        links.time().noteExpiry(Math.min(sealed() - finalsMillis, firstOwedEnd() - 1));
         finals.expire(sealed(), finalsMillis);
     }
 
@@ -78,6 +79,14 @@ final class WindowExpiry {
                 .filter(question ->
                         hasStoppedSite(question, time, now) && topic.isTooOldToRecover(question.window(), sealed()))
                 .toList();
+    }
+
+    private long firstOwedEnd() {
+        return topics.queries().stream()
+                .filter(query -> !query.definition().isLookBack())
+                .mapToLong(query -> query.windows().window(query.neededFrom()).end())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private boolean hasStoppedSite(Question question, long time, Now now) {

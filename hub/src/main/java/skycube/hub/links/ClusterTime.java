@@ -93,9 +93,9 @@ public final class ClusterTime {
         return expiredBy;
     }
 
-    /** Call it before deleting the finals that have outlived that retention. */
-    public void noteExpiry(long retentionMillis) {
-        store(sealed, Math.min(sealed, Math.max(expiredBy, sealed - retentionMillis)));
+    /** Call it before deleting the finals of the windows that ended by that time. */
+    public void noteExpiry(long time) {
+        store(sealed, Math.min(sealed, Math.max(expiredBy, time)));
     }
 
     /** Whether a site or the other hub has told its time since this hub started. */

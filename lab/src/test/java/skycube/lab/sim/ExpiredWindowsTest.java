@@ -116,6 +116,21 @@ class ExpiredWindowsTest {
     }
 
     @Test
+    void aLongerRetentionSavesAWindowThatHasBeenOpenForLongerThanTheOldOne() {
+        keepFinalsFor(Duration.ofSeconds(30));
+        put("q", MINUTE);
+        forgetful.nodes().forEach(SimulatedNode::kill);
+        hubs.run(800);
+
+        keepFinalsFor(Duration.ofDays(1));
+        forgetful.nodes().forEach(SimulatedNode::start);
+        hubs.run(60);
+
+        assertIsFinal(read(EAST, "q"));
+        assertIsFinal(read(WEST, "q"));
+    }
+
+    @Test
     void aRetiredSiteThatStillRunsDoesNotEndAWindowThatItIsOutside() {
         forgetful.expireAfter(BRIEF);
         east.setFile(Topologies.withUntil(hubs.world().layout(), "s2", START - 5_000));
