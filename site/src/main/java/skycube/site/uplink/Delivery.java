@@ -19,6 +19,9 @@ import skycube.wire.Session;
  * Gets one chain's frames to both hubs. They go to one hub, the lead, which relays them. While the relay is cut or
  * slow they go to each hub directly. Either way both hubs read the same chain, so a change of route costs only the
  * frames that were in flight. A hub that falls further behind than the frames kept here needs a new chain.
+ *
+ * <p>Both hubs share the link's budget, so one that is slow would hold up the other. It is passed over
+ * for a while, and gets only what the other relays.
  */
 final class Delivery {
     /** For a hub that is away: about a minute of frames under 400 queries, and few seconds of a squeezed link. */
@@ -29,6 +32,15 @@ final class Delivery {
 
     private static final long RELAY_REST_MILLIS = 20_000;
     private static final long PROBE_MILLIS = 2_000;
+
+    /** Each new try of a slow hub delays the other's frames by a few seconds. */
+    private static final long PASS_OVER_MILLIS = 60_000;
+
+    /** A hub is slow if it says that a frame waited there for longer than this. */
+    private static final long SLOW_MILLIS = 2_000;
+
+    /** A hub at which frames wait longer than this is busy itself, and no help. */
+    private static final long PROMPT_MILLIS = 1_000;
 
     private static final class Reader {
         final HubLine line;
@@ -42,11 +54,16 @@ final class Delivery {
         long stirredAt;
         long advancedAt;
         boolean hasGap;
+        /** How long its last frame waited at the hub. */
+        long waitedMillis;
 
         Reader(HubLine line) {
             this.line = line;
         }
     }
+
+    /** @param sent the frames before this had been sent to it directly */
+    private record PassedOver(Reader reader, long sent, long since) {}
 
     private record Kept(Feed.Built built, long builtAt) {}
 
@@ -60,6 +77,7 @@ final class Delivery {
     private long keptBytes;
     private long next;
     private long relayRestsUntil = Now.LONG_AGO;
+    private @Nullable PassedOver passedOver;
     private long probedAt = Now.LONG_AGO;
     private long heardAt;
     private boolean broken;
@@ -118,6 +136,7 @@ final class Delivery {
             reader.sent = Math.max(reader.sent, ack.next());
             reader.waitingSince = now.elapsed();
             reader.advancedAt = now.elapsed();
+            reader.waitedMillis = ack.waitedMillis();
         }
         reader.hasGap = ack.gap() && ack.next() <= reader.acknowledged;
         // A hub that has restarted has lost its place. But so it seems, too, when a relayed reply has been overtaken.
@@ -132,6 +151,7 @@ final class Delivery {
     }
 
     void poll(Now now) {
+        reviewSlowHub(now);
         chooseWays(now);
         trim();
         for (Reader reader : readers) {
@@ -147,6 +167,34 @@ final class Delivery {
         probe(now);
     }
 
+    private void reviewSlowHub(Now now) {
+        if (readers.size() < 2 || !readers.stream().allMatch(reader -> reader.line.isUp())) {
+            passedOver = null;
+        } else if (passedOver instanceof PassedOver slow) {
+            Reader other = otherThan(slow.reader);
+            // Without the relay it has no other way to get frames, so it is tried again as soon as it has the last.
+            boolean isStarved = !other.line.relays() && slow.reader.acknowledged >= slow.sent;
+            if (isStarved || other.waitedMillis > SLOW_MILLIS || now.since(slow.since) > PASS_OVER_MILLIS) {
+                passedOver = null;
+            }
+        } else {
+            readers.stream().filter(reader -> isSlower(reader, now)).findFirst().ifPresent(reader -> {
+                passedOver = new PassedOver(reader, reader.sent, now.elapsed());
+                reader.line.abandon(chain);
+            });
+        }
+    }
+
+    private boolean isSlower(Reader reader, Now now) {
+        return reader.waitedMillis > SLOW_MILLIS
+                && otherThan(reader).waitedMillis < PROMPT_MILLIS
+                && reader.line.isStalled(now);
+    }
+
+    private Reader otherThan(Reader reader) {
+        return readers.get(1 - readers.indexOf(reader));
+    }
+
     private void chooseWays(Now now) {
         Reader lead = lead();
         for (Reader reader : readers) {
@@ -157,17 +205,23 @@ final class Delivery {
                     && now.since(reader.waitingSince) > (hasJustReturned(reader) ? 2 : 1) * RELAY_LAG_MILLIS) {
                 relayRestsUntil = now.elapsed() + RELAY_REST_MILLIS;
             }
-            boolean relayed =
-                    reader != lead && lead.line.relays() && (now.elapsed() >= relayRestsUntil || !reader.line.isUp());
-            // Frames on the direct way could be overtaken by relayed ones, so that change waits until they have
-            // arrived.
-            boolean busy = isDirect(reader) && reader.acknowledged < reader.sent;
-            Session way = relayed && !busy ? lead.line.session() : reader.line.session();
+            Session way = wayOf(reader, lead, now);
             if (way != reader.way) {
                 reader.way = way;
                 rewind(reader, now);
             }
         }
+    }
+
+    private @Nullable Session wayOf(Reader reader, Reader lead, Now now) {
+        if (passedOver != null && passedOver.reader == reader) {
+            return lead.line.relays() ? lead.line.session() : null;
+        }
+        boolean relayed =
+                reader != lead && lead.line.relays() && (now.elapsed() >= relayRestsUntil || !reader.line.isUp());
+        // Frames on the direct way could be overtaken by relayed ones, so that change waits until they have arrived.
+        boolean busy = isDirect(reader) && reader.acknowledged < reader.sent;
+        return relayed && !busy ? lead.line.session() : reader.line.session();
     }
 
     private void rewind(Reader reader, Now now) {
@@ -267,6 +321,9 @@ final class Delivery {
 
     /** The home hub, if it can: the other would have to wait for one that is catching up. */
     private Reader lead() {
+        if (passedOver != null) {
+            return otherThan(passedOver.reader);
+        }
         return readers.stream()
                 .filter(reader -> reader.line.isUp() && !hasJustReturned(reader))
                 .findFirst()

@@ -73,7 +73,7 @@ public final class Machine {
 
     public void resume() {
         paused = false;
-        while (!overdue.isEmpty()) {
+        while (!paused && !overdue.isEmpty()) {
             overdue.remove().run();
         }
     }
@@ -110,7 +110,7 @@ public final class Machine {
                     call.accept(running);
                     do {
                         running.poll(now());
-                    } while (running.hasWork());
+                    } while (!paused && running.hasWork());
                 });
             }
         });

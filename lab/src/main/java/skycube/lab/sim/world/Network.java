@@ -36,6 +36,7 @@ public final class Network {
     private final Map<String, Machine> hubs = new TreeMap<>();
     private final Map<String, Bottleneck> outward = new TreeMap<>();
     private final Map<String, Bottleneck> inward = new TreeMap<>();
+    private final Map<List<String>, Bottleneck> ownWays = new HashMap<>();
     /** From whom and to whom, for each cut that is in force. */
     private final List<List<String>> cuts = new ArrayList<>();
 
@@ -59,7 +60,15 @@ public final class Network {
     }
 
     public Bottleneck way(String from, String to) {
-        return requireNonNull(inward.getOrDefault(to, outward.get(from)));
+        Bottleneck shared = inward.getOrDefault(to, outward.get(from));
+        return requireNonNull(ownWays.isEmpty() ? shared : ownWays.getOrDefault(List.of(from, to), shared));
+    }
+
+    /** Later connections between the site and that hub cross a link of their own, whose rate can be set apart. */
+    public void giveOwnWay(String site, String hub) {
+        long delayMillis = way(site, hub).delayMillis();
+        ownWays.put(List.of(site, hub), new Bottleneck(timeline, delayMillis));
+        ownWays.put(List.of(hub, site), new Bottleneck(timeline, delayMillis));
     }
 
     public void setRate(String one, String other, long bytesPerSecond) {

@@ -1,0 +1,167 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Schema;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.hub.Store;
+import skycube.lab.sim.world.Machine;
+import skycube.lab.sim.world.Network;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.Timeline;
+import skycube.testing.KnownBug;
+
+/** The site s0, whose home is east, does not wait for a slow hub, and its batches do not wait for an absent site. */
+@Execution(CONCURRENT)
+class NoWaitingTest implements Seams {
+    private static final long WINDOW_MILLIS = 3_600_000;
+    private static final long SLOW_SYNC_MILLIS = 3_000;
+
+    /** When each position of s0 first showed in a query's answer. */
+    private final class Sightings implements Hub.Follower {
+        final TreeMap<Long, Long> timeByPosition = new TreeMap<>();
+
+        @Override
+        public void onAnswer(Answer answer) {
+            answer.sites().stream()
+                    .filter(site -> site.site().equals("s0"))
+                    .forEach(site -> timeByPosition.putIfAbsent(site.through(), timeline.now()));
+        }
+
+        @Override
+        public void onEnd() {}
+
+        @Override
+        public boolean isOpen() {
+            return true;
+        }
+    }
+
+    private String hubWithSlowDisk = "";
+    private final TwoHubs hubs = new TwoHubs(this);
+    private final Timeline timeline = hubs.world().timeline();
+    private final Network network = hubs.world().network();
+
+    @ParameterizedTest
+    @ValueSource(ints = {EAST, WEST})
+    void aHubWithASlowDiskDoesNotMakeTheOtherLate(int slow) {
+        Sightings count = followCountBesideALargeListing(1 - slow);
+
+        hubWithSlowDisk = hubs.machine(slow).name();
+
+        assertThat(longestDelayMillis(count, 90)).isLessThan(15_000);
+    }
+
+    @Test
+    @KnownBug(
+            value = "the other hub waits for the relay of frames that trickle to the home hub",
+            failsWith = "delay at west")
+    void aSlowWayToTheHomeHubDoesNotMakeTheOtherLate() {
+        network.giveOwnWay("s0", "east");
+        network.reset("s0");
+        Sightings atWest = followCountBesideALargeListing(WEST);
+
+        network.setRate("s0", "east", 3_000);
+
+        assertThat(longestDelayMillis(atWest, 45)).as("delay at west").isLessThan(15_000);
+    }
+
+    @Test
+    void aTopListIsNotHeldForTheRepliesOfASiteThatIsOutOfReach() {
+        put("top", "SELECT domain, count(*) AS n FROM requests GROUP BY domain ORDER BY n DESC LIMIT 3", 1_000);
+        IntStream.range(1, 100).forEach(rank -> save(1, "d" + rank + ".example", Math.max(40, 1_000 / rank)));
+        hubs.run(20);
+        Sightings top = follow(EAST, "top");
+        network.cut("s1", "east");
+        network.cut("s1", "west");
+        hubs.run(20);
+        save(0, "newcomer.example", 400);
+
+        assertThat(longestDelayMillis(top, 30)).isLessThan(5_000);
+    }
+
+    private Sightings followCountBesideALargeListing(int hub) {
+        hubs.producer(0).setFlood(400);
+        put("count", "SELECT count(*) AS n FROM requests", 5_000);
+        var listing = new Hub.Request(
+                "domains",
+                "SELECT domain, count(*) AS n FROM requests GROUP BY domain",
+                30_000,
+                30_000,
+                5_000,
+                false,
+                OptionalLong.empty(),
+                "test");
+        hubs.call(EAST, (it, now) -> it.register(listing, now));
+        hubs.run(45);
+        return follow(hub, "count");
+    }
+
+    private void save(int site, String domain, int records) {
+        var builder = new BatchBuilder(Schema.CDN);
+        IntStream.range(0, records).forEach(_ -> builder.add(timeline.now(), domain, "/", 200L, 1L, 1L));
+        hubs.world().sites().get(site).save(null, builder.build());
+    }
+
+    private void put(String name, String sql, long refreshMillis) {
+        var request = new Hub.Request(
+                name, sql, WINDOW_MILLIS, WINDOW_MILLIS, refreshMillis, false, OptionalLong.of(timeline.now()), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+    }
+
+    private Sightings follow(int hub, String name) {
+        var sightings = new Sightings();
+        hubs.hub(hub)
+                .follow(
+                        name,
+                        OptionalLong.empty(),
+                        null,
+                        sightings,
+                        hubs.machine(hub).machine().now());
+        return sightings;
+    }
+
+    /** Runs for that long, and then until the last of those batches is overdue. */
+    private long longestDelayMillis(Sightings sightings, int seconds) {
+        var savedAt = new TreeMap<Long, Long>();
+        for (int second = 0; second < seconds; second++) {
+            savedAt.putIfAbsent(hubs.world().sites().getFirst().log().position(), timeline.now());
+            hubs.run(1);
+        }
+        hubs.run(15);
+        sightings.timeByPosition.put(Long.MAX_VALUE, timeline.now());
+        return savedAt.entrySet().stream()
+                .mapToLong(saved ->
+                        sightings.timeByPosition.ceilingEntry(saved.getKey()).getValue() - saved.getValue())
+                .max()
+                .orElseThrow();
+    }
+
+    @Override
+    public Hub.Parts hub(Hub.Parts parts) {
+        Store disk = Tampering.around(Store.class, parts.store(), "sync", (_, sync) -> {
+            if (parts.name().equals(hubWithSlowDisk)) {
+                Machine machine =
+                        hubs.machine(parts.name().equals("east") ? EAST : WEST).machine();
+                if (machine.isRunning()) {
+                    machine.pause();
+                    timeline.after(SLOW_SYNC_MILLIS, machine::resume);
+                }
+            }
+            return sync.get();
+        });
+        return Tampering.replace(parts, Store.class, disk);
+    }
+}
