@@ -12,6 +12,9 @@ the lock that the watch needs.
 The independent check of the promises then showed late records without a full stop: under syncs of 3 s at the leader, or stalls at both followers.
 So while an entry has waited 2 s to be committed, the seals count the quorum as gone.
 
+The independent attack on this fix found that `/metrics` still hung with the file system. Its two figures of the disk's room are now left out if
+they take over 2 s (`DiskMetricsTest`). A scrape can still wait for a lock whose holder is writing to that disk.
+
 **The cost.** A sync of over 5 s costs an election, and a commit of over 2 s holds final answers for 15 s or more. No format changed.
 
 **The tests.** In `StalledDiskTest`: `twoSoundNodesGoOnSavingWhileTheLeadersDiskHangs` and `aLeaderWhoseSyncsTakeSecondsMakesNoRecordLate`.

@@ -35,9 +35,6 @@ final class ProcessMetrics {
                 .totalCpuDuration()
                 .ifPresent(cpu -> metrics.counter(
                         "process_cpu_seconds_total", "Processor time of this process.", cpu.toMillis() / 1e3));
-        var disk = node.data().path().toFile();
-        metrics.gauge("skycube_disk_free_bytes", "Room left on the data folder's disk.", disk.getUsableSpace());
-        metrics.gauge("skycube_disk_size_bytes", "The size of the data folder's disk.", disk.getTotalSpace());
         metrics.gauge(
                 "skycube_certificate_expiry_timestamp_seconds",
                 "When the certificate that this node uses expires.",

@@ -35,6 +35,8 @@ public final class Routes {
     /** However many ask, a node collects its metrics at most ten times a second. */
     private static final Duration SCRAPE_PAUSE = Duration.ofMillis(100);
 
+    private static final Duration DISK_PATIENCE = Duration.ofSeconds(2);
+
     private final List<Route> routes = new ArrayList<>();
 
     public Routes add(String method, String template, Access access, Handler handler) {
@@ -54,7 +56,8 @@ public final class Routes {
 
     /** @param source adds the role's metrics to those of every process */
     public Routes metrics(Node node, Consumer<Metrics> source) {
-        var shared = new SharedResult<>(() -> scrape(node, source), SCRAPE_PAUSE);
+        var disk = new DiskMetrics(node.data().path().toFile(), DISK_PATIENCE);
+        var shared = new SharedResult<>(() -> scrape(node, source.andThen(disk::report)), SCRAPE_PAUSE);
         return add("GET", "/metrics", Access.PUBLIC, call -> call.reply(200, Metrics.CONTENT_TYPE, shared.await(call)));
     }
 
