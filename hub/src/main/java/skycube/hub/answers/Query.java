@@ -41,7 +41,7 @@ final class Query {
     /** A look back lives an hour at most, and its reader may then still page through the answer. */
     private static final long LOOK_BACK_KEPT_MILLIS = 7_200_000;
 
-    private static final class Subscription {
+    private final class Subscription {
         final Hub.Follower follower;
         /** The windows that it has yet to be shown the present answer of, up to those that had begun when it came. */
         Series owed;
@@ -59,6 +59,9 @@ final class Query {
         }
 
         void show(Shown shown) {
+            if (hasRenounced(shown.answer().window())) {
+                return;
+            }
             if (after != null && after.start() == shown.answer().window().start()) {
                 if (!shown.follows(after)) {
                     return;
@@ -85,6 +88,8 @@ final class Query {
 
     /** When this process first opened the query's windows, or last found that its time had been wrong. */
     private long startedAt = Long.MIN_VALUE;
+    /** Its windows that ended by this time stay expired, whatever the retention is now. */
+    private long expiredBy;
 
     /** @param finalBefore all windows that start before this are final */
     Query(Definition definition, Topic topic, Finals finals, long finalBefore) {
@@ -195,10 +200,25 @@ final class Query {
         finals.putGivenUp(topic.plan().fingerprint(), window, definition.id());
     }
 
-    /** Whether nobody could supply the window, and no later query has made it final either. */
     boolean hasGivenUp(Span window) {
-        long plan = topic.plan().fingerprint();
-        return finals.isGivenUp(plan, window, definition.id()) && !finals.has(plan, window);
+        return finals.isGivenUp(topic.plan().fingerprint(), window, definition.id());
+    }
+
+    /** Finals of windows that ended by that time may have been deleted. A query that was added later has shown none. */
+    void onFinalsExpired(long time) {
+        expiredBy = !definition.isLookBack() && definition.createdAt() <= time ? time : 0;
+    }
+
+    long expiredBy() {
+        return expiredBy;
+    }
+
+    /**
+     * Whether it shows nothing more of the window. A later query with the same plan may have it made again, but that
+     * answer can differ from one that this query has shown, as after a write-off.
+     */
+    boolean hasRenounced(Span window) {
+        return window.end() <= expiredBy || hasGivenUp(window);
     }
 
     /** Null if the window is final or given up. */

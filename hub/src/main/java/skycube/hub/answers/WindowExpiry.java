@@ -16,7 +16,7 @@ final class WindowExpiry {
     private static final Hub.Expired GONE = new Hub.Expired("the sites no longer keep that window's records");
 
     private static final Hub.Expired DELETED =
-            new Hub.Expired("that window expired before the retention was made longer");
+            new Hub.Expired("that window has expired, and a longer retention does not bring it back");
 
     private final Topics topics;
     private final Finals finals;
@@ -32,21 +32,18 @@ final class WindowExpiry {
 
     /** Empty if the query has that window, or still owes it. */
     Optional<Hub.Expired> verdictOn(Query query, Span window) {
-        if (!query.topic().questions().containsKey(window)) {
-            if (query.expiresAt(window) <= sealed()) {
-                return Optional.of(tooOld(query.topic()));
-            }
-            if (window.end() <= expiredBy(query)
-                    && !finals.has(query.topic().plan().fingerprint(), window)) {
-                return Optional.of(DELETED);
-            }
+        if (!query.topic().questions().containsKey(window) && query.expiresAt(window) <= sealed()) {
+            return Optional.of(tooOld(query.topic()));
+        }
+        if (window.end() <= query.expiredBy()) {
+            return Optional.of(DELETED);
         }
         return query.hasGivenUp(window) ? Optional.of(GONE) : Optional.empty();
     }
 
     /** The query's windows that ended by this time are past the retention of finals, or past an earlier one. */
     long keptFrom(Query query) {
-        return Math.max(sealed() - query.topic().finalsMillis(), expiredBy(query));
+        return Math.max(sealed() - query.topic().finalsMillis(), query.expiredBy());
     }
 
     /** Gives up the windows that a site no longer has. The other hub may have one's final and lack the next, so it is asked for each. */
@@ -101,12 +98,6 @@ final class WindowExpiry {
             finals.sync();
             questions.forEach(question -> question.close(verdict));
         }
-    }
-
-    /** A final that is made again could differ from the first, as after a write-off. A later query has shown none. */
-    private long expiredBy(Query query) {
-        long time = links.time().expiredBy();
-        return !query.definition().isLookBack() && query.definition().createdAt() <= time ? time : 0;
     }
 
     private long sealed() {

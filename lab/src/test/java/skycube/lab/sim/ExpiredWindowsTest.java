@@ -6,9 +6,11 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
@@ -52,10 +54,7 @@ class ExpiredWindowsTest {
         giveUpTheFirstWindow();
         hubs.call(EAST, (hub, now) -> hub.writeOff("s2", Timeline.EPOCH, now));
 
-        put("later", MINUTE);
-        hubs.run(30);
-
-        assertIsFinal(read(EAST, "later"));
+        assertOnlyALaterQueryGetsTheWindow();
     }
 
     @Test
@@ -113,6 +112,8 @@ class ExpiredWindowsTest {
         east.start();
         hubs.run(20);
         assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+
+        assertOnlyALaterQueryGetsTheWindow();
     }
 
     @Test
@@ -154,6 +155,25 @@ class ExpiredWindowsTest {
         put("q", MINUTE);
         hubs.run(30);
         assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+    }
+
+    /** Its final may differ from one that the first query has shown. */
+    private void assertOnlyALaterQueryGetsTheWindow() {
+        List<Answer> followedBefore = hubs.follow(EAST, "q", OptionalLong.of(START));
+        put("later", MINUTE);
+        read(EAST, "later");
+        hubs.run(30);
+        List<Answer> followedAfter = hubs.follow(EAST, "q", OptionalLong.of(START));
+        hubs.run(2);
+
+        assertIsFinal(read(EAST, "later"));
+        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+        assertThat(followedBefore)
+                .isNotEmpty()
+                .noneMatch(answer -> answer.window().start() == START);
+        assertThat(followedAfter)
+                .isNotEmpty()
+                .noneMatch(answer -> answer.window().start() == START);
     }
 
     private void keepFinalsFor(Duration retention) {

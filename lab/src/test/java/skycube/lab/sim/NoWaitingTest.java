@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
-import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.hub.Store;
 import skycube.lab.sim.world.Machine;
@@ -29,26 +28,6 @@ class NoWaitingTest implements Seams {
     private static final long WINDOW_MILLIS = 3_600_000;
     private static final long SLOW_SYNC_MILLIS = 3_000;
 
-    /** When each position of s0 first showed in a query's answer. */
-    private final class Sightings implements Hub.Follower {
-        final TreeMap<Long, Long> timeByPosition = new TreeMap<>();
-
-        @Override
-        public void onAnswer(Answer answer) {
-            answer.sites().stream()
-                    .filter(site -> site.site().equals("s0"))
-                    .forEach(site -> timeByPosition.putIfAbsent(site.through(), timeline.now()));
-        }
-
-        @Override
-        public void onEnd() {}
-
-        @Override
-        public boolean isOpen() {
-            return true;
-        }
-    }
-
     private String hubWithSlowDisk = "";
     private final TwoHubs hubs = new TwoHubs(this);
     private final Timeline timeline = hubs.world().timeline();
@@ -57,7 +36,7 @@ class NoWaitingTest implements Seams {
     @ParameterizedTest
     @ValueSource(ints = {EAST, WEST})
     void aHubWithASlowDiskDoesNotMakeTheOtherLate(int slow) {
-        Sightings count = followCountBesideALargeListing(1 - slow);
+        TreeMap<Long, Long> count = followCountBesideALargeListing(1 - slow);
 
         hubWithSlowDisk = hubs.machine(slow).name();
 
@@ -71,7 +50,7 @@ class NoWaitingTest implements Seams {
     void aSlowWayToTheHomeHubDoesNotMakeTheOtherLate() {
         network.giveOwnWay("s0", "east");
         network.reset("s0");
-        Sightings atWest = followCountBesideALargeListing(WEST);
+        TreeMap<Long, Long> atWest = followCountBesideALargeListing(WEST);
 
         network.setRate("s0", "east", 3_000);
 
@@ -83,7 +62,7 @@ class NoWaitingTest implements Seams {
         put("top", "SELECT domain, count(*) AS n FROM requests GROUP BY domain ORDER BY n DESC LIMIT 3", 1_000);
         IntStream.range(1, 100).forEach(rank -> save(1, "d" + rank + ".example", Math.max(40, 1_000 / rank)));
         hubs.run(20);
-        Sightings top = follow(EAST, "top");
+        TreeMap<Long, Long> top = follow(EAST, "top");
         network.cut("s1", "east");
         network.cut("s1", "west");
         hubs.run(20);
@@ -92,7 +71,7 @@ class NoWaitingTest implements Seams {
         assertThat(longestDelayMillis(top, 30)).isLessThan(5_000);
     }
 
-    private Sightings followCountBesideALargeListing(int hub) {
+    private TreeMap<Long, Long> followCountBesideALargeListing(int hub) {
         hubs.producer(0).setFlood(400);
         put("count", "SELECT count(*) AS n FROM requests", 5_000);
         var listing = new Hub.Request(
@@ -121,30 +100,30 @@ class NoWaitingTest implements Seams {
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
     }
 
-    private Sightings follow(int hub, String name) {
-        var sightings = new Sightings();
-        hubs.hub(hub)
-                .follow(
-                        name,
-                        OptionalLong.empty(),
-                        null,
-                        sightings,
-                        hubs.machine(hub).machine().now());
-        return sightings;
+    /** When each position of s0 first shows in the query's answers. */
+    private TreeMap<Long, Long> follow(int hub, String name) {
+        var shownAt = new TreeMap<Long, Long>();
+        hubs.follow(
+                hub,
+                name,
+                OptionalLong.empty(),
+                answer -> answer.sites().stream()
+                        .filter(site -> site.site().equals("s0"))
+                        .forEach(site -> shownAt.putIfAbsent(site.through(), timeline.now())));
+        return shownAt;
     }
 
     /** Runs for that long, and then until the last of those batches is overdue. */
-    private long longestDelayMillis(Sightings sightings, int seconds) {
+    private long longestDelayMillis(TreeMap<Long, Long> shownAt, int seconds) {
         var savedAt = new TreeMap<Long, Long>();
         for (int second = 0; second < seconds; second++) {
             savedAt.putIfAbsent(hubs.world().sites().getFirst().log().position(), timeline.now());
             hubs.run(1);
         }
         hubs.run(15);
-        sightings.timeByPosition.put(Long.MAX_VALUE, timeline.now());
+        shownAt.put(Long.MAX_VALUE, timeline.now());
         return savedAt.entrySet().stream()
-                .mapToLong(saved ->
-                        sightings.timeByPosition.ceilingEntry(saved.getKey()).getValue() - saved.getValue())
+                .mapToLong(saved -> shownAt.ceilingEntry(saved.getKey()).getValue() - saved.getValue())
                 .max()
                 .orElseThrow();
     }

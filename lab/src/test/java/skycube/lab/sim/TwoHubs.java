@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import skycube.cube.Now;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
@@ -105,10 +106,15 @@ final class TwoHubs {
     /** Returns a list to which the stream's answers are added. */
     List<Answer> follow(int hub, String query, OptionalLong from) {
         var answers = new ArrayList<Answer>();
+        follow(hub, query, from, answers::add);
+        return answers;
+    }
+
+    void follow(int hub, String query, OptionalLong from, Consumer<Answer> reader) {
         var follower = new Hub.Follower() {
             @Override
             public void onAnswer(Answer answer) {
-                answers.add(answer);
+                reader.accept(answer);
             }
 
             @Override
@@ -120,7 +126,6 @@ final class TwoHubs {
             }
         };
         hub(hub).follow(query, from, null, follower, machine(hub).machine().now());
-        return answers;
     }
 
     /** Cuts both ways between the one node and each of the others. */
