@@ -15,7 +15,7 @@ interface FinalRows {
 
     /** Of rows that are in memory already. */
     static FinalRows of(Rows rows) {
-        int portionsAtOnce = 16;
+        int portionsAtOnce = 8;
         return writer -> writer.add(rows, writer.rows(), portionsAtOnce) < rows.count();
     }
 }
