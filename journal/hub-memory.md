@@ -20,5 +20,10 @@ finals come later: they are merged one at a time. The cost to calm traffic was n
 
 **Tests.** `HubMemoryTest`, and in `AssemblerTest` `anyPlanGivesFromTailsWhatItGivesFromMemory`.
 
+**Runs.** Hubs of 272 MB that the previous version had left in the crash loop came back on that heap. They were killed again
+during the merge, and then gave the right finals of 2.6 million rows. On a machine that was overloaded several times over, no
+hub died under 400 queries and a flood at two sites, but answers were up to 26 s stale, and 33 answers were
+not final 270 s after the flood: the sites were still sending.
+
 **What failed.** Tails and a shared limit alone were not enough under 400 queries: a board overshoots by a refresh or two
 before the sites hear that it is full, and each of its plans copies that. Hence the pace and the second budget.
