@@ -11,6 +11,9 @@ producer has got, and so sealed over the busy log's backlog.
 looks at the next lines of each log, and gives each the share of the batch that takes all to the same time. A log that is far behind what was
 already sent, such as a new one with a day of old lines, takes turns as before, so it cannot make the others late.
 
+An independent attempt to break this found that a batch from the backlog could end in the middle of a look, which put some logs ahead again. The
+backlog now keeps each look whole.
+
 **Cost.** With several logs, new lines are read once more. Not measured. While the shipper passes over a long part of a compressed file that
 it has sent already, it does not keep this order.
 

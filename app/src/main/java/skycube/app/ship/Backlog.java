@@ -1,5 +1,8 @@
 package skycube.app.ship;
 
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -20,8 +23,10 @@ import skycube.cube.Disk;
  * its log to the backlog, and from there to a batch, with the one write of a checkpoint.
  *
  * <pre>
- * each entry   its length in four bytes, its CRC-32C in four, and {@link Records#encode}
+ * each entry   its length in four bytes, its CRC-32C in four, and a list of {@link Records#write}
  * </pre>
+ *
+ * <p>An entry is one look at all logs. It goes into a batch whole, so that no log gets ahead of another in time.
  */
 final class Backlog {
     private static final int HEADER_BYTES = 8;
@@ -31,7 +36,7 @@ final class Backlog {
         static final Range EMPTY = new Range(0, 0);
     }
 
-    private record Entry(Records records, long end) {}
+    private record Entry(List<Records> look, long end) {}
 
     private final Path folder;
     private final Path file;
@@ -58,11 +63,9 @@ final class Backlog {
         return range.end() >= Math.min(maxBytes, Files.getFileStore(folder).getUsableSpace());
     }
 
-    void append(List<Records> batch) throws IOException {
+    void append(List<Records> look) throws IOException {
         try (FileChannel channel = FileChannel.open(file, CREATE, WRITE).position(range.end())) {
-            for (Records records : batch) {
-                write(records, channel);
-            }
+            write(look, channel);
             channel.force(false);
             if (range.end() == 0) {
                 Disk.sync(folder);
@@ -77,11 +80,11 @@ final class Backlog {
         int bytes = 0;
         while (!isEmpty()) {
             Entry entry = entryAt(range.start());
-            bytes += entry.records().jsonLines().length;
+            bytes += entry.look().stream().mapToInt(records -> records.jsonLines().length).sum();
             if (bytes > UnsentLines.BATCH_BYTES && !batch.isEmpty()) {
                 break;
             }
-            batch.add(entry.records());
+            batch.addAll(entry.look());
             range = entry.end() == range.end() ? Range.EMPTY : new Range(entry.end(), range.end());
         }
         return batch;
@@ -90,7 +93,7 @@ final class Backlog {
     boolean holds(Predicate<Records> wanted) throws IOException {
         for (long at = range.start(); at < range.end(); ) {
             Entry entry = entryAt(at);
-            if (wanted.test(entry.records())) {
+            if (entry.look().stream().anyMatch(wanted)) {
                 return true;
             }
             at = entry.end();
@@ -103,8 +106,9 @@ final class Backlog {
         long end = range.end();
         while (range.start() < end) {
             Entry entry = entryAt(range.start());
-            if (!unwanted.test(entry.records())) {
-                append(List.of(entry.records()));
+            List<Records> kept = entry.look().stream().filter(unwanted.negate()).toList();
+            if (!kept.isEmpty()) {
+                append(kept);
             }
             range = new Range(entry.end(), range.end());
         }
@@ -118,8 +122,9 @@ final class Backlog {
         }
     }
 
-    private static void write(Records records, FileChannel channel) throws IOException {
-        byte[] bytes = records.encode();
+    private static void write(List<Records> look, FileChannel channel) throws IOException {
+        var out = new ByteWriter();
+        byte[] bytes = out.list(look, records -> records.write(out)).toArray();
         ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + bytes.length)
                 .putInt(bytes.length)
                 .putInt(Disk.checksum(bytes, 0, bytes.length))
@@ -140,7 +145,8 @@ final class Backlog {
         if (length == 0 || Disk.checksum(bytes, 0, length) != header.getInt()) {
             throw damaged("is damaged at byte " + offset);
         }
-        return new Entry(Records.decode(bytes), offset + HEADER_BYTES + length);
+        var in = new ByteReader(bytes);
+        return new Entry(in.list(() -> Records.read(in)), offset + HEADER_BYTES + length);
     }
 
     private Failure damaged(String how) {

@@ -30,13 +30,11 @@ record Records(byte[] jsonLines, List<Long> marks, boolean isMarkDue) {
     }
 
     /** The compressed lines, the marks, and the flag. */
-    byte[] encode() {
-        var out = new ByteWriter().bytes(Zstd.compress(jsonLines, ZSTD_LEVEL));
-        return out.list(marks, out::fixed).flag(isMarkDue).toArray();
+    void write(ByteWriter out) {
+        out.bytes(Zstd.compress(jsonLines, ZSTD_LEVEL)).list(marks, out::fixed).flag(isMarkDue);
     }
 
-    static Records decode(byte[] bytes) {
-        var in = new ByteReader(bytes);
+    static Records read(ByteReader in) {
         return new Records(Zstd.decompress(in.bytes()), in.list(in::fixed), in.flag());
     }
 }

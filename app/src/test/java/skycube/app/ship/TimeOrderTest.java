@@ -1,5 +1,7 @@
 package skycube.app.ship;
 
+import java.util.Collections;
+
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,6 +67,16 @@ class TimeOrderTest extends ShippingFixture {
 
         assertEachSavedOnce();
         assertThat(site.saved.indexOf(written.getLast())).isLessThan(written.size() / 2);
+    }
+
+    @Test
+    void aBatchFromTheBacklogTakesOnlyWholeLooks() throws Exception {
+        var backlog = new Backlog(state, Backlog.Range.EMPTY, Long.MAX_VALUE);
+        var ofOneLog = new Records(new byte[UnsentLines.BATCH_BYTES / 5], List.of(), false);
+        backlog.append(Collections.nCopies(4, ofOneLog));
+        backlog.append(Collections.nCopies(4, ofOneLog));
+
+        assertThat(backlog.take()).hasSize(4);
     }
 
     private void serve(Path file, int second, int count) throws IOException {
