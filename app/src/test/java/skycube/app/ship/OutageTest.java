@@ -1,5 +1,7 @@
 package skycube.app.ship;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -83,8 +85,9 @@ class OutageTest extends ShippingFixture {
         assertThat(site.records()).isEqualTo(written);
     }
 
-    @Test
-    void linesThatWereReadUnderALostStateAreNotSentBeforeTheOperatorDecides() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void linesThatWereReadUnderALostStateAreNotSentBeforeTheOperatorDecides(boolean byFromEnd) throws Exception {
         write(log, 100);
         ship();
         Files.delete(state.resolve("checkpoint"));
@@ -95,7 +98,8 @@ class OutageTest extends ShippingFixture {
         });
 
         assertThatThrownBy(this::ship).hasMessageContaining("the site has lines of this log already");
-        whenUnsure = WhenUnsure.SKIP;
+        fromEnd = byFromEnd;
+        whenUnsure = byFromEnd ? WhenUnsure.REFUSE : WhenUnsure.SKIP;
         ship();
 
         assertThat(site.records()).isEqualTo(written);
