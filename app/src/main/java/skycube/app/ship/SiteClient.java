@@ -15,9 +15,26 @@ import skycube.app.Failure;
 import skycube.app.security.Tls;
 
 /** Posts batches to one node of a site over HTTP. */
-record SiteClient(HttpClient http, URI url, String token) implements Courier.Destination {
+final class SiteClient implements Courier.Destination {
     /** With the courier's longest pause, under the 10 s in which a producer must try another node to stay punctual. */
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** A way that is slower than this is taken to be broken. */
+    private static final int MIN_BYTES_PER_MILLI = 4;
+
+    private final HttpClient http;
+    private final URI url;
+    private final String token;
+    private final long usualTimeoutMillis;
+    /** It grows while this node is slow, or a batch that needs longer to travel would be cut off for ever. */
+    private long patienceMillis;
+
+    SiteClient(HttpClient http, URI url, String token, Duration timeout) {
+        this.http = http;
+        this.url = url;
+        this.token = token;
+        this.usualTimeoutMillis = timeout.toMillis();
+    }
 
     static List<Courier.Destination> connect(List<URI> nodes, String token, @Nullable Path authority) {
         var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
@@ -26,7 +43,7 @@ record SiteClient(HttpClient http, URI url, String token) implements Courier.Des
         }
         HttpClient shared = http.build();
         return nodes.stream()
-                .<Courier.Destination>map(node -> new SiteClient(shared, recordsOf(node), token))
+                .<Courier.Destination>map(node -> new SiteClient(shared, recordsOf(node), token, TIMEOUT))
                 .toList();
     }
 
@@ -40,9 +57,12 @@ record SiteClient(HttpClient http, URI url, String token) implements Courier.Des
                 .header("Skycube-Sequence", Long.toString(batch.sequence()))
                 .header("Skycube-Site", batch.site())
                 .POST(HttpRequest.BodyPublishers.ofByteArray(batch.body()));
+        long timeoutMillis = Math.clamp(
+                patienceMillis, usualTimeoutMillis, usualTimeoutMillis + batch.body().length / MIN_BYTES_PER_MILLI);
+        long startNanos = System.nanoTime();
         var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
         try {
-            HttpResponse<String> reply = pending.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            HttpResponse<String> reply = pending.get(timeoutMillis, TimeUnit.MILLISECONDS);
             String retryAfter = reply.headers().firstValue("Retry-After").orElse("");
             long waitMillis = retryAfter.matches("\\d{1,6}") ? 1_000 * Long.parseLong(retryAfter) : 0;
             return new Courier.Reply(reply.statusCode(), reply.body(), waitMillis);
@@ -50,7 +70,9 @@ record SiteClient(HttpClient http, URI url, String token) implements Courier.Des
             return Courier.Reply.none(url + ": " + e.getCause());
         } catch (TimeoutException _) {
             pending.cancel(true);
-            return Courier.Reply.none(url + ": no reply in " + TIMEOUT.toSeconds() + " s");
+            return Courier.Reply.none(url + ": no reply in " + timeoutMillis + " ms");
+        } finally {
+            patienceMillis = 2 * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         }
     }
 
