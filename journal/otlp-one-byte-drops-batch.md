@@ -6,7 +6,8 @@ do not retry, so all were lost. The independent check of the clients found it. T
 
 **Cause.** The whole body was decoded strictly, and an integer out of range counted as an error of syntax. Unknown names are passed over.
 
-**Fix.** A bad byte becomes half a surrogate pair, which already spoils only the text that holds it. An integer out of range becomes the nearest
+**Fix.** A bad byte becomes two first halves of a surrogate pair, which spoil only the text that holds them. (At first it was one, and
+an independent check completed it with an escape.) An integer out of range becomes the nearest
 long, which the record's own checks reject. Names are read with underscores too.
 
 **Cost.** The reason given for such an integer shows the nearest long, and not what was sent. Speed was not measured.

@@ -1,5 +1,7 @@
 package skycube.site.ingest;
 
+import java.nio.ByteBuffer;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -10,7 +12,9 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.nio.charset.CodingErrorAction;
 
 /** OTLP's JSON encoding, in which a 64-bit integer may be a number or a string. */
@@ -23,11 +27,26 @@ final class OtlpJson implements OtlpSyntax {
 
     private final JsonParser json;
 
+    /**
+     * Bytes that are not UTF-8 become two first halves of a surrogate pair, so they spoil only the text that holds them.
+     * One alone could be completed by an escape, and the JDK's own decoder allows no longer replacement.
+     */
+    private static final class MarkingDecoder extends CharsetDecoder {
+        private final CharsetDecoder strict = UTF_8.newDecoder();
+
+        MarkingDecoder() {
+            super(UTF_8, 1, 2);
+            onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\uD800\uD800");
+        }
+
+        @Override
+        protected CoderResult decodeLoop(ByteBuffer in, CharBuffer out) {
+            return strict.decode(in, out, false);
+        }
+    }
+
     OtlpJson(InputStream body) throws IOException {
-        // Half a surrogate pair stands for bytes that are not UTF-8, so they spoil only the text that holds them.
-        CharsetDecoder decoder =
-                UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\uD800");
-        json = JSON.createParser(new InputStreamReader(body, decoder));
+        json = JSON.createParser(new InputStreamReader(body, new MarkingDecoder()));
     }
 
     @Override

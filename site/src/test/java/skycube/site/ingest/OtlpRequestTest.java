@@ -61,6 +61,7 @@ class OtlpRequestTest {
     @ValueSource(
             strings = {
                 "\"attributes\": [{\"key\": \"path\", \"value\": {\"stringValue\": \"/café\"}}]",
+                "\"attributes\": [{\"key\": \"path\", \"value\": {\"stringValue\": \"/ÿ\\udc00\"}}]",
                 "\"attributes\": [{\"key\": \"bytes\", \"value\": {\"intValue\": \"9223372036854775808\"}}]",
                 "\"timeUnixNano\": \"18446744073709551615\""
             })
