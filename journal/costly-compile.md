@@ -9,7 +9,8 @@ level above it. Hubs compile on the thread that answers.
 **Fix.** `RecordFilters` brings each clause into normal form once for the whole compilation, and each call is bound once in a pass. The literals times
 their depth may come to 100,000 in all, and more is refused with 422.
 
-**Cost.** A new limit, in `docs/sql.md`. A stored query that is over it no longer compiles, and must be put again with less nesting. The normal form itself
+**Cost.** A new limit, in `docs/sql.md`. It holds only for new queries. A stored one that is over it is still answered, since an independent check
+showed that its finals were otherwise out of reach after an upgrade. The normal form itself
 is as it was, so no view changes.
 
 **Tests.** `ConditionLimitsTest.literalsCountForEachLevelAboveThemInAllClausesTogether` and `aFilterIsCompiledOnceHoweverOftenItsAliasIsUsed`.

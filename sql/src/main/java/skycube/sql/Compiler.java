@@ -26,20 +26,25 @@ final class Compiler {
     private final RecordFilters filters;
     private final Slots slots = new Slots();
 
-    private Compiler(Schema schema, Syntax.Select select) {
+    private Compiler(Schema schema, Syntax.Select select, long maxNestedLiterals) {
         this.select = select;
         this.names = new QueryNames(schema, select.items());
-        this.filters = new RecordFilters(names);
+        this.filters = new RecordFilters(names, maxNestedLiterals);
     }
 
+    /** For a text that was accepted earlier. */
     static CompiledPlan compile(Schema schema, String sql) {
+        return compile(schema, sql, Long.MAX_VALUE);
+    }
+
+    static CompiledPlan compile(Schema schema, String sql, long maxNestedLiterals) {
         Syntax.Select select = Parser.parse(sql);
         if (!select.table().is(schema.table())) {
             throw select.table()
                     .at()
                     .refuse("there is no table " + select.table().text() + "; the only one is " + schema.table());
         }
-        var compiler = new Compiler(schema, select);
+        var compiler = new Compiler(schema, select, maxNestedLiterals);
         // The first pass only learns which totals are needed; the second finds them in their final order.
         compiler.plan(sql);
         compiler.slots.sort();

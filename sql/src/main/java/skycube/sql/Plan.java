@@ -40,6 +40,11 @@ public interface Plan {
 
     /** @throws SqlException for anything outside the dialect, with the place in the text */
     static Plan compile(Schema schema, String sql) {
+        return Compiler.compile(schema, sql, RecordFilters.MAX_NESTED_LITERALS);
+    }
+
+    /** For a query that was accepted earlier, perhaps by a version without the limit on nested literals. */
+    static Plan compileStored(Schema schema, String sql) {
         return Compiler.compile(schema, sql);
     }
 

@@ -15,9 +15,11 @@ final class RecordFilters {
 
     private final QueryNames names;
     private final IdentityHashMap<Syntax, Filter> normal = new IdentityHashMap<>();
+    private final long maxNestedLiterals;
     private long nestedLiterals;
 
-    RecordFilters(QueryNames names) {
+    RecordFilters(QueryNames names, long maxNestedLiterals) {
+        this.maxNestedLiterals = maxNestedLiterals;
         this.names = names;
     }
 
@@ -33,10 +35,10 @@ final class RecordFilters {
     private Filter normalise(Syntax clause) {
         Filter written = asWritten(clause);
         nestedLiterals += nestedLiterals(written, 0);
-        if (nestedLiterals > MAX_NESTED_LITERALS) {
+        if (nestedLiterals > maxNestedLiterals) {
             throw SqlException.overLimit(
                     "a long list is nested too deeply. Each literal counts once for every AND, OR and"
-                            + " IN around it, and a query may have " + MAX_NESTED_LITERALS
+                            + " IN around it, and a query may have " + maxNestedLiterals
                             + ". Move the list out of the parentheses");
         }
         return NormalForm.of(written);

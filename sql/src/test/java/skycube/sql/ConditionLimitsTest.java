@@ -47,6 +47,11 @@ class ConditionLimitsTest {
         assertOverLimit("SELECT " + filter + " FROM requests WHERE " + nested(3_000, 20), "nested too deeply");
     }
 
+    @Test
+    void aQueryThatWasStoredBeforeThatLimitStillCompiles() {
+        Plan.compileStored(Schema.CDN, COUNT + nested(3_000, 36));
+    }
+
     /** The limit on nested literals would refuse it otherwise. */
     @Test
     void aFilterIsCompiledOnceHoweverOftenItsAliasIsUsed() {

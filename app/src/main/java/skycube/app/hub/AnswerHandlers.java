@@ -110,7 +110,7 @@ final class AnswerHandlers {
             scrape(
                     call,
                     new AnswerMetrics(
-                            name, Plan.compile(schema, definition.sql()).keyOutputs(), found(lookup)),
+                            name, Plan.compileStored(schema, definition.sql()).keyOutputs(), found(lookup)),
                     limit);
         }
     }

@@ -41,7 +41,7 @@ final class CompiledCatalog implements CatalogKeeper {
         this.schema = schema;
         this.place = place;
         this.keepViews = keepViews;
-        compiler = new Demands(sql -> Plan.compile(schema, sql), place.site());
+        compiler = new Demands(sql -> Plan.compileStored(schema, sql), place.site());
     }
 
     @Override

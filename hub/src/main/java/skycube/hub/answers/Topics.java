@@ -170,7 +170,7 @@ final class Topics {
     private void add(Definition definition) {
         Plan plan;
         try {
-            plan = Plan.compile(fleet.schema(), definition.sql());
+            plan = Plan.compileStored(fleet.schema(), definition.sql());
         } catch (RuntimeException | StackOverflowError e) {
             // Compiling changes nothing, so even a bug in it need cost only this query, and not every start of the hub.
             LOG.warn(
