@@ -1,8 +1,5 @@
 package skycube.app.ship;
 
-import skycube.cube.ByteReader;
-import skycube.cube.ByteWriter;
-
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -15,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import skycube.app.Failure;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 import skycube.cube.Disk;
 
 /**
@@ -80,7 +79,9 @@ final class Backlog {
         int bytes = 0;
         while (!isEmpty()) {
             Entry entry = entryAt(range.start());
-            bytes += entry.look().stream().mapToInt(records -> records.jsonLines().length).sum();
+            bytes += entry.look().stream()
+                    .mapToInt(records -> records.jsonLines().length)
+                    .sum();
             if (bytes > UnsentLines.BATCH_BYTES && !batch.isEmpty()) {
                 break;
             }

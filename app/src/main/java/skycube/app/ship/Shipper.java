@@ -228,7 +228,8 @@ final class Shipper implements Closeable {
 
     private boolean decideToResend(List<LogFile> files) throws IOException {
         if (options.fromEnd() && checkpoint.sequence() == 0 && options.whenUnsure() == WhenUnsure.REFUSE) {
-            return false; // The state is empty but for lines that an earlier start read while it waited for this answer.
+            return false; // The state is empty but for lines that an earlier start read while it waited for this
+            // answer.
         }
         if (options.whenUnsure() == WhenUnsure.REFUSE && isFirstStart && backlog.isEmpty()) {
             ShipperCheckpoint.delete(options.state()); // It holds no lines, and --from-end needs it empty.

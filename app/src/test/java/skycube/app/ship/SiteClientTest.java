@@ -1,14 +1,14 @@
 package skycube.app.ship;
 
-import java.net.http.HttpClient;
-import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.net.URI;
-import java.net.InetSocketAddress;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
 
 import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 class SiteClientTest {
     @Test
@@ -26,7 +26,14 @@ class SiteClientTest {
         });
         server.start();
         try (var http = HttpClient.newHttpClient()) {
-            var url = new URI("http", null, server.getAddress().getHostString(), server.getAddress().getPort(), "/", null, null);
+            var url = new URI(
+                    "http",
+                    null,
+                    server.getAddress().getHostString(),
+                    server.getAddress().getPort(),
+                    "/",
+                    null,
+                    null);
             var client = new SiteClient(http, url, "token", Duration.ofMillis(100));
             var batch = ShipperCheckpoint.ofOneBatch("ship-1", 1, "fra", new byte[200_000]);
 
