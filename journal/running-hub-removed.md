@@ -10,8 +10,9 @@ once, before it has reached either.
 of life. After 4 s the hub also hangs up on the sites once, so that they greet it anew.
 
 Two related gaps were closed. After a removal, edits of the sites waited only for sites in service, so a hidden hub could go on making
-finals with one that had just retired or was yet to begin. They now wait for those too. And an edit waits while no site in service is in reach,
-since a hub that then lost its disk would hear of it from no site.
+finals with one that had just retired or was yet to begin. They now wait for those too. And a new site, `since` or `until` waits while no site in service is in reach,
+since a hub that then lost its disk would hear of it from no site. A new region was made to wait too, and that was undone: the documents
+promise that it needs no site.
 
 **Cost.** Each site dials once more during a removal. After one, an edit can wait up to a day for a retired site that has stopped,
 unless it is written off.

@@ -107,7 +107,9 @@ final class FleetChanges {
             if (next.regionChanges() > fleet.regionChanges() && !links.time().isVouchedFor(now)) {
                 return Optional.empty();
             }
-            if (!change.isCommand && next.firstDifferenceFrom(fleet) != Long.MAX_VALUE && mayBeMissed(now)) {
+            if (!change.isCommand
+                    && next.firstDifferenceFrom(fleet) != Long.MAX_VALUE
+                    && mayBeMissed(fleet, next, now)) {
                 return Optional.empty();
             }
             // Finals wait while a proposal is in doubt, so none goes to a hub that may have died already.
@@ -124,10 +126,15 @@ final class FleetChanges {
 
     /**
      * Whether a hub could make finals without an edit of the sites that was agreed now: a removed one that still hears a site,
-     * or one that loses its disk and asks the sites, none of which could store the edit.
+     * or one that loses its disk and asks the sites, none of which could store the edit. A new region is promised to
+     * need no site, so it does not wait for one.
      */
-    private boolean mayBeMissed(Now now) {
-        return !copies.sitesLackingRemoval(now).isEmpty() || copies.areAllSitesAway(now);
+    private boolean mayBeMissed(Fleet fleet, Fleet next, Now now) {
+        boolean changesTimes = next.sites().stream()
+                .anyMatch(site -> fleet.site(site.name())
+                        .filter(old -> old.since() == site.since() && old.until() == site.until())
+                        .isEmpty());
+        return !copies.sitesLackingRemoval(now).isEmpty() || (changesTimes && copies.areAllSitesAway(now));
     }
 
     private Optional<ChangeOutcome> expire(Change change, Now now) {

@@ -129,6 +129,30 @@ class MissedChangeTest {
                 .isEqualTo(hubs.answer(EAST, "s1", 30).sites());
     }
 
+    @Test
+    @KnownBug(value = "a new region must be possible while no site can store it", failsWith = "the hubs' finals")
+    void itMakesNoOtherFinalAfterANewRegionThatNoSiteHasStored() {
+        hubs.separate("east", "s0", "s1", "s2");
+        hubs.separate("west", "s0", "s1", "s2");
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).setFile(Topologies.withOtherRegion(hubs.machine(EAST).file(), "s1"));
+        hubs.machine(EAST).start();
+        hubs.runUntil(60);
+        assertThat(hubs.hub(WEST).fleet().regionChanges()).isEqualTo(1);
+
+        hubs.separate("west", "east");
+        hubs.restartOn(WEST, new Disk());
+        hubs.join("west", "s0", "s1", "s2");
+        hubs.runUntil(120);
+        hubs.separate("west", "s0", "s1", "s2");
+        hubs.join("east", "s0", "s1", "s2");
+        hubs.run(60);
+
+        assertThat(hubs.answer(WEST, "regions", 70).rows().page(0, 9))
+                .as("the hubs' finals")
+                .isEqualTo(hubs.answer(EAST, "regions", 70).rows().page(0, 9));
+    }
+
     private void restartBesideS1(Disk disk) {
         hubs.separate("west", "east", "s0", "s2");
         hubs.restartOn(WEST, disk);
