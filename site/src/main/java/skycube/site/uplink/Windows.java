@@ -47,6 +47,9 @@ final class Windows {
     private static final int PAST_LOADS_AT_ONCE = 3;
     private static final long LONGEST_LEAP_MILLIS = 600_000;
 
+    /** Each new try at an open window whose files are at another node makes all open windows start over. */
+    private static final long PENDING_RETRY_MILLIS = 30_000;
+
     private static final class Followed {
         final Series demanded;
         /** The demanded windows, less the first ones if the cube can no longer give those. */
@@ -83,6 +86,7 @@ final class Windows {
     private final List<Splitting> splittings = new ArrayList<>();
     private final Thinning thinning = new Thinning();
     private List<Demand> demanded = List.of();
+    private long retryPendingAt = Long.MAX_VALUE;
 
     Windows(Cube cube, View view, Schema schema) {
         this(cube, view, schema, window -> cube.load(view, window));
@@ -321,7 +325,11 @@ final class Windows {
      */
     boolean poll(boolean mayLoad, Consumer<Span> onGone, Now now) {
         for (Span window : loads.isEmpty() ? List.<Span>of() : List.copyOf(loads.keySet())) {
-            finishLoad(window, onGone);
+            finishLoad(window, onGone, now);
+        }
+        if (now.elapsed() >= retryPendingAt) {
+            retryPendingAt = Long.MAX_VALUE;
+            unfollow();
         }
         splittings.removeIf(one -> finishSplitting(one, onGone));
         while (mayLoad && !waiting.isEmpty() && loads.size() < PAST_LOADS_AT_ONCE) {
@@ -351,7 +359,7 @@ final class Windows {
                         && splittings.stream().noneMatch(one -> one.outbox() == outbox));
     }
 
-    private void finishLoad(Span window, Consumer<Span> onGone) {
+    private void finishLoad(Span window, Consumer<Span> onGone, Now now) {
         CompletableFuture<Partial> load = loads.get(window);
         Outbox outbox = outboxes.get(window);
         if (load == null || outbox == null || !load.isDone()) {
@@ -372,6 +380,8 @@ final class Windows {
             forget(outbox);
             if (failure instanceof ExpiredException) {
                 onGone.accept(window);
+            } else if (failure instanceof RollUpPendingException && !awaiting.isEmpty()) {
+                retryPendingAt = now.elapsed() + PENDING_RETRY_MILLIS;
             }
         });
     }

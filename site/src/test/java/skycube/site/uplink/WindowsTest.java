@@ -1,7 +1,9 @@
 package skycube.site.uplink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +19,7 @@ import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.site.Horizon;
+import skycube.site.RollUpSource;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.MemoryPaneStore;
@@ -32,6 +35,7 @@ class WindowsTest {
     private static final View VIEW = new View(Filter.ALL, List.of(PATH), List.of(View.Measure.RECORDS), List.of());
 
     private final MemoryRecords records = new MemoryRecords();
+    private final List<RollUpSource> peers = new ArrayList<>();
     private final List<Runnable> tasks = new ArrayList<>();
 
     @Test
@@ -51,6 +55,25 @@ class WindowsTest {
         assertThat(gone).map(Span::start).containsExactly(START + 5 * MINUTE, START + 6 * MINUTE, START + 7 * MINUTE);
         assertThat(windows.containing(SEALED))
                 .allMatch(outbox -> outbox.window().start() >= KEPT_FROM);
+    }
+
+    @Test
+    void anOpenWindowWhoseTotalsAreAtANodeOutOfReachIsLoadedAgainLater() {
+        var hours = new Series(60 * MINUTE, 60 * MINUTE, START);
+        peers.add((_, _, _) -> {
+            throw new IOException("the node is down");
+        });
+        var windows = new Windows(cubeWith(new Horizon(START, KEPT_FROM, 0, 0, 0, START, 0)), VIEW, Schema.CDN);
+        windows.demand(List.of(demand(hours)));
+        windows.follow(SEALED);
+        runTasks();
+        windows.poll(true, _ -> fail("the other node may have its totals"), new Now(0, 0));
+        assertThat(windows.containing(SEALED)).isEmpty();
+
+        windows.poll(true, _ -> {}, new Now(MINUTE, 0));
+        windows.follow(SEALED);
+
+        assertThat(windows.containing(SEALED)).map(Outbox::window).containsExactly(hours.window(START));
     }
 
     @Test
@@ -96,12 +119,16 @@ class WindowsTest {
     }
 
     private SiteCube cubeWithExpiredRecords() {
-        records.seal(1, SEALED, new Horizon(START, KEPT_FROM, 0, 0, 0));
+        return cubeWith(new Horizon(START, KEPT_FROM, 0, 0, 0));
+    }
+
+    private SiteCube cubeWith(Horizon horizon) {
+        records.seal(1, SEALED, horizon);
         var cube = new SiteCube(new SiteCube.Parts(
                 Schema.CDN,
                 new Place("fra", "europe"),
                 () -> records,
-                List::of,
+                () -> peers,
                 new MemoryPaneStore(),
                 tasks::add,
                 CubeSettings.defaults()));
