@@ -17,4 +17,8 @@ sites, a hub whose clock is behind makes queries begin early, which costs backfi
 **Tests.** In `WrongClocksTest`: `aHubThatStartsAloneOnAWrongClockKeepsItsFinalsAndDatesNoQuery`, the two on hubs that hear only
 each other, and `aRegionThatIsEditedAtAHubOnAWrongClockWaitsForASiteToTellTheTime`.
 
+**Found since.** An emptied hub whose clock was behind the other's, with no site heard by either, said 404 "not begun" of a
+window that was final there. It now says 503 until the window lies ahead of both clocks. The independent attempt to break the
+fix found it: `anEmptiedHubWhoseClockIsBehindTheOthersDoesNotSayThatAFinalWindowHasNotBegun`.
+
 **Tried first.** Only the 503 at a hub that is alone. With the other hub in reach and no site running, `from` was still wrong.

@@ -80,6 +80,15 @@ public final class ClusterTime {
         return second >= passed && second < time - TOLERANCE_MILLIS ? second : time;
     }
 
+    /** A later time has surely not come: neither by the best guess, nor by a hub's clock that may yet prove right. */
+    public long latest(Now now) {
+        List<TimeOpinion> opinions = opinions(now);
+        long time = Math.max(judge(opinions, now), now.wall());
+        return peer.filter(_ -> opinions.isEmpty())
+                .map(clock -> Math.max(time, clock.time(now)))
+                .orElse(time);
+    }
+
     /**
      * A time that most of the sites in reach have sealed, and that is no later than a second clock says. Nothing expires by
      * a later one. It stands still while no site speaks, and outlasts a restart.

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
 import skycube.hub.Hub;
+import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
@@ -130,6 +131,20 @@ class WrongClocksTest {
         hubs.run(5);
 
         assertThat(hubs.hub(EAST).time(east.machine().now())).isBetween(now() - 2_000, now() + 2_000);
+    }
+
+    @Test
+    void anEmptiedHubWhoseClockIsBehindTheOthersDoesNotSayThatAFinalWindowHasNotBegun() {
+        stop(sites);
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        east.kill();
+        east.replaceDisk(new Disk());
+        east.machine().setClockOff(-50 * MINUTE);
+        east.start();
+        hubs.run(20);
+
+        assertThat(read(finalStart)).isInstanceOfAny(Hub.Found.class, Hub.NotYet.class);
     }
 
     @Test
