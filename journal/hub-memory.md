@@ -27,3 +27,5 @@ not final 270 s after the flood: the sites were still sending.
 
 **What failed.** Tails and a shared limit alone were not enough under 400 queries: a board overshoots by a refresh or two
 before the sites hear that it is full, and each of its plans copies that. Hence the pace and the second budget.
+The independent attempt to break the fix then found that a plan with 17 aggregates became too large to evaluate before its
+board was full, and so was 503 instead of degraded. A board is now full at half of that size too.

@@ -53,6 +53,11 @@ final class EvaluationBudget {
         return bytes > workBytes;
     }
 
+    /** Whether a board must stop growing now, to stay small enough to evaluate while the sites have yet to hear of that. */
+    boolean isNearlyTooLarge(long bytes) {
+        return bytes > workBytes / 2;
+    }
+
     /** Takes the room for an evaluation, if it may begin now. A large one need not wait until all others have ended. */
     boolean reserve(Question question, long bytes) {
         boolean hasRoom = bytes <= workBytes / SMALL_DIVISOR || bytesInWork <= workBytes / 2;

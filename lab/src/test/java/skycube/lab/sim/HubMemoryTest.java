@@ -72,6 +72,17 @@ class HubMemoryTest {
         assertThat(mostFinalRows(run)).isGreaterThan(FLOOD_NAMES * 9 / 10);
     }
 
+    /** A plan with many aggregates meets that limit before the one on groups. The simulator demands fresh answers. */
+    @Test
+    @Execution(CONCURRENT)
+    void aBoardIsFullBeforeItIsTooLargeToEvaluateSoItsAnswersOnlyDegrade() {
+        var run = Recording.of(
+                flooded(StandingQuery.of(HAVING, 60)), hubsOf(new Hub.Capacity(6_000_000, 2_000_000, 6 << 20)));
+
+        assertThat(run.live("q0", 112, 120)).isNotEmpty();
+        assertThat(mostFinalRows(run)).isGreaterThan(FLOOD_NAMES * 9 / 10);
+    }
+
     /** As a hub does that an earlier version let grow until it died at each start. */
     @ParameterizedTest
     @ValueSource(strings = {"count(*)", "percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes)"})
