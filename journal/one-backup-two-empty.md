@@ -9,4 +9,4 @@ in turn, one gave a final of 0 without the mark where the other had given 100. T
 
 **Cost.** As in [snapshot-finals-differ.md](snapshot-finals-differ.md): that site's finals wait until both hubs have checked its log.
 
-**Test.** `CopiedFoldersTest.soItDoesAfterOneFolderWasRestoredAndTheOthersEmptied`.
+**Test.** `CopiedFoldersTest.theLogSaysSoAfterOneFolderWasRestoredAndTheOthersEmptied`.

@@ -59,7 +59,6 @@ final class HubChanges {
                 () -> tools.files.take(otherThan(hub), () -> {
                     tools.steps.note("stops %s", hub.name());
                     hub.kill();
-                    otherThan(hub).declareLost(hub.name());
                     Runnable endOutage = tools.files.beginOutage(hub);
                     tools.steps.after(
                             tools.random.nextInt(10_000),

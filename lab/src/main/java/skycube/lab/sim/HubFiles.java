@@ -105,6 +105,7 @@ final class HubFiles {
                     }
                     boolean isMade = judge.areInForce(asked);
                     steps.note("%s %s", isMade ? "made" : "not made", asked);
+                    declareLostIfAdvised(hub);
                     if (isMade) {
                         past.add(current());
                     } else if (!hasExited) {
@@ -150,6 +151,13 @@ final class HubFiles {
                 ? file
                 : Topologies.withHubs(
                         file, world.hubs().stream().map(SimulatedHub::name).toList());
+    }
+
+    /** It holds for the hub's next try. A hub that has kept its disk must let the other be removed without it. */
+    private void declareLostIfAdvised(SimulatedHub hub) {
+        hub.setLostHub(hub.fleet()
+                .flatMap(fleet -> fleet.otherHub(hub.name()))
+                .filter(_ -> hub.disksLost() > 0 && warning(hub).contains("--lost")));
     }
 
     private boolean hasSettled(SimulatedHub hub) {

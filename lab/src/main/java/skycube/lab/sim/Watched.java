@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,16 +62,11 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
         }
     }
 
-    /**
-     * Whether that hub says 410 of the window, and may: both hubs have lost a disk, and a final answer could have had
-     * records that no longer count.
-     */
+    /** Whether that hub says 410 of the window, and may. */
     boolean isForgotten(Span window, int number) {
-        List<SimulatedHub> hubs = simulation.world().hubs();
-        SimulatedHub hub = hubs.get(number);
-        return hubs.stream().allMatch(each -> each.disksLost() > 0)
+        SimulatedHub hub = simulation.world().hubs().get(number);
+        return simulation.judge().mayBeForgotten(definition.id(), query.question(), window)
                 && hub.serving()
-                        .filter(it -> it.fleet().sites().stream().anyMatch(site -> site.wasChangedAfter(window)))
                         .map(it -> it.answer(
                                         definition.name(),
                                         window.start(),

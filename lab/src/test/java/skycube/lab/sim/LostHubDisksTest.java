@@ -7,6 +7,7 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,7 +69,7 @@ class LostHubDisksTest {
         assertThat(hubs.status(WEST).warnings()).singleElement().asString().contains("--lost east");
 
         hubs.machine(WEST).kill();
-        hubs.machine(WEST).declareLost("east");
+        hubs.machine(WEST).setLostHub(Optional.of("east"));
         hubs.machine(WEST).start();
         hubs.run(20);
         assertThat(hubs.hub(WEST).fleet().hubNames()).containsExactly("west");

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.cube.Disk;
 
 /** Real processes are killed, and some of them start again on rebooted machines, or on copies of their folders there. */
 class CopiedFoldersTest {
@@ -21,17 +23,30 @@ class CopiedFoldersTest {
 
             assertThat(epochsOnCopiesAfter(site, 0, 0)).isZero();
             assertThat(epochsOnCopiesAfter(site, 1, 1)).isZero();
-            int afterCopies = epochsOnCopiesAfter(site, 2, 3);
+            int afterCopies = epochsOnCopiesAfter(site, 2, 2);
             assertThat(afterCopies).isPositive();
             assertThat(epochsOnCopiesAfter(site, 0, 0)).isEqualTo(afterCopies);
-            assertThat(epochsOnCopiesAfter(site, 0, 3))
+            assertThat(epochsOnCopiesAfter(site, 0, 2))
                     .as("a snapshot looks just so")
                     .isGreaterThan(afterCopies);
         }
     }
 
+    /** A copy can be put back on a machine that still has its hint, so a reboot is not the only sign. */
     @Test
-    void soItDoesAfterOneFolderWasRestoredAndTheOthersEmptied() throws Exception {
+    void aCopyIsToldFromTheOriginalWithoutAReboot(@TempDir Path copy) throws Exception {
+        new CopyDetector(folder).onCaughtUp();
+        Thread.sleep(50); // The kernel stamps files by a coarse clock.
+        for (Path file : Disk.list(folder)) {
+            Files.copy(file, copy.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+
+        assertThat(new CopyDetector(folder).isCopy()).isFalse();
+        assertThat(new CopyDetector(copy).isCopy()).isTrue();
+    }
+
+    @Test
+    void theLogSaysSoAfterOneFolderWasRestoredAndTheOthersEmptied() throws Exception {
         try (var site = new TestSite(folder)) {
             site.save(5);
             stopOnceNoted(site);

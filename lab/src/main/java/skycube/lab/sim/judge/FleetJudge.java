@@ -1,5 +1,6 @@
 package skycube.lab.sim.judge;
 
+import static java.util.Objects.requireNonNull;
 import static skycube.lab.sim.judge.Promise.CHANGES_LAST;
 import static skycube.lab.sim.judge.Promise.FINALS_ARE_EQUAL;
 import static skycube.lab.sim.judge.Promise.FINALS_HAVE_THE_FLEETS_SITES;
@@ -58,6 +59,7 @@ public final class FleetJudge {
 
     private final Map<SimulatedHub, Fleet> lastSeen = new HashMap<>();
     private final List<Replaced> replaced = new ArrayList<>();
+    private final DiskLosses diskLosses = new DiskLosses();
     private @Nullable Fleet newest;
 
     /** @param histories grows when a site is added */
@@ -198,9 +200,33 @@ public final class FleetJudge {
                 .map(Answer.Coverage::site)
                 .anyMatch(site -> other.revision().answer().writtenOff().contains(site)
                         || other.revision().hasDataLoss(site));
-        return isLossReported
-                && known.holders().entrySet().stream()
-                        .allMatch(holder -> holder.getKey().disksLost() > holder.getValue());
+        return isLossReported && isOnNoDisk(known);
+    }
+
+    /**
+     * Whether the window may be 410: both hubs have lost a disk since it ended, neither has kept a final answer of it, and
+     * one of its sites could have been in such an answer with records that no longer count.
+     */
+    public boolean mayBeForgotten(long query, Question question, Span window) {
+        Final known = finals.get(new Key(query, window));
+        return world.hubs().stream().allMatch(hub -> diskLosses.hasLostDiskSince(hub, window.end()))
+                && (known == null || isOnNoDisk(known))
+                && newest().stream()
+                        .flatMap(fleet -> fleet.sites().stream())
+                        .filter(site -> isBetweenTimes(site, window)
+                                && question.where().covers().test(site.placeAt(window.start())))
+                        .anyMatch(site -> hasWithdrawnRecords(site, window));
+    }
+
+    private static boolean hasWithdrawnRecords(FleetSite site, Span window) {
+        long end = window.end();
+        return site.writeOff().stream().anyMatch(off -> end > off.from() && end <= off.heardUpTo())
+                || site.losses().stream().anyMatch(loss -> end > loss.from() && end <= loss.agreedBy());
+    }
+
+    private static boolean isOnNoDisk(Final known) {
+        return known.holders().entrySet().stream()
+                .allMatch(holder -> holder.getKey().disksLost() > holder.getValue());
     }
 
     private void look() {
@@ -213,6 +239,7 @@ public final class FleetJudge {
                     }
                     onVersion(fleet);
                 }
+                diskLosses.look(hub, requireNonNull(newest), world.timeline().now());
             });
         }
     }

@@ -65,9 +65,9 @@ public final class SimulatedHub {
         file = next;
     }
 
-    /** From its next start on, it runs as with {@code --lost}. */
-    public void declareLost(String other) {
-        lostHub = Optional.of(other);
+    /** From its next start on, it runs with that {@code --lost}, or without. */
+    public void setLostHub(Optional<String> other) {
+        lostHub = other;
     }
 
     /** The listener hears when the hub has exited over its topology file, and must start it again. */
