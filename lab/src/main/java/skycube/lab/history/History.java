@@ -55,6 +55,7 @@ public record History(long beganMillis, Span expiring, Span rollingUp, long reco
             cluster.runAtRateUntil(rollingUp.end(), traffic.rate());
             cluster.runLightlyUntil(present);
             cluster.runLightlyUntil(System.currentTimeMillis());
+            cluster.finishWindows();
             cluster.writeFolders();
             return new History(began, expiring, rollingUp, start - expiring.start(), start);
         }

@@ -22,6 +22,8 @@ final class PastCluster implements AutoCloseable {
     /** The endpoints' timers see only this much pass in a step, or they would take each other for dead. */
     private static final long ELAPSED_MILLIS_PER_STEP = 500;
 
+    private static final int FINISHING_TURNS = 40;
+
     private final List<PastHub> hubs = new ArrayList<>();
     private final List<PastSite> sites = new ArrayList<>();
     private Now now;
@@ -59,6 +61,13 @@ final class PastCluster implements AutoCloseable {
         runUntil(end, Span.SLICE_MILLIS, (site, slice) -> site.saveAtRate(slice, recordsPerSecond));
     }
 
+    /** A final takes several turns, which at the usual pace are minutes. So the hubs get those turns while no time passes. */
+    void finishWindows() {
+        for (int turn = 0; turn < FINISHING_TURNS; turn++) {
+            step(now.wall(), (_, _) -> {});
+        }
+    }
+
     void writeFolders() throws IOException {
         for (PastSite site : sites) {
             site.writeFolders();
@@ -72,18 +81,21 @@ final class PastCluster implements AutoCloseable {
 
     private void runUntil(long end, long stepMillis, ObjLongConsumer<PastSite> saveSlice) {
         while (now.wall() < Span.sliceOf(end)) {
-            var next = new Now(
-                    now.elapsed() + ELAPSED_MILLIS_PER_STEP, Math.min(now.wall() + stepMillis, Span.sliceOf(end)));
-            Stream<Runnable> siteTurns = sites.stream().map(site -> () -> {
-                for (long slice = now.wall(); slice < next.wall(); slice += Span.SLICE_MILLIS) {
-                    saveSlice.accept(site, slice);
-                    site.seal(slice + Span.SLICE_MILLIS);
-                }
-                site.turn(next);
-            });
-            Stream<Runnable> hubTurns = hubs.stream().map(hub -> () -> hub.turn(next));
-            Stream.concat(siteTurns, hubTurns).toList().parallelStream().forEach(Runnable::run);
-            now = next;
+            step(Math.min(now.wall() + stepMillis, Span.sliceOf(end)), saveSlice);
         }
+    }
+
+    private void step(long wall, ObjLongConsumer<PastSite> saveSlice) {
+        var next = new Now(now.elapsed() + ELAPSED_MILLIS_PER_STEP, wall);
+        Stream<Runnable> siteTurns = sites.stream().map(site -> () -> {
+            for (long slice = now.wall(); slice < next.wall(); slice += Span.SLICE_MILLIS) {
+                saveSlice.accept(site, slice);
+                site.seal(slice + Span.SLICE_MILLIS);
+            }
+            site.turn(next);
+        });
+        Stream<Runnable> hubTurns = hubs.stream().map(hub -> () -> hub.turn(next));
+        Stream.concat(siteTurns, hubTurns).toList().parallelStream().forEach(Runnable::run);
+        now = next;
     }
 }

@@ -48,7 +48,9 @@ class AgedClusterTest {
                     boolean isFull = history.expiring().contains(start)
                             || history.rollingUp().contains(start);
                     JsonNode answer = hub.read("/v1/queries/all/windows/" + start);
-                    assertThat(answer.get("final").asBoolean()).isTrue();
+                    assertThat(answer.get("final").asBoolean())
+                            .as("%s at %s", answer, hub)
+                            .isTrue();
                     assertThat(answer.at("/rows/0/n").asInt()).isEqualTo(isFull ? 60 * RATE : LIGHT_PER_MINUTE);
                 }
             }
