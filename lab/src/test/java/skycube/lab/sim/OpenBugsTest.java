@@ -11,7 +11,6 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
@@ -120,16 +119,14 @@ class OpenBugsTest {
     @Test
     @KnownBug(value = "queries with HAVING are late in a flood when a hub is lost", failsWith = "ANSWERS_ARE_FRESH")
     void thresholdsOverAFloodOnThinLinksStayFreshThroughTheLossOfAHub() {
-        StandingQuery[] queries = Stream.concat(
-                        Stream.of(TOP),
-                        IntStream.rangeClosed(1, 8)
-                                .mapToObj(least -> StandingQuery.of(
-                                        Question.by("domain", Value.HITS).havingAtLeast(least), 5 * least)))
+        StandingQuery[] queries = IntStream.range(0, 8)
+                .mapToObj(
+                        n -> StandingQuery.of(Question.by("domain", Value.HITS).havingAtLeast(1 + n % 2), 5 + 5 * n))
                 .toArray(StandingQuery[]::new);
         var scenario =
-                Scenario.calm(new Load(100, 5_000, 1.1, false, 170), queries).with(KILL_HUB, 0, 45, 15, 0);
+                Scenario.calm(new Load(30, 5_000, 1.1, false, 170), queries).with(KILL_HUB, 0, 30, 10, 0);
 
-        Recording.of(floodedOnThinLinks(scenario, 30, 1_000));
+        Recording.of(floodedOnThinLinks(scenario, 20, 1_000));
     }
 
     @Test
