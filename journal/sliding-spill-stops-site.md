@@ -18,4 +18,8 @@ disk came as a signal.
 
 **Tests.** `ThinnedWindowsTest`, and `SpillTest.aSlabThatTheDiskHasNoRoomForIsRefusedBeforeItIsMapped`.
 
+**What failed.** At first, on a nearly full disk, each new chain loaded the same owed windows at once and failed again, as the
+independent attempt to break the fix found. While the spill has less room than half the heap, a view now holds one large past window
+at a time (`FeedTest.withoutRoomToSpillItHoldsOneLargePastWindowAtATime`), and a slab is refused only after a collection.
+
 **Not tried.** One copy of what is withheld for each slice, shared by its windows, would keep the 15 s. It is a new outbox.

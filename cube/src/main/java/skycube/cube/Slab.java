@@ -125,6 +125,9 @@ public final class Slab {
         try {
             return Spill.inUse().map(bytes);
         } catch (Spill.NoRoomException e) {
+            if (isHeapTight(bytes)) {
+                Spill.inUse().collect(); // What fills it may be garbage.
+            }
             if (bytes > MAX_ARRAY_BYTES || isHeapTight(bytes)) {
                 throw e;
             }

@@ -70,6 +70,10 @@ public final class Spill {
         return 2 * mappedBytes.get() > spareBytes.getAsLong();
     }
 
+    void collect() {
+        collect.run();
+    }
+
     /** Zeroed bytes. */
     MemorySegment map(long bytes) {
         if (bytes > spareBytes.getAsLong() && bytes <= capacityBytes()) {

@@ -13,6 +13,7 @@ import skycube.lab.sim.world.Timeline;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Row;
+import skycube.testing.KnownBug;
 
 /** Sites that have no room for all the open windows of a query by the minute that slides by 5 s. */
 class ThinnedWindowsTest {
@@ -40,6 +41,20 @@ class ThinnedWindowsTest {
         hubs.run(100);
 
         assertFinalsHaveEveryRecord();
+    }
+
+    @Test
+    @KnownBug(value = "a window that is left out misses the 15 s", failsWith = "the coverage")
+    void aWindowThatThereIsNoRoomForStillCoversTheLatestBatches() {
+        start(new OutboxBudget(1_500, () -> 1L << 30));
+        hubs.run(85);
+        long coveredAlready = read("sliding", FROM).sites().getFirst().through();
+
+        hubs.run(15);
+
+        assertThat(read("sliding", FROM + 5_000).sites().getFirst().through())
+                .as("the coverage")
+                .isGreaterThanOrEqualTo(coveredAlready);
     }
 
     private void start(OutboxBudget budget) {

@@ -22,6 +22,11 @@ public final class OutboxBudget {
         this.spillBytes = spillBytes;
     }
 
+    /** Whether the spill has so little room that tables must fit the heap, where several large windows may not. */
+    boolean isDiskShort() {
+        return spillBytes.getAsLong() < heapBytes / 2;
+    }
+
     void enforce(Collection<Channel> channels, long sealedBefore) {
         // A table that doubles takes three times its size for a moment.
         long room = heapBytes / 8 + spillBytes.getAsLong() / 3;

@@ -85,6 +85,7 @@ final class Windows {
     private final SortedMap<Span, List<Ask>> waiting = new TreeMap<>();
     private final List<Splitting> splittings = new ArrayList<>();
     private final Thinning thinning = new Thinning();
+    private int pastLoadsAtOnce = PAST_LOADS_AT_ONCE;
     private List<Demand> demanded = List.of();
     private long retryPendingAt = Long.MAX_VALUE;
 
@@ -213,6 +214,11 @@ final class Windows {
                 .toList();
     }
 
+    /** How large a past window is shows only once it has loaded. */
+    void setLoadingOneAtATime(boolean isOneAtATime) {
+        pastLoadsAtOnce = isOneAtATime ? 1 : PAST_LOADS_AT_ONCE;
+    }
+
     boolean isLoading() {
         return !loads.isEmpty();
     }
@@ -332,7 +338,7 @@ final class Windows {
             unfollow();
         }
         splittings.removeIf(one -> finishSplitting(one, onGone));
-        while (mayLoad && !waiting.isEmpty() && loads.size() < PAST_LOADS_AT_ONCE) {
+        while (mayLoad && !waiting.isEmpty() && loads.size() < pastLoadsAtOnce) {
             Span window = waiting.firstKey();
             Outbox outbox = load(window);
             outbox.countLate(cube.late(window));

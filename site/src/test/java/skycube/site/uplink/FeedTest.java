@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Demand;
@@ -70,6 +71,20 @@ final class FeedTest {
         assertThat(nextFrameBytes()).isBetween(10_000, 50_000);
     }
 
+    @Test
+    void withoutRoomToSpillItHoldsOneLargePastWindowAtATime() {
+        List<Span> owed = List.of(WINDOW, new Span(60_000, 120_000), new Span(120_000, 180_000));
+        Feed cramped = feedOfFloods(owed, new OutboxBudget(512 << 20, () -> 0));
+        Feed withOne = feedOfFlood();
+
+        for (Feed one : List.of(cramped, withOne)) {
+            one.poll(_ -> {}, NOW);
+            one.build(0, 250_000, Long.MAX_VALUE, NOW);
+        }
+
+        assertThat(cramped.backlogBytes()).isPositive().isLessThan(withOne.backlogBytes() * 3 / 2);
+    }
+
     private void steer(boolean awaited) {
         var steer = new Steer(VIEW.id(), WINDOW.length(), List.of(), false, List.of(), List.of(), awaited);
         feed.onOrders(new Orders(Chain.NONE, frames, List.of(steer), List.of()), NOW);
@@ -83,6 +98,10 @@ final class FeedTest {
 
     /** It has been asked for all of a past window of random names, and has loaded that. */
     private static Feed feedOfFlood() {
+        return feedOfFloods(List.of(WINDOW), OutboxBudget.UNLIMITED);
+    }
+
+    private static Feed feedOfFloods(List<Span> windows, OutboxBudget budget) {
         var random = new SplittableRandom(1);
         Partial flood = Partial.empty(VIEW.shape());
         for (int name = 0; name < 100_000; name++) {
@@ -92,7 +111,7 @@ final class FeedTest {
         var feed = new Feed(new Uplink.Parts(
                 new Layout(Schema.CDN, List.of("east"), List.of(site)),
                 site,
-                new SealedCube(Map.of(WINDOW, flood)),
+                new SealedCube(windows.stream().collect(Collectors.toMap(window -> window, _ -> flood))),
                 new NoCatalog(),
                 List::of,
                 OptionalLong::empty,
@@ -105,11 +124,13 @@ final class FeedTest {
                 new LinkBudget(),
                 random,
                 Long.MAX_VALUE,
-                OutboxBudget.UNLIMITED));
+                budget));
         var demand = new Demand(VIEW, new Series(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
         feed.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
-        var ask = new Ask(VIEW.id(), WINDOW, false, List.of(Sieve.OPEN), List.of(), List.of());
-        feed.onOrders(new Orders(Chain.NONE, 0, List.of(), List.of(ask)), NOW);
+        List<Ask> asks = windows.stream()
+                .map(window -> new Ask(VIEW.id(), window, false, List.of(Sieve.OPEN), List.of(), List.of()))
+                .toList();
+        feed.onOrders(new Orders(Chain.NONE, 0, List.of(), asks), NOW);
         feed.poll(_ -> {}, NOW); // Begins to load it.
         feed.poll(_ -> {}, NOW);
         return feed;
