@@ -18,4 +18,6 @@ from emptying the other hub's folder in spite of it. In the simulator 1,470 fina
 **Failed at first.** A hub on a backup wrote its note only once it had heard the other, so a restart before that lost the warning. The
 independent attempt to break the fix found that. And a refusal at the start would have stopped a hub that can make all its finals again.
 
+A backup was also taken for a rebooted disk, although the hint showed it to be old. That now counts; after a reboot nothing shows it.
+
 **Not taken.** 503 until all is copied, which would leave the cluster with one hub for that long.

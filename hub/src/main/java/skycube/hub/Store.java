@@ -29,6 +29,11 @@ public interface Store {
         return false;
     }
 
+    /** Whether the hub is known to have made writes that it lacks. After a reboot, neither this nor the opposite is known. */
+    default boolean isKnownOld() {
+        return false;
+    }
+
     /** The hub has caught up, so its next start may take this store for current. */
     default void markCurrent() {}
 

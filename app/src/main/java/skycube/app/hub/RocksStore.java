@@ -53,6 +53,7 @@ public final class RocksStore implements Store, AutoCloseable {
     private final WriteChain chain;
     private final StoreHint hint;
     private final boolean isKnownCurrent;
+    private final boolean isKnownOld;
     private final WriteOptions unsynced = new WriteOptions();
     private volatile Consumer<CorruptException> onDamage = _ -> {};
 
@@ -66,6 +67,7 @@ public final class RocksStore implements Store, AutoCloseable {
         this.chain = new WriteChain(markers);
         hint = new StoreHint(HintFolder.usual(), folder.data());
         isKnownCurrent = hint.recall().filter(chain::hasReached).isPresent();
+        isKnownOld = !isKnownCurrent && hint.recall().isPresent();
         if (isKnownCurrent) {
             hint.begin();
         } else {
@@ -167,6 +169,11 @@ public final class RocksStore implements Store, AutoCloseable {
     @Override
     public boolean isKnownCurrent() {
         return isKnownCurrent;
+    }
+
+    @Override
+    public boolean isKnownOld() {
+        return isKnownOld;
     }
 
     @Override

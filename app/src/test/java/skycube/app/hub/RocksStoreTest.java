@@ -92,6 +92,7 @@ class RocksStoreTest {
         for (int restart = 0; restart < 2; restart++) {
             try (var store = open(folder)) {
                 assertThat(store.isKnownCurrent()).as("it is an old copy").isFalse();
+                assertThat(store.isKnownOld()).as("the hint says so once").isEqualTo(restart == 0);
                 store.write(write);
             }
         }

@@ -118,6 +118,21 @@ class DataLossTest {
     }
 
     @Test
+    @KnownBug(value = "a hub knows only a site's last 32 leaderships", failsWith = "the wait")
+    void theWaitForTheOtherHubOutlastsManyElections() {
+        restoreWhileBothHubsAreDown(true);
+
+        for (int election = 0; election < 40; election++) {
+            SimulatedNode leader = site().leader().orElseThrow();
+            leader.kill();
+            leader.start();
+            hubs.run(5);
+        }
+
+        assertThat(status(WEST).finalsHeldAfter()).as("the wait").isPresent();
+    }
+
+    @Test
     void aSiteThatOnlyMovedToCopiedFoldersNeedsTheOtherHubJustOnce() {
         hubs.machine(EAST).kill();
         startOn(site().log().copy().onCopiedFolders());

@@ -148,6 +148,30 @@ class LostHubDisksTest {
         }
     }
 
+    @Test
+    void aHubThatKnowsItsBackupToBeOldDoesNotRemoveTheOther() {
+        assertOtherHubStaysAfterRestoring(hubs.machine(WEST).copyOfDisk().besideNewerHint());
+    }
+
+    @Test
+    @KnownBug(value = "a backup on a rebooted machine passes for the hub's own disk", failsWith = "the fleet's hubs")
+    void aHubOnABackupDoesNotRemoveTheOtherAfterARebootEither() {
+        assertOtherHubStaysAfterRestoring(hubs.machine(WEST).copyOfDisk());
+    }
+
+    private void assertOtherHubStaysAfterRestoring(Disk backup) {
+        hubs.runUntil(50);
+        hubs.stopSite(1);
+        hubs.machine(EAST).kill();
+        hubs.restartOn(WEST, backup);
+        hubs.run(30);
+
+        hubs.askToRemoveOtherAt(WEST);
+        hubs.run(20);
+
+        assertThat(hubs.hub(WEST).fleet().hubNames()).as("the fleet's hubs").containsExactly("east", "west");
+    }
+
     private Answer writeOffAfterAFinal() {
         hubs.runUntil(50);
         Answer first = hubs.answer(EAST, "all", 30);

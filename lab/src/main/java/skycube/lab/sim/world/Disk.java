@@ -16,6 +16,7 @@ public final class Disk implements Store {
     private final TreeMap<byte[], byte[]> current = new TreeMap<>(Arrays::compareUnsigned);
     private final List<List<Change>> unsynced = new ArrayList<>();
     private boolean isKnownCurrent;
+    private boolean isKnownOld;
     private long writtenBytes;
 
     @Override
@@ -51,6 +52,17 @@ public final class Disk implements Store {
     @Override
     public boolean isKnownCurrent() {
         return isKnownCurrent;
+    }
+
+    @Override
+    public boolean isKnownOld() {
+        return isKnownOld;
+    }
+
+    /** The hub will find a hint of a later write, as when a backup is restored without a reboot. */
+    public Disk besideNewerHint() {
+        isKnownOld = true;
+        return this;
     }
 
     @Override
