@@ -1,6 +1,7 @@
 # Journal
 
-One entry for each key decision: the problem, the options with their numbers, what failed, and why one was chosen. Figures
+One entry for each key decision: the problem, the options with their numbers, what failed, and why one was chosen. At the
+end there is one for each bug that has been mended. Figures
 date from when the decision was made, mostly on a shared and busy machine; the results are in the [README](../README.md).
 "The referee" is an outside harness that judged the system through its public interface. It is not in this repository.
 
@@ -71,3 +72,109 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [aged-bench](aged-bench.md): making three days of a cluster's past in two minutes, with no clock to set in a node.
 - [baseline](baseline.md): the first commit that kept every promise, and its figures.
 - [sixty-sites](sixty-sites.md): what broke at six, twenty and sixty sites, and the collapse that fed itself.
+
+**Bugs in a site's log**
+- [accept-on-all-three](accept-on-all-three.md): accepting a loss gave up records that were still being copied.
+- [broken-elections](broken-elections.md): two flaws in Ratis's elections.
+- [chained-seal-holds](chained-seal-holds.md): producers that lagged could keep a window open for over 30 s.
+- [failed-term-write-drops-log](failed-term-write-drops-log.md): after one failed sync, a node deleted its own sound log.
+- [full-disk-never-returns](full-disk-never-returns.md): after a full disk, two sound nodes saved nothing.
+- [full-node-is-mute](full-node-is-mute.md): a node on a disk without a free byte could not vouch for a peer.
+- [given-up-records-stop-expiry](given-up-records-stop-expiry.md): after a record file was given up, nothing expired any more.
+- [half-a-file-on-each-disk](half-a-file-on-each-disk.md): a node confirmed a batch before it had the start of its file.
+- [hung-leader-disk](hung-leader-disk.md): a leader whose disk hung stopped the site.
+- [log-port-hangs-at-close](log-port-hangs-at-close.md): a node could hang for good while it adopted a checkpoint.
+- [node-misses-many-elections](node-misses-many-elections.md): a node that had missed 1,000 elections never joined.
+- [node-renamed](node-renamed.md): a replacement with a new name never joined.
+- [pane-of-lost-fork](pane-of-lost-fork.md): a node gave a lost history's count as final.
+- [quiet-producer-made-late](quiet-producer-made-late.md): a paused node made a quiet producer's records late.
+- [receipt-after-vote](receipt-after-vote.md): a follower confirmed an entry after it had voted for a log without it.
+- [receipt-from-full-disk](receipt-from-full-disk.md): the obvious fix for lost receipts opens another loss.
+- [receipt-from-old-term](receipt-from-old-term.md): a candidate confirmed an entry of the leader that it had just voted out.
+- [receipt-on-one-disk](receipt-on-one-disk.md): a follower confirmed an entry that it never wrote.
+- [receipts-under-stalls](receipts-under-stalls.md): our fault tests never had a slow disk.
+- [replaced-disks-lose-segment](replaced-disks-lose-segment.md): a node on an empty disk said 200 without one file of records.
+- [rollback-drops-log](rollback-drops-log.md): going back a release could have dropped a site's log.
+- [slow-disks-save-nothing](slow-disks-save-nothing.md): syncs of 400 ms stopped a site's receipts.
+
+**Bugs in ingest and the shipper**
+- [otlp-expansion](otlp-expansion.md): thirty small OTLP requests ended a site node.
+- [otlp-one-byte-drops-batch](otlp-one-byte-drops-batch.md): one bad value cost a whole OTLP request in JSON.
+- [shipper-blind-in-outage](shipper-blind-in-outage.md): the shipper did not look at its logs during an outage.
+- [shipper-slow-way](shipper-slow-way.md): a batch that needed over 5 s was sent for ever.
+- [shipper-spends-good-lines](shipper-spends-good-lines.md): the shipper had the site reject good lines.
+- [shipper-stops-at-rotation](shipper-stops-at-rotation.md): the shipper stopped at an ordinary rotation.
+- [shipper-takes-neighbour](shipper-takes-neighbour.md): the shipper took another log for a rotated file.
+- [shipper-two-logs-booked-late](shipper-two-logs-booked-late.md): a quiet log made a busy log's lines late.
+- [shipper-unnoticed](shipper-unnoticed.md): lines that the shipper lost or doubled without a word.
+- [slow-clock-rejects-records](slow-clock-rejects-records.md): a slow clock had good lines rejected for good.
+- [syslog-ng-stalls](syslog-ng-stalls.md): syslog-ng stalled on a batch of bad messages.
+- [written-off-site-takes-records](written-off-site-takes-records.md): receipts for records that no answer counts.
+- [wrong-schema-forgotten](wrong-schema-forgotten.md): a site forgot that its schema is wrong.
+
+**Bugs in expiry, and with wrong clocks**
+- [expiry-before-split](expiry-before-split.md): a percentile's window was neither final nor 410.
+- [expiry-overtakes-load](expiry-overtakes-load.md): records that expired while they were being read cost a window for good.
+- [given-up-hides-older](given-up-hides-older.md): one window that was given up made all older ones 410.
+- [given-up-window-returns](given-up-window-returns.md): a window that was 410 came back as an empty answer.
+- [hub-clock-cut-off](hub-clock-cut-off.md): a hub with a wrong clock died when it was cut off.
+- [hub-starts-on-wrong-clock](hub-starts-on-wrong-clock.md): a hub that started on a wrong clock dated queries by it.
+- [leader-clock-new-query](leader-clock-new-query.md): one site leader's clock made new queries begin in a year.
+- [longer-finals-change-final](longer-finals-change-final.md): a longer retention made an expired final again, with other rows.
+- [minutes-expire-under-since](minutes-expire-under-since.md): the roll-up expired under a window that waited for it.
+- [old-file-shortens-retention](old-file-shortens-retention.md): an older topology file deleted records and finals.
+- [pending-file-freezes-window](pending-file-freezes-window.md): a file at a node out of reach froze an open window until its end.
+- [retired-site-kills-window](retired-site-kills-window.md): a site that had left ended a window that it was not in.
+- [rollup-hidden-by-pane](rollup-hidden-by-pane.md): a pane of 5 s hid the roll-up of its minute.
+- [scrape-hub-clock](scrape-hub-clock.md): a hub's wrong clock emptied a query's scrape.
+- [straddling-window-expires](straddling-window-expires.md): a window that began before its site turned 410.
+- [two-clocks-delete-finals](two-clocks-delete-finals.md): two wrong clocks deleted a hub's finals.
+
+**Bugs in what a hub answers, and in the fleet**
+- [accept-loss-accepts-nothing](accept-loss-accepts-nothing.md): `accept-loss` succeeded and had done nothing.
+- [both-hub-disks-change-final](both-hub-disks-change-final.md): a final was made again without its written-off site.
+- [delete-misses-newer](delete-misses-newer.md): a DELETE said 404, and the query lived on.
+- [held-for-absent-site](held-for-absent-site.md): a top list was held for replies that could not come.
+- [hub-answers-too-soon](hub-answers-too-soon.md): a hub answered before it knew.
+- [hub-moved-and-back](hub-moved-and-back.md): a hub's old folder passed for current.
+- [hubs-moved-in-turn](hubs-moved-in-turn.md): finals were lost when both hubs were moved in turn.
+- [lost-hub-returns](lost-hub-returns.md): two processes took part as one hub.
+- [old-hub-misses-change](old-hub-misses-change.md): a hub on a lost disk made finals under an old fleet.
+- [old-windows-stuck](old-windows-stuck.md): old windows were never opened while a site was away.
+- [one-backup-two-empty](one-backup-two-empty.md): a restore of one folder was not noticed.
+- [put-after-delete](put-after-delete.md): an acknowledged query vanished.
+- [restored-site-regresses](restored-site-regresses.md): an answer fell to the other hub's final, without the mark.
+- [running-hub-removed](running-hub-removed.md): a running hub was removed, with no partition.
+- [slow-hub-disk](slow-hub-disk.md): a hub with a slow disk made the other hub late.
+- [slow-way-to-one-hub](slow-way-to-one-hub.md): a slow way to the home hub makes the other hub late (open).
+- [snapshot-finals-differ](snapshot-finals-differ.md): a site that went back to snapshots made the hubs' finals differ.
+- [stalled-hub-looks-alive](stalled-hub-looks-alive.md): a hub with a stalled disk looked alive.
+- [stream-from-long-ago](stream-from-long-ago.md): a stream from long ago took hours to reach the present.
+
+**Bugs under floods and costly requests**
+- [costly-compile](costly-compile.md): one legal query froze both hubs.
+- [failed-spill-regresses](failed-spill-regresses.md): a failure in one window made its answer regress, or cost the whole store.
+- [hub-damage-while-running](hub-damage-while-running.md): one flipped bit made an answer 500 for good.
+- [hub-memory-percentile](hub-memory-percentile.md): percentiles over a flood's keys.
+- [hub-memory](hub-memory.md): a flood put both hubs in a crash loop.
+- [long-paths-copy](long-paths-copy.md): a final answer with long rows was never copied.
+- [long-paths-final](long-paths-final.md): long paths killed both hubs when their window was sealed.
+- [long-paths-readers](long-paths-readers.md): eleven slow readers of long rows stopped a hub.
+- [long-stop-kills-leader](long-stop-kills-leader.md): a site that was off for three days ran its leader out of memory.
+- [panes-keep-disk-full](panes-keep-disk-full.md): panes kept a site's disks full for good.
+- [sliding-flood-kills-hubs](sliding-flood-kills-hubs.md): a sliding window multiplied a small flood.
+- [sliding-spill-stops-site](sliding-spill-stops-site.md): one sliding query filled a site's disks and killed its leaders.
+- [spill-is-not-freed](spill-is-not-freed.md): deleting a query did not free its spill.
+- [spill-pauses-hubs](spill-pauses-hubs.md): a flood filled both hubs' disks with spill.
+- [stranger-fills-log](stranger-fills-log.md): a stranger could fill a hub's log.
+
+**Bugs in clients, a site's own answers and tests**
+- [aged-cluster-race](aged-cluster-race.md): the test of an old cluster failed now and then.
+- [cli-changes-values](cli-changes-values.md): the command line changed exact values.
+- [cut-export-looks-whole](cut-export-looks-whole.md): a broken export looked whole.
+- [scrape-counts-twice](scrape-counts-twice.md): the example scrape job counted everything twice.
+- [scrape-lacks-high](scrape-lacks-high.md): a scrape lacked a bound.
+- [site-final-by-old-region](site-final-by-old-region.md): a site's own final changed with its region.
+- [site-option-ignored](site-option-ignored.md): `--site` was ignored when a URL was set.
+- [site-sql-hides-loss](site-sql-hides-loss.md): a site's own answer hid an accepted loss.
+- [watch-skips-finals](watch-skips-finals.md): `query watch` skipped finals when it changed hub.

@@ -10,7 +10,11 @@ The independent check of the site's log found it. Our own tests had never had a 
 vote at a time, from the check of its term until its entries are synced.
 
 **The cost.** A follower reads its next request only when the last is synced, heartbeats included, so a leader whose two followers
-both stall for two seconds steps down. It wrote one request at a time before, too. No format changed. Throughput: not measured.
+both stall for two seconds steps down. It wrote one request at a time before, too. No format changed.
+
+At 200,000 records a second, all the fixes together cost nothing that shows. Before and after, in turn, three runs each of
+`bin/skycube bench --sites 1 --rate 200000 --seconds 45 --audit 20+5`: a receipt took 40 and 40 ms, at p99 80 and 81 ms, and a site
+used 5.69 and 5.85 CPU-seconds per million records (medians). The runs were too short to audit a final. The highest rate was not measured.
 
 **The test.** `ConfirmationGuardTest.anEntryThatWaitsForTheDiskIsNotConfirmedAfterAVoteForALogWithoutIt`.
 
