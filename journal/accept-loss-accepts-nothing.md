@@ -12,4 +12,4 @@ connection was not up at that moment.
 
 **Cost.** A request that is repeated after its success is refused if the site is out of reach just then.
 
-**Test.** The end of `SiteAnswersTest.itMarksAnAcceptedLossAndAWriteOffAndThenGivesNoMoreReceipts`.
+**Test.** The end of `SiteAnswersTest.itMarksAnAcceptedLossAndGivesNoMoreReceiptsOnceItIsWrittenOff`.

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import skycube.app.Clock;
 import skycube.app.http.Problem;
 import skycube.app.link.LinkLoop;
@@ -16,6 +17,11 @@ import skycube.sql.SqlException;
 /** Where requests put questions to the hub. A question runs on the loop's thread, while the request's own waits. */
 record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
     private static final long PATIENCE_MILLIS = 20_000;
+
+    /** A busy machine can stall a hub for some seconds. A request waits this long for it to go on, and is then refused. */
+    private static final long INTERRUPTION_MILLIS = 15_000;
+
+    private static final long RETRY_MILLIS = 50;
 
     interface Question<T> {
         /** May throw a {@link Problem} or an {@link SqlException}. Anything else stops the hub. */
@@ -33,6 +39,27 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
 
     /** @param expectedMillis how long the hub may take by design */
     <T> T await(long expectedMillis, Question<CompletableFuture<T>> question) {
+        long began = Clock.elapsed();
+        while (true) {
+            try {
+                return awaitOnce(expectedMillis, question);
+            } catch (Problem refusal) {
+                boolean mayPass =
+                        refusal.status() == 503 && reserve.shortage().isEmpty() && hub.isInterrupted(Clock.now());
+                if (!mayPass || Clock.elapsed() - began >= INTERRUPTION_MILLIS) {
+                    throw refusal;
+                }
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
+            }
+        }
+    }
+
+    /** It is 503 without delay unless the hub serves. */
+    void requireServing() {
+        awaitOnce(0, (_, _) -> CompletableFuture.completedFuture(true));
+    }
+
+    private <T> T awaitOnce(long expectedMillis, Question<CompletableFuture<T>> question) {
         requireRunning();
         return join(
                 loop.submit(now -> put(question, now)).thenCompose(reply -> reply), expectedMillis + PATIENCE_MILLIS);

@@ -17,7 +17,10 @@ final class HubRoutes {
         var routes = new Routes();
         Console.addTo(routes);
 
-        return routes.health(() -> desk.ask((_, _) -> "hub"))
+        return routes.health(() -> {
+                    desk.requireServing();
+                    return "hub";
+                })
                 .metrics(node, metrics -> {
                     desk.loop().report(metrics);
                     answers.report(metrics);

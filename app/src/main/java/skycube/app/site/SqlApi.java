@@ -95,7 +95,7 @@ final class SqlApi {
         boolean isSettled = look.isComplete() && knowsPlace;
         if (!plan.covers(place)) {
             var nothing = new SiteGroups(plan, place, Partial.empty(plan.view().shape()));
-            return answer(plan, span, List.of(), List.of(), nothing.evaluate(), isSettled);
+            return answer(plan, span, List.of(), nothing.evaluate(), isSettled);
         }
 
         var groups = new SiteGroups(plan, place, await(look.load(), deadline));
@@ -106,17 +106,10 @@ final class SqlApi {
         }
         var coverage = new Answer.Coverage(
                 site.name(), look.through(), look.isComplete(), look.late(), Set.of(), site.hasLossIn(span));
-        List<String> writtenOff = site.isWrittenOffIn(span) ? List.of(site.name()) : List.of();
-        return answer(plan, span, List.of(coverage), writtenOff, result, isSettled);
+        return answer(plan, span, List.of(coverage), result, isSettled);
     }
 
-    private Answer answer(
-            Plan plan,
-            Span span,
-            List<Answer.Coverage> sites,
-            List<String> writtenOff,
-            Result rows,
-            boolean isSettled) {
+    private Answer answer(Plan plan, Span span, List<Answer.Coverage> sites, Result rows, boolean isSettled) {
         long through = sites.stream().mapToLong(Answer.Coverage::through).sum();
         boolean isFinal = rows.exact() && isSettled;
         return new Answer(
@@ -126,7 +119,7 @@ final class SqlApi {
                 rows.exact(),
                 sites,
                 List.of(),
-                writtenOff,
+                List.of(),
                 plan.outputs(),
                 rows,
                 rows.unlisted(),

@@ -3,6 +3,8 @@ package skycube.app.hub;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skycube.app.Clock;
@@ -16,23 +18,41 @@ import skycube.hub.Hub;
 
 class StalledHubTest {
     @Test
-    void aHubWhoseThreadStandsStillSaysSoWithoutWaitingForIt(@TempDir Path folder) throws Exception {
+    void aHubWhoseThreadStandsStillSaysSoAtOnceAndARequestForItsCatalogWaitsForIt(@TempDir Path folder)
+            throws Exception {
         var cluster = SmallCluster.in(folder, false);
         Node node = cluster.open("east");
         var reserve = new DiskReserve(folder, 0, () -> 0);
-        var neverStarted = new LinkLoop();
+        var loop = new LinkLoop();
         var pages = AnswerPages.start(cluster.topology().schema(), 256 << 20, folder.resolve("cursors"));
         try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
             var lastRan = new Now(Clock.elapsed() - 6_000, Clock.now().wall() - 6_000);
-            var hub = new Hub(HubProcess.parts(node, neverStarted, store), lastRan);
-            try (var _ = node.serve(HubRoutes.of(node, new Desk(neverStarted, hub, reserve), pages))) {
+            var hub = new Hub(HubProcess.parts(node, loop, store), lastRan);
+            try (var _ = node.serve(HubRoutes.of(node, new Desk(loop, hub, reserve), pages))) {
                 Web web = Web.of(cluster, "east");
 
                 for (String path : new String[] {"/health", "/v1/status", "/v1/queries/q/windows/0"}) {
                     assertThat(web.get(path).body()).contains("503", "stood still");
                 }
                 assertThat(web.get("/metrics").body()).contains("skycube_hub_serving 0");
+
+                var waiting = new FutureTask<>(() -> web.get("/v1/queries"));
+                Thread.startVirtualThread(waiting);
+                Thread.sleep(500);
+                loop.start(hub);
+                assertThat(waiting.get().body()).contains("catching up");
+                stopForGood(loop);
             }
         }
+    }
+
+    /** Returns once the loop can no longer touch the store, which is about to be closed. */
+    private static void stopForGood(LinkLoop loop) {
+        var stopped = new CompletableFuture<Void>();
+        var _ = loop.submit(_ -> {
+            stopped.complete(null);
+            return new CompletableFuture<>().join();
+        });
+        stopped.join();
     }
 }

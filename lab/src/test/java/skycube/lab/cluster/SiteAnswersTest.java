@@ -59,7 +59,7 @@ class SiteAnswersTest {
     }
 
     @Test
-    void itMarksAnAcceptedLossAndAWriteOffAndThenGivesNoMoreReceipts() throws Exception {
+    void itMarksAnAcceptedLossAndGivesNoMoreReceiptsOnceItIsWrittenOff() throws Exception {
         Api east = cluster.clients().node("east");
         long slice = Span.sliceOf(System.currentTimeMillis() + 5_000);
         Wait.until("a receipt", PATIENCE, () -> save(slice).isOk());
@@ -93,9 +93,13 @@ class SiteAnswersTest {
                 () -> post(east, "/v1/sites/s0/write-off", Map.of("from", later))
                         .isOk());
         Wait.until(
-                "the mark of the write-off",
+                "a refusal",
                 PATIENCE,
-                () -> !ask(COUNT, later).path("written_off").isEmpty());
+                () -> save(System.currentTimeMillis())
+                        .body()
+                        .path("detail")
+                        .asText()
+                        .contains("written off"));
         Reply refusal = save(System.currentTimeMillis());
         assertThat(refusal.status()).isEqualTo(503);
         assertThat(refusal.body().path("detail").asText()).contains("written off");
