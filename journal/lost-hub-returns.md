@@ -10,6 +10,8 @@ heard of, and finals differed for good. The independent check of the runbook fou
 give one. The later process is told to stop, and exits with code 2. Mere messages on the old connection are no proof: a proxy can
 deliver those of a dead process.
 
+At first any refusal from the other hub stopped a hub. `MutatedInputTest` garbled a message into one, so now only that very text does.
+
 **Cost.** One small message when a hub reconnects.
 
 **What remains.** An old machine that starts while the new one is cut off takes its place. That is the case of a hub that is removed

@@ -22,6 +22,13 @@ final class DuplicateHubCheck {
     /** It stays open until its process has stopped, since closing would drop the refusal. */
     private @Nullable Connection refused;
 
+    /** Only this very message stops a hub, so that no other does which was garbled on its way. */
+    static Message.Refused refusalOf(String hub) {
+        return new Message.Refused(
+                "another process is running as the hub " + hub + ". Stop and disable the one that you"
+                        + " do not want, which is usually on the machine that the hub was moved from");
+    }
+
     void onDisplaced(Session session, Now now) {
         closeDisplaced();
         displaced = session;
@@ -44,12 +51,7 @@ final class DuplicateHubCheck {
             refused.close();
         }
         refused = later.connection();
-        later.send(
-                new Message.Refused(
-                        ("another process is running as the hub %s. Stop and disable the one that you do not"
-                                        + " want, which is usually on the machine that the hub was moved from")
-                                .formatted(refused.peer())),
-                now);
+        later.send(refusalOf(refused.peer()), now);
         closeDisplaced();
     }
 

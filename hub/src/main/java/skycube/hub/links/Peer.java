@@ -149,7 +149,7 @@ public final class Peer {
      * @throws TopologyRefusedException if the other hub says that this process is the second
      */
     boolean checkForDuplicate(Connection from, Message message, Now now) {
-        if (message instanceof Message.Refused(String reason) && dialing != null) {
+        if (message instanceof Message.Refused(String reason) && message.equals(DuplicateHubCheck.refusalOf(self))) {
             throw new TopologyRefusedException(reason);
         }
         boolean isTaken = duplicates.owns(from);
