@@ -83,6 +83,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [given-up-records-stop-expiry](given-up-records-stop-expiry.md): after a record file was given up, nothing expired any more.
 - [half-a-file-on-each-disk](half-a-file-on-each-disk.md): a node confirmed a batch before it had the start of its file.
 - [hung-leader-disk](hung-leader-disk.md): a leader whose disk hung stopped the site.
+- [leader-says-aside-too-soon](leader-says-aside-too-soon.md): a full leader said too soon that it had stepped aside.
 - [log-port-hangs-at-close](log-port-hangs-at-close.md): a node could hang for good while it adopted a checkpoint.
 - [node-misses-many-elections](node-misses-many-elections.md): a node that had missed 1,000 elections never joined.
 - [node-renamed](node-renamed.md): a replacement with a new name never joined.

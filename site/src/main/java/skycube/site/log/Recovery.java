@@ -135,6 +135,9 @@ final class Recovery {
         Optional<PeerNode> fork = conflicts.winningFork(tip, raft.leadingTerm().isPresent());
         if (gate.isStalled()) {
             say(STALLED);
+        } else if (gate.isAside() && raft.leadingTerm().isPresent()) {
+            // Until it has lost the lead, it still commits and applies what it had sent before.
+            say("this node is giving up the lead because its disk is full");
         } else if (gate.isAside()) {
             say("this node has stepped aside because its disk is full; it catches up by itself once there is room");
         } else if (fork.isPresent()) {
