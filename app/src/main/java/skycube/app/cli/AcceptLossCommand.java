@@ -23,6 +23,8 @@ public final class AcceptLossCommand implements Subcommand, Runnable {
     @Parameters(paramLabel = "SITE")
     private String site = "";
 
+    // Lets a site go on without the disks that it waits for. It is off because records with receipts may be lost for
+    // good. Give it only when those disks cannot come back. Nothing was measured. See journal/data-loss.md.
     @Option(names = "--yes", description = "Confirm it.")
     private boolean confirmed;
 

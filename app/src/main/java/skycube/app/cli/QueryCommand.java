@@ -47,6 +47,9 @@ public final class QueryCommand implements Subcommand {
         @Nullable
         String refresh;
 
+        // With it, three queries took 131 kB of a site's link a minute instead of 300 (journal/scaling.md). It is off
+        // because small groups then have only bounds until the window ends. Turn it on for a large listing whose small
+        // groups nobody reads live.
         @Option(names = "--bounded", description = "Let small groups wait for the window's end, to spare the links.")
         boolean bounded;
 
@@ -165,6 +168,8 @@ public final class QueryCommand implements Subcommand {
                             defaultValue = "20",
                             description = "Rows to show (default: 20).")
                     int limit,
+            // Gives one answer for each window. It is off because it hides the present. Turn it on for a script that
+            // stores results. Nothing was measured. journal/watch-skips-finals.md says how no final is missed.
             @Option(names = "--final", description = "Print final answers only.") boolean finalOnly,
             @Option(names = "--count", paramLabel = "N", description = "End after this many final answers.") @Nullable
                     Integer count)
@@ -184,8 +189,13 @@ public final class QueryCommand implements Subcommand {
                     "Add the queries of a folder, each in a file NAME.yaml with sql, window, slide, refresh and live.")
     int apply(
             @Parameters(paramLabel = "FOLDER") Path folder,
+            // Lets an edited file take effect. It is off because the old query's answers are lost. Turn it on once
+            // those are exported or not needed. Nothing was measured. It has no journal entry.
             @Option(names = "--replace", description = "Replace a query whose file has changed. Its answers are lost.")
                     boolean replace,
+            // Ends the cost of queries whose files are gone. It is off because a wrong folder would delete queries and
+            // their answers. Turn it on if the folder has all of this token's queries. Nothing was measured. It has no
+            // journal entry.
             @Option(names = "--prune", description = "Remove this token's queries that have no file.") boolean prune) {
         return new QueryFolder(cluster.hubs(), terminal).apply(folder, replace, prune);
     }

@@ -71,12 +71,20 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
             description = "Send one more of nginx's variables, as text: cache_status=upstream_cache_status.")
     private Map<String, String> fields = new LinkedHashMap<>();
 
+    // Keeps a shipper without state from repeating lines. It is off because lines that were never sent are skipped too.
+    // Turn it on after a lost state, or to leave out a log's past. journal/shipper.md counts both effects, in its table
+    // on a lost state.
     @Option(names = "--from-end", description = "On the very first start, skip the lines that are there already.")
     private boolean fromEnd;
 
+    // Makes the exit code say that all lines are saved. It is off because a server's log goes on growing. Turn it on to
+    // load finished files. Nothing was measured. It has no journal entry.
     @Option(names = "--once", description = "Stop when every line is saved, instead of waiting for more.")
     private boolean once;
 
+    // Either of "send" and "skip" lets the shipper go on where it would stop. They are off because the first can double
+    // lines and the second can lose them. Choose one after a refusal, once you know whether those lines are saved.
+    // journal/operator-checks.md has the runs; no gain was measured.
     @Option(
             names = "--when-unsure",
             paramLabel = "WHAT",

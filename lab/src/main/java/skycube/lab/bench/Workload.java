@@ -48,6 +48,8 @@ public final class Workload {
     @Option(names = "--refresh", paramLabel = "SECONDS", description = "Give every query this refresh.")
     private int refreshSeconds;
 
+    // With it, three queries took 131 kB of a site's link a minute instead of 300 (journal/scaling.md). It is off
+    // because queries are exact by default. Turn it on to measure that saving.
     @Option(names = "--bounded", description = "Register every query with \"live\": \"bounded\".")
     private boolean isBounded;
 
@@ -84,6 +86,8 @@ public final class Workload {
     @Option(names = "--fault", paramLabel = "FAULT", description = Fault.HELP)
     private List<String> faults = new ArrayList<>();
 
+    // Fits sixty sites' load on the hubs into one machine; the saving itself was not measured. It is off because no
+    // answer can then be audited. Turn it on to measure hubs. See journal/hub-capacity.md.
     @Option(
             names = "--light",
             description = "Load the hubs with light sites, which have no processes and no records to audit.")

@@ -29,6 +29,8 @@ public final class TopologyCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--first-port", description = "Each host's ports count up from this (default: ${DEFAULT-VALUE}).")
     private int firstPort = 7_000;
 
+    // Takes the lab's proxies out of the way. It is off because links are then neither shaped nor cut by the lab. Turn
+    // it on where the network is shaped already. The gain was not measured. It has no journal entry.
     @Option(names = "--unshaped", description = "Leave out the `via` addresses, where the network itself is shaped.")
     private boolean isUnshaped;
 

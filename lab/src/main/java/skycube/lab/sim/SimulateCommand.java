@@ -34,16 +34,22 @@ public final class SimulateCommand implements Subcommand, Callable<Integer> {
             description = "One seed, or a range with both ends. Default: ${DEFAULT-VALUE}.")
     private String seeds = "1..100";
 
+    // Finds bugs in changes of the fleet. It is off so that recorded seeds keep their scenarios. Turn it on after a
+    // change to the fleet's code. journal/simulator.md lists what it found.
     @Option(
             names = "--operators",
             description = "Draws other scenarios, in which an operator changes the fleet and slips.")
     private boolean operators;
 
+    // Finds bugs in the checks of identity. It is off so that recorded seeds keep their scenarios. Turn it on after a
+    // change to those checks. journal/simulator.md lists what it found.
     @Option(
             names = "--slips",
             description = "Draws other scenarios, with a wrong certificate or with all sites emptied under old hubs.")
     private boolean slips;
 
+    // Shows what led to a failure. It is off because the output is long. Turn it on for a seed that failed. Its cost
+    // was not measured. See journal/simulator.md.
     @Option(names = "--trace", description = "Prints the scenario and every answer that is read; for one seed.")
     private boolean trace;
 

@@ -89,6 +89,8 @@ public final class TrialCommand implements Subcommand, Callable<Integer> {
             description = "Of the traffic, the round trips and the wobble. Default: ${DEFAULT-VALUE}.")
     private long seed = 1;
 
+    // Sets the forecasts beside what then happened. It is off because only trials with a backlog have any. Turn it on
+    // after a change to the forecast. journal/scaling.md has the figures.
     @Option(
             names = "--forecasts",
             description = "Also prints what the status foretold of the backfill after the last fault.")

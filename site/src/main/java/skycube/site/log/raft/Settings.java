@@ -32,6 +32,9 @@ final class Settings {
         properties.set(RaftConfigKeys.Rpc.TYPE_KEY, Transport.Type.class.getName());
         GrpcConfigKeys.Server.setHost(properties, host);
         GrpcConfigKeys.Server.setPort(properties, port);
+        // A channel of their own would keep heartbeats from waiting behind entries; that gain was not measured. It is
+        // off, and entries are kept small instead (journal/site-log.md). Try it only if leaders are deposed under load,
+        // and then with the tests of slow disks, since those have only run without it.
         GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
         // A forwarded batch travels whole, and 16 MiB of lines may hardly compress.
         GrpcConfigKeys.setMessageSizeMax(properties, SizeInBytes.valueOf("24MB"));
@@ -56,7 +59,9 @@ final class Settings {
     }
 
     private static void setLog(RaftProperties properties) {
-        // Requests would wait in a queue outside the log, where votes do not see them. ConfirmationGuard orders them.
+        // With this on, a follower would take requests while it still syncs the last. They would wait outside the log,
+        // where votes do not see them, and that lost batches with receipts. Never turn it on: ConfirmationGuard orders
+        // the requests. At 200,000 records a second it gained nothing that showed (journal/receipt-after-vote.md).
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY.getSize() + 8));
@@ -67,9 +72,13 @@ final class Settings {
         // More than is ever admitted. At this limit Ratis would wait with its log locked, and so hide a stalled disk.
         Log.setQueueByteLimit(properties, SizeInBytes.valueOf("1GB"));
         Log.setPurgeGap(properties, 1);
-        // An entry for each advance of the commit index would double their number, and the gate does its job.
+        // With this on, a restarted node would know its commit index without a leader; that gain was not measured. It
+        // is off because an entry for each advance of that index would double their number, and Ratis costs by the
+        // entry (journal/site-log.md). Turn it on only if nodes are ever to serve before they have heard a leader.
         Log.setLogMetadataEnabled(properties, false);
-        // A follower that is too far behind is only told so, and pulls what it lacks.
+        // With this on, the leader would push its snapshot to a follower that is too far behind; no gain was measured.
+        // It is off because such a follower, once told, pulls and verifies just the files that it lacks
+        // (journal/replaced-disks-lose-segment.md). Turn it on only if record files become part of Ratis's snapshots.
         Log.Appender.setInstallSnapshotEnabled(properties, false);
         // Admission is bounded before Ratis, by the size of the heap.
         RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("1GB"));
