@@ -70,6 +70,12 @@ final class AnswerText {
                 + dataLosses(sites);
     }
 
+    /** Whether a site was written off, or has lost data, so that even a final answer may lack saved records. */
+    static boolean mayLackRecords(JsonNode answer) {
+        return !answer.path("written_off").isEmpty()
+                || !dataLosses(answer.get("sites")).isEmpty();
+    }
+
     private static String dataLosses(JsonNode sites) {
         String names = sites.propertyStream()
                 .filter(site -> site.getValue().has("data_loss"))

@@ -127,6 +127,9 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
             terminal.remark("Left out " + AnswerText.headline(page));
             return false;
         }
+        if (AnswerText.mayLackRecords(page)) {
+            terminal.remark("Records may be lacking from " + AnswerText.headline(page));
+        }
         var window = Json.object()
                 .put("window_start", page.at("/window/start").asLong())
                 .put("window_end", page.at("/window/end").asLong());

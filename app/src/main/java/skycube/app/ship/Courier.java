@@ -66,6 +66,7 @@ final class Courier {
     private final Sleeper sleeper;
     private int node;
     private long rejectedLines;
+    private long uncountedLines;
 
     /** It keeps to a node for as long as that one answers, beginning with the first. */
     Courier(List<Destination> nodes, Sleeper sleeper) {
@@ -117,11 +118,24 @@ final class Courier {
         if ((reply.status() != 200 && reply.status() != 400) || !receipt.has("rejected_count")) {
             throw new Failure(Failure.REFUSED, "the site refused a batch with " + reply.detail());
         }
-        long before = rejectedLines;
+        warnOfLinesNotCounted(receipt);
+    }
+
+    /** Each total is logged whenever it passes a power of two. */
+    private void warnOfLinesNotCounted(JsonNode receipt) {
+        long rejectedBefore = rejectedLines;
         rejectedLines += receipt.path("rejected_count").asLong();
-        if (Long.highestOneBit(rejectedLines) > Long.highestOneBit(before)) {
+        if (Long.highestOneBit(rejectedLines) > rejectedBefore) {
             String error = receipt.path("rejected").path(0).path("error").asText();
             LOG.warn("The site has rejected {} lines so far, lately for this: {}", rejectedLines, error);
+        }
+        long uncountedBefore = uncountedLines;
+        uncountedLines += receipt.path("uncounted").asLong();
+        if (Long.highestOneBit(uncountedLines) > uncountedBefore) {
+            LOG.warn(
+                    "The site has saved {} lines so far that no standing query counts, since they were booked before"
+                            + " its `since` or after its `until`. If it is retired, ship to another site.",
+                    uncountedLines);
         }
     }
 }
