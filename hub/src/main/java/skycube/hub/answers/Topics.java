@@ -1,5 +1,7 @@
 package skycube.hub.answers;
 
+import skycube.cube.Shape;
+import skycube.hub.links.KnownViews;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -29,7 +31,7 @@ import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 
 /** The catalog's queries, compiled and sorted by plan and view. It notes on disk how far each has become final. */
-final class Topics {
+final class Topics implements KnownViews {
     private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
     private static final char PROGRESS = 'p';
 
@@ -66,7 +68,17 @@ final class Topics {
         return ofView(board.view()).stream().filter(topic -> topic.restsOn(board));
     }
 
-    int views() {
+    @Override
+public Optional<Shape> shapeOf(long view) {
+return ofView(view).stream().findFirst().map(topic -> topic.shapeOf(view));
+}
+
+@Override
+public int queriesOf(long view) {
+return ofView(view).stream().mapToInt(topic -> topic.queries().size()).sum();
+}
+
+int views() {
         return (int) all().stream().map(topic -> topic.plan().view()).distinct().count();
     }
 

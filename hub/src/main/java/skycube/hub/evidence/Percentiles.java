@@ -121,8 +121,8 @@ public final class Percentiles {
         lastBucket = -1;
         known = 0;
         for (int at = starts[group]; at < starts[group + 1]; at++) {
-            histogram[buckets[at]] += counts[at];
-            known += counts[at];
+            histogram[buckets[at]] = Fold.add(histogram[buckets[at]], counts[at]);
+known = Fold.add(known, counts[at]);
             firstBucket = Math.min(firstBucket, buckets[at]);
             lastBucket = Math.max(lastBucket, buckets[at]);
         }

@@ -380,11 +380,11 @@ public final class SiteLine {
     }
 
     /** Decodes the next frame. Different sites' lines may do so at the same time. */
-    Optional<Ledger.Arrival> decode(Now now) {
+    Optional<Ledger.Arrival> decode(KnownViews views, Now now) {
         Waiting next = inbox.remove();
         Facts facts = next.facts;
         try {
-            Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()));
+            Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()), views);
             account(frame, facts.frame().length, now);
             leastLag = Math.min(leastLag, now.elapsed() - facts.progress().clock());
             cutAt = facts.progress().position() == progress.position()

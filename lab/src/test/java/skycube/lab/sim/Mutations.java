@@ -1,5 +1,14 @@
 package skycube.lab.sim;
 
+import skycube.wire.Report;
+import skycube.wire.FrameCodec;
+import skycube.cube.Shape;
+import skycube.cube.Fold;
+import skycube.cube.Cells;
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.Collections;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +39,46 @@ final class Mutations {
         }
     }
 
+    /** Leaves most reports as they are, so that the others meet what a hub has built from those. */
+    Report ofReport(Report report) {
+        if (random.nextInt(3) > 0) {
+            return report;
+        }
+        try {
+            Report changed = switch (random.nextInt(4)) {
+                case 0 -> of(report);
+                case 1 -> withLists(report, report.blocks().stream().map(block -> new Report.Block(block.windows(), of(block.totals()))).toList(), report.statuses());
+                case 2 -> withLists(report, report.blocks(), ofList(report.statuses()));
+                default -> withLists(report, report.blocks(), report.statuses().stream()
+                        .map(status -> withholding(status, report.shape())).toList());
+            };
+            FrameCodec.STANDARD.encoder().add(changed);
+            return changed;
+        } catch (RuntimeException _) {
+            return report; // That value has no encoding.
+        }
+    }
+
+    private static Report withLists(Report report, List<Report.Block> blocks, List<Report.Status> statuses) {
+        return new Report(report.view(), report.shape(), report.position(), report.series(), false, blocks, statuses);
+    }
+
+    private Report.Status withholding(Report.Status status, Shape shape) {
+        Supplier<long[]> totals = () -> LongStream.generate(this::extreme).limit(shape.width()).toArray();
+        var coarse = random.nextBoolean() ? null : new Report.Coarse(new Cells(shape.folds()), totals.get());
+        return Tampering.replace(
+                status, Report.Withheld.class, new Report.Withheld(totals.get(), totals.get(), random.nextBoolean(), coarse));
+    }
+
+    private Cells ofCells(Cells cells) {
+        var changed = new Cells(Collections.nCopies(cells.width(), Fold.COUNT));
+        changed.addAll(cells);
+        int measure = random.nextInt(cells.width());
+        long value = extreme();
+        IntStream.range(0, cells.size()).forEach(row -> changed.set(row, measure, value));
+        return changed;
+    }
+
     byte[] ofBytes(byte[] bytes) {
         if (bytes.length == 0 || random.nextInt(8) == 0) {
             return Arrays.copyOf(bytes, random.nextInt(bytes.length + 2));
@@ -48,7 +97,8 @@ final class Mutations {
                     case Boolean flag -> !flag;
                     case String text -> text.substring(0, random.nextInt(text.length() + 1));
                     case byte[] bytes -> ofBytes(bytes);
-                    case Optional<?> optional -> optional.map(this::of);
+                    case Cells cells -> ofCells(cells);
+case Optional<?> optional -> optional.map(this::of);
                     case List<?> list -> ofList(list);
                     case Record record -> ofRecord(record);
                     default -> value;
@@ -59,8 +109,7 @@ final class Mutations {
         return EXTREMES[random.nextInt(EXTREMES.length)];
     }
 
-    private List<Object> ofList(List<?> list) {
-        var changed = new ArrayList<Object>(list);
+    private <T> List<T> ofList(List<T> list) { var changed = new ArrayList<>(list);
         if (!list.isEmpty()) {
             int at = random.nextInt(list.size());
             switch (random.nextInt(6)) {

@@ -1,0 +1,139 @@
+package skycube.lab.sim;
+
+import skycube.sql.Row;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.at;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+import skycube.cube.Schema;
+import skycube.cube.Series;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.sql.Plan;
+import skycube.wire.Report;
+
+/** One site sends well-coded frames with false contents. The simulator throws if a hub fails, or its work on a window. */
+@Execution(CONCURRENT)
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FalseReportsTest {
+    private static final String COUNT = "SELECT count(*) AS n FROM requests";
+    private static final List<String> QUERIES = List.of(
+            "SELECT path, sum(bytes) AS n, min(bytes) AS m FROM requests GROUP BY path ORDER BY n DESC LIMIT 3",
+            "SELECT region, domain, avg(bytes) AS a, max(bytes) AS m FROM requests GROUP BY region, domain",
+            "SELECT domain, count(*) FILTER (WHERE status = 200) / count(*) AS r FROM requests GROUP BY domain HAVING r > 0.5",
+            "SELECT domain, percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes) AS p FROM requests GROUP BY domain");
+    private static final Shape OTHER_SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
+
+    private final LyingSite liar = new LyingSite();
+    private final TwoHubs hubs = new TwoHubs(liar);
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("mutation.seeds", 4));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noReportStopsAHubOrKeepsItFromEvaluatingOrFromReadingItsStore(long seed) {
+        followAll();
+        var mutations = new Mutations(seed);
+        liar.replaceReports(report -> List.of(mutations.ofReport(report)));
+        hubs.run(60);
+        hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
+        hubs.run(20);
+
+        assertThat(hubs.machine(EAST).serving()).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, Long.MAX_VALUE / 2, -1_000})
+    void theMostExtremeTotalsStopNoEvaluation(long total) {
+        followAll();
+        liar.replaceReports(report -> {
+            report.blocks().stream()
+                    .flatMap(block -> Stream.concat(Stream.of(block.totals().groups()), block.totals().histograms().stream()))
+                    .forEach(cells -> IntStream.range(0, cells.size() * cells.width())
+                            .forEach(cell -> cells.set(cell / cells.width(), cell % cells.width(), total)));
+            return List.of(report);
+        });
+        hubs.run(25);
+
+        assertThat(hubs.machine(EAST).serving()).isPresent();
+    }
+
+    @Test
+    void theGreatestCapLowersNoBound() {
+        hubs.put(EAST, "all", COUNT);
+        long[] most = {Long.MAX_VALUE};
+        liar.replaceReports(report -> {
+            var withheld = new Report.Withheld(most, new long[] {1}, false, null);
+            var status = new Report.Status(new Span(at(40), at(45)), true, 1, 0, withheld, List.of());
+            return List.of(new Report(report.view(), report.shape(), report.position(), List.of(), false, List.of(), List.of(status)));
+        });
+        hubs.runUntil(55);
+
+        assertThat(hubs.answer(EAST, "all", 40).rows().page(0, 1).getFirst().values().getFirst())
+                .isInstanceOfSatisfying(Row.Bounded.class, count -> assertThat(count.high()).isNull());
+    }
+
+    @Test void aSeriesWithoutASlideStopsNoHub() {
+        hubs.put(EAST, "all", COUNT);
+        liar.replaceReports(report -> List.of(new Report(
+                report.view(), report.shape(), report.position(), List.of(new Series(5_000, 0, 0)), false,
+                report.blocks(), report.statuses())));
+        hubs.run(20);
+
+        assertThat(hubs.machine(EAST).serving()).isPresent();
+    }
+
+    @Test
+    void aSiteThatGivesComingWindowsAnotherShapeDoesNotKeepTheOthersOut() {
+        hubs.put(EAST, "all", COUNT);
+        claimWithOtherShape(60);
+        hubs.runUntil(64);
+
+        assertThat(hubs.answer(EAST, "all", 60).sites()).extracting(Answer.Coverage::site).contains("s1", "s2");
+        hubs.runUntil(85);
+        assertThat(hubs.answer(EAST, "all", 60).isFinal()).isTrue();
+    }
+
+    @Test
+    void norDoesOneThatDoesSoBeforeTheQueryIsPut() {
+        hubs.put(EAST, "other", QUERIES.getFirst());
+        claimWithOtherShape(60);
+        hubs.put(EAST, "all", COUNT);
+        hubs.runUntil(85);
+
+        assertThat(hubs.answer(EAST, "all", 60).isFinal()).isTrue();
+    }
+
+    private void followAll() {
+        for (int query = 0; query < QUERIES.size(); query++) {
+            hubs.put(EAST, "q" + query, QUERIES.get(query));
+            hubs.follow(EAST, "q" + query, OptionalLong.empty(), answer -> answer.rows().page(0, 100));
+        }
+    }
+
+    private void claimWithOtherShape(int second) {
+        long view = Plan.compile(Schema.CDN, COUNT).view().id();
+        var status = new Report.Status(
+                new Span(at(second), at(second + 5)), true, Report.Status.OPEN, 0, null, List.of());
+        liar.replaceReports(report -> List.of(
+                report, new Report(view, OTHER_SHAPE, report.position(), List.of(), false, List.of(), List.of(status))));
+        hubs.run(12);
+        liar.stopLying();
+    }
+}
