@@ -17,6 +17,9 @@ final class CatchUp {
     /** A site that is connected may be unable to store anything, and must not keep the hub from serving for good. */
     private static final long CONFIRMATION_MILLIS = 2 * PATIENCE_MILLIS;
 
+    /** The largest catalog crosses the thinnest link well within this time. A site that takes longer may never finish. */
+    private static final long CATALOG_MILLIS = 300_000;
+
     /** A turn counts as at most this long. */
     private static final long LONG_TURN_MILLIS = 500;
 
@@ -68,7 +71,7 @@ final class CatchUp {
             return Optional.of("the other hub's catalog");
         }
         // The other hub's disk may be old too, and a large catalog takes longer to cross than the hub is patient.
-        if (!links.hasAnySitesCatalog() && links.isSitesCatalogArriving(now)) {
+        if (!links.hasAnySitesCatalog() && links.isSitesCatalogArriving(now) && now.since(startedAt) < CATALOG_MILLIS) {
             return Optional.of("the rest of a site's catalog");
         }
         boolean awaitsChange = now.since(startedAt) < CONFIRMATION_MILLIS;

@@ -1,5 +1,6 @@
 package skycube.hub.fleet;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,9 @@ public final class FleetKeeper {
     private static final byte[] LAST_FILE_KEY = {'T'};
     private static final String HOW_TO_ASK =
             ". If you do want the file's values, restart this hub once with the fleet's, and then with the file's";
+
+    /** Each loss changes the fleet and rewrites all boards, so further ones wait, unless an operator accepts them at a hub. */
+    private static final int MAX_DECLARED_LOSSES_PER_HOUR = 6;
 
     private final String self;
     private final Fleet file;
@@ -299,10 +303,15 @@ public final class FleetKeeper {
     private void acceptDeclaredLosses(Now now) {
         for (SiteLine line : links.activeLines()) {
             String site = line.site().name();
-            if (line.fork().filter(KnownLog.Fork::isDeclared).isPresent() && acceptingLoss.add(site)) {
+            if (line.fork().filter(KnownLog.Fork::isDeclared).isPresent() && !hasManyRecentLosses(line.site(), now) && acceptingLoss.add(site)) {
                 var _ = acceptLoss(site, now).thenRun(() -> acceptingLoss.remove(site));
             }
         }
+    }
+
+    private boolean hasManyRecentLosses(FleetSite site, Now now) {
+        long hourAgo = links.latestTime(now) - Duration.ofHours(1).toMillis();
+        return site.losses().stream().filter(loss -> loss.agreedBy() > hourAgo).count() >= MAX_DECLARED_LOSSES_PER_HOUR;
     }
 
     private boolean hasHeardSites(boolean isPatient, Now now) {

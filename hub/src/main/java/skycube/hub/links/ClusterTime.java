@@ -18,6 +18,7 @@ import skycube.wire.Session;
 /**
  * What time it is at a hub. It trusts its own clock if some site bears it out, and otherwise goes by the sites. While they
  * are silent it goes on from what they last said. Until it has heard one, it has only the other hub's word.
+ * One site alone may be lying, so it outvotes neither a site that has fallen silent nor two hubs that agree.
  *
  * <p>The more a wrong time would cost, the more evidence is asked for: {@link #now} tells which windows have begun,
  * {@link #confirmed} how many may be opened, {@link #earliest} where a query begins, and {@link #sealed} what expires.
@@ -97,6 +98,19 @@ public final class ClusterTime {
         return sealed;
     }
 
+    /** The newest of those seals, as far as a second site or the best guess bears it out. An only site's needs neither. */
+    long newestCredible(LongStream seals, Now now) {
+        long[] sorted = seals.sorted().toArray();
+        if (sorted.length == 0) {
+            return Long.MIN_VALUE;
+        }
+        long second = sorted.length > 1 ? sorted[sorted.length - 2] : Long.MIN_VALUE;
+        long newest = sorted[sorted.length - 1];
+        return lines.size() == 1 || newest - 2 * TOLERANCE_MILLIS <= second
+                ? newest
+                : Math.max(second, Math.min(newest, now(now) + 2 * TOLERANCE_MILLIS));
+    }
+
     /** The finals of windows that ended by this time may have been deleted at either hub. A longer retention leaves it. */
     public long expiredBy() {
         return expiredBy;
@@ -115,8 +129,7 @@ public final class ClusterTime {
     /** Whether {@link #now} rests on a site's word, or on both hubs' clocks. */
     public boolean isVouchedFor(Now now) {
         return !opinions(now).isEmpty()
-                || peer.filter(clock -> Math.abs(clock.time(now) - now(now)) <= TOLERANCE_MILLIS)
-                        .isPresent();
+                || peerAgreesWith(now(now), now);
     }
 
     /** Moves {@link #sealed} on, and stores it ahead of whatever is deleted by it. */
@@ -138,7 +151,8 @@ public final class ClusterTime {
         if (otherHub != toldOn || now.since(toldAt) >= TELL_MILLIS) {
             toldOn = otherHub;
             toldAt = now.elapsed();
-            boolean isBySites = !opinions(now).isEmpty();
+            List<TimeOpinion> opinions = opinions(now);
+boolean isBySites = !opinions.isEmpty() && !isOneAgainstThisClock(opinions, now);
             otherHub.send(new Message.Clock(isBySites ? now(now) : now.wall(), isBySites, expiredBy), now);
         }
     }
@@ -167,9 +181,22 @@ public final class ClusterTime {
         if (opinions.isEmpty()) {
             return judgeWithoutSites(now);
         }
-        return opinions.stream().anyMatch(opinion -> opinion.bearsOut(now.wall()))
-                ? now.wall()
-                : median(opinions.stream().mapToLong(TimeOpinion::time));
+        if (opinions.stream().anyMatch(opinion -> opinion.bearsOut(now.wall()))
+                || (isOneAgainstThisClock(opinions, now) && peerAgreesWith(now.wall(), now))) {
+            return now.wall();
+        }
+        long time = median(opinions.stream().mapToLong(TimeOpinion::time));
+        // It takes two clocks to put the time back behind the stored seal.
+        return opinions.size() > 1 ? time : Math.max(time, Math.min(sealed, now.wall()));
+    }
+
+    /** Whether just one of several sites has been heard, and it contradicts this machine's clock. */
+    private boolean isOneAgainstThisClock(List<TimeOpinion> opinions, Now now) {
+        return lines.size() > 1 && opinions.size() == 1 && !opinions.getFirst().bearsOut(now.wall());
+    }
+
+    private boolean peerAgreesWith(long time, Now now) {
+        return peer.filter(clock -> Math.abs(clock.time(now) - time) <= TOLERANCE_MILLIS).isPresent();
     }
 
     /** This machine's clock yields to the other hub if that has heard the sites, or if it is behind the stored seal. */
@@ -182,12 +209,12 @@ public final class ClusterTime {
         return Math.max(time, sealed);
     }
 
-    /** Those of the sites that speak or, if none does, of all that have spoken. */
+    /** Those of the sites that speak or, if fewer than two do, of all that have spoken. */
     private List<TimeOpinion> opinions(Now now) {
-        boolean anySpeaks = lines.stream().anyMatch(line -> line.isSpeaking(now));
+        boolean twoSpeak = lines.stream().filter(line -> line.isSpeaking(now)).limit(2).count() == 2;
         return lines.stream()
                 .filter(line ->
-                        anySpeaks ? line.isSpeaking(now) : line.progress().sealedBefore() != Long.MIN_VALUE)
+                        twoSpeak ? line.isSpeaking(now) : line.progress().sealedBefore() != Long.MIN_VALUE)
                 .map(line -> TimeOpinion.of(line, now))
                 .toList();
     }

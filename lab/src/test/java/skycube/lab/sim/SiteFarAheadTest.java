@@ -20,7 +20,7 @@ import skycube.wire.Endpoint;
 import skycube.wire.Message;
 import skycube.wire.Messages;
 
-/** The only site in reach dates every frame three years ahead. */
+/** The cluster's only site dates every frame three years ahead. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SiteFarAheadTest {
     private static final long YEARS = Duration.ofDays(3 * 365).toMillis();
@@ -39,18 +39,13 @@ class SiteFarAheadTest {
                             was.position(), true, was.sealedBefore() + aheadMillis, now().wall() + aheadMillis, 250, 0);
                     arguments[1] = Messages.encode(Tampering.replace(facts, Message.Progress.class, ahead));
                 }
-                return deliver.get();
-            });
-        }
-    });
+                return deliver.get(); }); } }, 1);
 
     @BeforeEach
-    void makeAFinalAnswerAndStopTheOtherSites() {
+    void makeAFinalAnswer() {
         hubs.put(EAST, "all", "SELECT count(*) AS n FROM requests");
         finalStart = Span.sliceOf(now().wall()) + 5_000;
-        hubs.run(25);
-        hubs.world().sites().stream().skip(1).forEach(site -> site.nodes().forEach(SimulatedNode::kill));
-        hubs.run(20);
+        hubs.run(45);
     }
 
     @Test

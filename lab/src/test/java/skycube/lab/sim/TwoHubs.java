@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.wire.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -26,8 +27,15 @@ final class TwoHubs {
     private final List<Producer> producers;
 
     TwoHubs(Seams seams) {
+this(seams, 3);
+}
+
+/** @param sites at most three */
+TwoHubs(Seams seams, int sites) {
         var load = new Load(2, 3, 0, false, 45);
-        world = new World(Scenario.calm(load).layout(), 64 << 20, new SplittableRandom(1), seams);
+        Layout all = Scenario.calm(load).layout();
+var layout = new Layout(all.schema(), all.hubs(), all.sites().subList(0, sites));
+world = new World(layout, 64 << 20, new SplittableRandom(1), seams);
         producers = world.sites().stream()
                 .map(site -> new Producer(world, site, load))
                 .toList();

@@ -1,0 +1,126 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Schema;
+import skycube.hub.fleet.ChangeOutcome;
+import skycube.wire.Chain;
+import skycube.wire.LogHistory;
+import skycube.wire.Message;
+import skycube.wire.Message.Facts;
+import skycube.wire.Message.Progress;
+import skycube.wire.SchemaFormat;
+
+/** One site lies about the time, its log or its catalog. */
+@Execution(CONCURRENT)
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FalseClaimsTest {
+    private static final String COUNT = "SELECT count(*) AS n FROM requests";
+    private static final long YEAR = Duration.ofDays(365).toMillis();
+
+    private final LyingSite liar = new LyingSite();
+
+    @ParameterizedTest
+    @CsvSource({"2, 1", "2, -1", "3, 1", "3, -1"})
+    void oneOfSeveralSitesDoesNotMoveTheTimeEvenWhileNoOtherIsInReach(int sites, int years) {
+        var hubs = new TwoHubs(liar, sites);
+        shiftTime(years * YEAR);
+        hubs.run(20);
+        assertKnowsTime(hubs);
+
+        IntStream.range(1, sites).forEach(hubs::stopSite);
+        hubs.run(30);
+        assertKnowsTime(hubs);
+
+        for (int hub : List.of(EAST, WEST)) {
+            hubs.machine(hub).kill();
+            hubs.machine(hub).start();
+        }
+        hubs.run(30);
+        assertKnowsTime(hubs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void anOnlySiteNeitherExpiresAFinalNorPutsTheTimeBack(int years) {
+        var hubs = new TwoHubs(liar, 1);
+        hubs.put(EAST, "all", COUNT);
+        hubs.runUntil(40);
+        shiftTime(years * YEAR);
+        hubs.run(20);
+
+        assertThat(hubs.answer(EAST, "all", 25).isFinal()).isTrue();
+        assertThat(hubs.hub(EAST).time(hubs.machine(EAST).machine().now())).isGreaterThan(at(25));
+    }
+
+    @Test
+    void aSealFarAheadDoesNotDateAChangeOfTheFleet() {
+        var hubs = new TwoHubs(liar);
+        shiftTime(YEAR);
+        hubs.run(20);
+        hubs.<ChangeOutcome>call(EAST, (hub, now) -> hub.writeOff("s1", now.wall(), now));
+
+        assertThat(hubs.hub(EAST).fleet().site("s1").orElseThrow().writeOff().orElseThrow().agreedBy()).isLessThan(at(90));
+    }
+
+    @Test
+    void aSiteThatDeclaresLossAfterLossDoesNotKeepTheFleetChanging() {
+        var hubs = new TwoHubs(liar);
+        var ids = new AtomicLong();
+        liar.changeFacts(facts -> {
+            var loss = new LogHistory.Epoch(ids.incrementAndGet(), 0, 0, at(0), true);
+            return new Facts(
+                    new Chain(ids.get(), 0), 0, Message.Role.LEAD, facts.progress(),
+                    Optional.of(new Message.Origin(SchemaFormat.digest(Schema.CDN, LyingSite.NAME), LogHistory.EMPTY.with(loss))),
+                    facts.frame());
+        });
+        hubs.run(120);
+
+        assertThat(hubs.hub(EAST).fleet().site(LyingSite.NAME).orElseThrow().losses()).hasSizeBetween(1, 7);
+    }
+
+    @Test
+    void aCatalogThatNeverEndsDoesNotKeepAHubFromServing() {
+        var hubs = new TwoHubs(liar, 1);
+        liar.replaceMessages(message -> switch (message) {
+            case Message.Hello hello -> List.of(new Message.Hello(hello.sender(), hello.term(), 1, 1, true));
+            case Facts facts -> List.of(facts);
+            default -> List.of();
+        });
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
+        hubs.run(320);
+
+        assertThat(hubs.machine(EAST).waitingFor()).isEmpty();
+    }
+
+    private void shiftTime(long millis) {
+        liar.changeFacts(facts -> {
+            Progress was = facts.progress();
+            return Tampering.replace(facts, Progress.class,
+                    new Progress(was.position(), true, was.sealedBefore() + millis, was.clock() + millis, 250, 0));
+        });
+    }
+
+    private static void assertKnowsTime(TwoHubs hubs) {
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(hubs.hub(hub).time(hubs.machine(hub).machine().now()))
+                    .isCloseTo(hubs.world().timeline().now(), within(2_000L));
+        }
+    }
+}
