@@ -90,8 +90,12 @@ public final class ByteReader {
     }
 
     public <T> List<T> list(Supplier<T> readItem) {
+        return list(remaining(), readItem);
+    }
+
+    public <T> List<T> list(int maxItems, Supplier<T> readItem) {
         var items = new ArrayList<T>();
-        for (int left = count(); left > 0; left--) {
+        for (int left = below(Math.min(remaining(), maxItems + 1)); left > 0; left--) {
             items.add(readItem.get());
         }
         return items;

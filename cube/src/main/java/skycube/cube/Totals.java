@@ -38,7 +38,12 @@ public sealed class Totals permits Cells {
     }
 
     public long memoryBytes() {
-        return words.size() + (largeSums == null ? 0 : (long) LARGE_SUM_BYTES * largeSums.size());
+        return words.size() + objectBytes();
+    }
+
+    /** The part of {@link #memoryBytes} that cannot spill. */
+    public final long objectBytes() {
+        return largeSums == null ? 0 : (long) LARGE_SUM_BYTES * largeSums.size();
     }
 
     /** The word, which is not the whole of a large sum. */

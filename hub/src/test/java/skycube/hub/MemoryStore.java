@@ -37,7 +37,7 @@ public final class MemoryStore implements Store {
 
     @Override
     public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
-        entries.keySet().stream().filter(beginsWith(prefix)).forEach(key -> visitor.accept(key, entries.get(key)));
+        keysUnder(prefix).forEach(key -> visitor.accept(key, entries.get(key)));
     }
 
     @Override
@@ -45,7 +45,7 @@ public final class MemoryStore implements Store {
         for (Change change : changes) {
             switch (change) {
                 case Put(byte[] key, byte[] value) -> entries.put(key, value);
-                case Delete(byte[] prefix) -> entries.keySet().removeIf(beginsWith(prefix));
+                case Delete(byte[] prefix) -> keysUnder(prefix).forEach(entries::remove);
             }
         }
     }
@@ -55,7 +55,11 @@ public final class MemoryStore implements Store {
         synced = new TreeMap<>(entries);
     }
 
-    private static Predicate<byte[]> beginsWith(byte[] prefix) {
+    private List<byte[]> keysUnder(byte[] prefix) {
+return entries.tailMap(prefix).keySet().stream().takeWhile(beginsWith(prefix)).toList();
+}
+
+private static Predicate<byte[]> beginsWith(byte[] prefix) {
         return key -> key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
     }
 }

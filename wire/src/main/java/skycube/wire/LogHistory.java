@@ -95,6 +95,6 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
     }
 
     public static LogHistory read(ByteReader in) {
-        return new LogHistory(in.fixed(), in.signed(), in.list(() -> Epoch.read(in)));
+        return new LogHistory(in.fixed(), in.signed(), in.list(MAX_EPOCHS, () -> Epoch.read(in)));
     }
 }

@@ -24,7 +24,7 @@ import skycube.wire.Report.Withheld;
 
 /** Facts as self-contained bytes, field after field, for disks and for messages that have no chain to lean on. */
 public final class Plain {
-    private static final int MAX_PLAIN_BYTES = 1 << 28;
+    static final int MAX_PLAIN_BYTES = 1 << 28;
 
     private Plain() {}
 
@@ -151,10 +151,14 @@ public final class Plain {
     }
 
     public static byte[] decompress(byte[] packed) {
+        return decompress(packed, MAX_PLAIN_BYTES);
+    }
+
+    static byte[] decompress(byte[] packed, int maxBytes) {
         try {
             long size = packed.length == 0 ? -1 : Zstd.getFrameContentSize(packed);
-            if (size < 0 || size > MAX_PLAIN_BYTES) {
-                throw new CorruptException("expected a size of 0 to " + MAX_PLAIN_BYTES + " bytes, found " + size);
+            if (size < 0 || size > maxBytes) {
+                throw new CorruptException("expected a size of 0 to " + maxBytes + " bytes, found " + size);
             }
             return Zstd.decompress(packed, (int) size);
         } catch (ZstdException e) {

@@ -32,6 +32,7 @@ public final class Session {
     private @Nullable Hello greeting;
     private @Nullable CatalogSummary unanswered;
     private boolean hasTheirCatalog;
+    private boolean hasSummarized;
     private long storedMessages;
     private long sentAt;
 
@@ -112,7 +113,7 @@ public final class Session {
         switch (message) {
             case Hello hello -> onHello(hello);
             case Pulse() -> {}
-            case CatalogSummary summary -> unanswered = summary;
+            case CatalogSummary summary -> onSummary(summary);
             case CatalogListing listing -> sender.onListing(listing);
             case Definitions piece -> onPiece(piece);
             case Stored(long messages) -> sender.onStored(messages);
@@ -174,6 +175,14 @@ public final class Session {
         greeting = hello;
         hasTheirCatalog = hello.catalogDigest() == greetedWith.digest();
         sender.onHello(hello);
+    }
+
+    private void onSummary(CatalogSummary summary) {
+        if (hasSummarized) {
+            throw new CorruptException("it has summarized its catalog twice");
+        }
+        hasSummarized = true;
+        unanswered = summary;
     }
 
     private void onPiece(Definitions piece) {

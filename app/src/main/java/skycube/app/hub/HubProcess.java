@@ -1,6 +1,8 @@
 package skycube.app.hub;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -19,12 +21,16 @@ import skycube.app.link.LinkLoop;
 import skycube.cube.CorruptException;
 import skycube.hub.Hub;
 import skycube.hub.Store;
-import skycube.wire.FrameCodec;
 import skycube.wire.TopologyRefusedException;
+import skycube.wire.codec.DecodingLimit;
+import skycube.wire.codec.LearningCodec;
 
 /** The parts of a running hub. It ends only with its process: a hub may be killed at any moment. */
 record HubProcess(HttpServer http) {
     private static final Logger LOG = LoggerFactory.getLogger(HubProcess.class);
+
+    /** Coding takes a site as long, and its own links would not outlast that. */
+    private static final long MAX_DECODING_MILLIS = 3_000;
 
     static HubProcess start(Node node, WarmUp warmUp, Optional<String> lostHub)
             throws IOException, InterruptedException {
@@ -88,11 +94,17 @@ record HubProcess(HttpServer http) {
                 node.name(),
                 store,
                 node.dialer(loop),
-                FrameCodec.STANDARD,
+                new LearningCodec(LearningCodec.DEFAULT_MEMORY_BYTES, decodingLimit(runtime.maxMemory())),
                 workers,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 runtime.maxMemory() / 4,
                 Hub.Capacity.USUAL.within(runtime.maxMemory()),
                 node.topology().retention().finalsMillis());
+    }
+
+    private static DecodingLimit decodingLimit(long heapBytes) {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        return new DecodingLimit(
+                heapBytes / 4, MAX_DECODING_MILLIS, () -> threads.getCurrentThreadCpuTime() / 1_000_000);
     }
 }

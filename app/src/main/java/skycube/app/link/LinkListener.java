@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
+import skycube.app.Clock;
 import skycube.app.Failure;
 import skycube.app.ProcessLimits;
 import skycube.app.security.Identity;
@@ -23,8 +24,6 @@ public final class LinkListener implements AutoCloseable {
     /** Beyond this the oldest handshake is dropped, so strangers who hold sockets open cannot keep sites out. */
     private static final int MAX_HANDSHAKES =
             Math.min(1_024, ProcessLimits.current().connections(64 << 10, 16, 16));
-    /** A node needs few links at once. Those that it has abandoned are the oldest, and are dropped first. */
-    static final int MAX_LINKS_OF_A_NODE = 16;
 
     private static final int ACCEPT_QUEUE = 1_024;
     private static final long ACCEPT_PAUSE_MILLIS = 100;
@@ -34,7 +33,7 @@ public final class LinkListener implements AutoCloseable {
     private final SSLContext tls;
     private final ServerSocket server;
     private final ConnectionLimit<Socket> handshaking = new ConnectionLimit<>(MAX_HANDSHAKES, Handshake::drop);
-    private final Map<Identity, ConnectionLimit<Socket>> linksByNode = new ConcurrentHashMap<>();
+    private final Map<Identity, NodeLinks> linksByNode = new ConcurrentHashMap<>();
 
     public LinkListener(LinkLoop loop, Address address, Tls tls) {
         this.loop = loop;
@@ -82,12 +81,12 @@ public final class LinkListener implements AutoCloseable {
     }
 
     private void runLink(Identity peer, Socket socket, SSLSocket secured) throws IOException {
-        var links = linksByNode.computeIfAbsent(peer, _ -> new ConnectionLimit<>(MAX_LINKS_OF_A_NODE, Handshake::drop));
-        links.add(socket, peer.node(), 1);
-        try {
-            new TlsConnection(loop, peer.member(), socket, false).run(secured);
-        } finally {
-            links.remove(socket);
+        NodeLinks links = linksByNode.computeIfAbsent(peer, NodeLinks::new);
+        if (links.admitsAnother(Clock.now())) {
+            links.run(new TlsConnection(loop, peer.member(), socket, false), secured);
+        } else {
+            loop.counters().failed(peer.member(), "its node " + peer.node() + " opens links too fast");
+            Handshake.drop(socket);
         }
     }
 

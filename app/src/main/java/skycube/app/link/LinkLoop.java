@@ -2,11 +2,8 @@ package skycube.app.link;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import skycube.app.Clock;
@@ -24,12 +21,15 @@ public final class LinkLoop implements AutoCloseable {
     /** So that polling and sending get their share however much arrives. */
     private static final long MAX_TURN_MILLIS = 20;
 
+    /** Calls from other threads queue under this name, which no peer has. */
+    private static final String CALLERS = "";
+
     interface Event {
         void happen(Endpoint endpoint, Now now);
     }
 
     /** Bounded by those who fill it: a reader waits for room, and a caller waits for its result. */
-    private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+    private final FairQueue<Event> events = new FairQueue<>();
 
     private final Set<TlsConnection> unflushed = new LinkedHashSet<>();
     private final Set<TlsConnection> open = ConcurrentHashMap.newKeySet();
@@ -65,7 +65,7 @@ public final class LinkLoop implements AutoCloseable {
     /** Makes a call on the loop's thread, for any other. An exception from it is as fatal as the endpoint's own. */
     public <T> CompletableFuture<T> submit(Function<Now, T> call) {
         var result = new CompletableFuture<T>();
-        post((_, now) -> result.complete(call.apply(now)));
+        post(CALLERS, (_, now) -> result.complete(call.apply(now)));
         return result;
     }
 
@@ -78,8 +78,8 @@ public final class LinkLoop implements AutoCloseable {
         closed = true;
     }
 
-    void post(Event event) {
-        events.add(event);
+    void post(String peer, Event event) {
+        events.add(peer, event);
     }
 
     void flushAfterTurn(TlsConnection connection) {
@@ -95,13 +95,15 @@ public final class LinkLoop implements AutoCloseable {
     }
 
     private void turn(Endpoint endpoint) throws InterruptedException {
-        Event event = events.poll(endpoint.hasWork() ? 0 : POLL_MILLIS, TimeUnit.MILLISECONDS);
+        Event event = events.poll(endpoint.hasWork() ? 0 : POLL_MILLIS);
         Now began = Clock.now();
         Now now = began;
         while (event != null) {
+            long startNanos = System.nanoTime();
             event.happen(endpoint, now);
+            events.charge(System.nanoTime() - startNanos);
             now = Clock.now();
-            event = now.since(began.elapsed()) < MAX_TURN_MILLIS ? events.poll() : null;
+            event = now.since(began.elapsed()) < MAX_TURN_MILLIS ? events.poll(0) : null;
         }
         endpoint.poll(now);
         unflushed.forEach(TlsConnection::flush);

@@ -11,6 +11,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import javax.net.ssl.SSLSocket;
 import skycube.app.Clock;
 import skycube.cube.ByteWriter;
@@ -24,7 +25,7 @@ import skycube.wire.Connection;
 final class TlsConnection implements Connection {
     static final int MAX_MESSAGE_BYTES = 32 << 20;
     /** The reader stops, and so TCP stops the peer, while this much waits for the loop. */
-    private static final int MAX_WAITING_BYTES = 4 << 20;
+    static final int MAX_WAITING_BYTES = 4 << 20;
     /** What a waiting message is charged beyond its length, so that empty ones are bounded too. */
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
     /** The protocol leaves far less unacknowledged. A peer that makes it queue more is dropped. */
@@ -42,6 +43,8 @@ final class TlsConnection implements Connection {
     private final AtomicLong unsentBytes = new AtomicLong();
     private volatile long heardAt = Now.LONG_AGO;
     private volatile boolean aborted;
+    private volatile boolean evicted;
+    private volatile LongConsumer onHolding = _ -> {};
 
     // The loop's thread alone touches these.
     private ByteWriter thisTurn = new ByteWriter();
@@ -92,6 +95,17 @@ final class TlsConnection implements Connection {
         return heardAt;
     }
 
+    /** The listener hears how many bytes a message that is arriving, or all that waits to be sent, has come to. */
+    void onHolding(LongConsumer listener) {
+        onHolding = listener;
+    }
+
+    /** Ends the connection, and drops the messages that wait for the loop too. Any thread may call it. */
+    void evict() {
+        evicted = true;
+        fail(new IOException("its node has too many links, or has them hold too much"));
+    }
+
     void flush() {
         byte[] bytes = thisTurn.toArray();
         thisTurn = new ByteWriter();
@@ -99,6 +113,7 @@ final class TlsConnection implements Connection {
             fail(new IOException("it has stopped reading"));
         } else if (!aborted) {
             unsent.add(bytes);
+            onHolding.accept(unsentBytes.get());
         }
     }
 
@@ -124,7 +139,7 @@ final class TlsConnection implements Connection {
             loop.counters().failed(description, cause.toString());
         }
         abort();
-        loop.post((endpoint, now) -> {
+        loop.post(peer, (endpoint, now) -> {
             boolean isNews = knownToEndpoint && !closed;
             closed = true;
             if (isNews) {
@@ -144,9 +159,9 @@ final class TlsConnection implements Connection {
     private void deliver(byte[] message) throws InterruptedException {
         int charge = Math.min(message.length + MESSAGE_OVERHEAD_BYTES, MAX_WAITING_BYTES);
         room.acquire(charge);
-        loop.post((endpoint, now) -> {
+        loop.post(peer, (endpoint, now) -> {
             room.release(charge);
-            if (!closed) {
+            if (!closed && !evicted) {
                 knownToEndpoint = true;
                 endpoint.onMessage(this, message, now);
             }
@@ -159,6 +174,7 @@ final class TlsConnection implements Connection {
         var message = new byte[Math.min(length, READ_BYTES)];
         for (int filled = 0; filled < length; ) {
             if (filled == message.length) {
+                onHolding.accept(Math.min(length, 4 * filled));
                 message = Arrays.copyOf(message, Math.min(length, 4 * filled));
             }
             int count = heard(in.read(message, filled, Math.min(READ_BYTES, message.length - filled)));

@@ -9,6 +9,10 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -192,6 +196,23 @@ class LinkLoopTest {
         });
 
         assertThat(hub.failure.get()).isSameAs(broken);
+    }
+
+    @Test
+    void aPeerWithManyCostlyMessagesDoesNotKeepAnothersWaiting() throws Exception {
+        var handled = new AtomicInteger();
+        var handledBeforeOther = new CompletableFuture<Integer>();
+        hub.onLoop(() -> {
+            for (int i = 0; i < 300; i++) {
+                hub.loop.post("fra", (_, _) -> {
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+                    handled.incrementAndGet();
+                });
+            }
+            hub.loop.post("gru", (_, _) -> handledBeforeOther.complete(handled.get()));
+        });
+
+        assertThat(handledBeforeOther.get()).isLessThan(10);
     }
 
     private SSLSocket connectByHand() throws IOException {

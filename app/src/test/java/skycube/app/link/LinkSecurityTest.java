@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -35,6 +36,7 @@ import skycube.app.security.Tls;
 import skycube.app.topology.Address;
 import skycube.app.topology.Topology;
 import skycube.cube.ByteWriter;
+import skycube.cube.Now;
 import skycube.wire.Connection;
 import skycube.wire.Fleet;
 
@@ -191,7 +193,7 @@ class LinkSecurityTest {
     void aNodeThatOpensTooManyLinksLosesItsOldest() throws Exception {
         SSLContext node = new Tls(cluster.secrets(), cluster.secrets().credential("fra-1"), _ -> true).context();
         var links = new ArrayList<SSLSocket>();
-        for (int i = 0; i <= LinkListener.MAX_LINKS_OF_A_NODE; i++) {
+        for (int i = 0; i <= NodeLinks.MAX_LINKS; i++) {
             links.add(Handshake.perform(node, connect(), true));
             links.getLast().getOutputStream().write(new byte[] {1, 42});
             hub.heard.take();
@@ -200,6 +202,35 @@ class LinkSecurityTest {
         links.getFirst().setSoTimeout(10_000);
         assertThatThrownBy(() -> links.getFirst().getInputStream().read()).isInstanceOf(SocketException.class);
         links.forEach(Handshake::drop);
+    }
+
+    @Test
+    void aSitesNodeThatHoldsLargeMessagesUnfinishedLosesLinks() throws Exception {
+        SSLContext node = new Tls(cluster.secrets(), cluster.secrets().credential("fra-1"), _ -> true).context();
+        byte[] unfinished = new ByteWriter()
+                .varint(TlsConnection.MAX_MESSAGE_BYTES)
+                .raw(new byte[17 << 20], 0, 17 << 20)
+                .toArray();
+        var links = new ArrayList<SSLSocket>();
+        for (int i = 0; i < 3; i++) {
+            links.add(Handshake.perform(node, connect(), true));
+            links.getLast().getOutputStream().write(unfinished);
+        }
+        links.getFirst().setSoTimeout(10_000);
+
+        assertThatThrownBy(() -> links.getFirst().getInputStream().read()).isInstanceOf(SocketException.class);
+        links.forEach(Handshake::drop);
+    }
+
+    @Test
+    void aSitesNodeGetsNewLinksOnlySoFast() {
+        var links = new NodeLinks(FRA_1);
+
+        assertThat(IntStream.range(0, 1_000)
+                        .filter(_ -> links.admitsAnother(new Now(0, 0)))
+                        .count())
+                .isEqualTo(NodeLinks.MAX_NEW_LINKS_AT_ONCE);
+        assertThat(links.admitsAnother(new Now(300, 0))).isTrue();
     }
 
     private void assertRefused(SSLContext client) {

@@ -1,7 +1,5 @@
 package skycube.hub.answers;
 
-import skycube.cube.Shape;
-import skycube.hub.links.KnownViews;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,10 +19,12 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Series;
+import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.Store;
 import skycube.hub.ledger.BoardId;
+import skycube.hub.links.KnownViews;
 import skycube.sql.Plan;
 import skycube.wire.Definition;
 import skycube.wire.Fleet;
@@ -69,16 +69,16 @@ final class Topics implements KnownViews {
     }
 
     @Override
-public Optional<Shape> shapeOf(long view) {
-return ofView(view).stream().findFirst().map(topic -> topic.shapeOf(view));
-}
+    public Optional<Shape> shapeOf(long view) {
+        return ofView(view).stream().findFirst().map(topic -> topic.shapeOf(view));
+    }
 
-@Override
-public int queriesOf(long view) {
-return ofView(view).stream().mapToInt(topic -> topic.queries().size()).sum();
-}
+    @Override
+    public int queriesOf(long view) {
+        return ofView(view).stream().mapToInt(topic -> topic.queries().size()).sum();
+    }
 
-int views() {
+    int views() {
         return (int) all().stream().map(topic -> topic.plan().view()).distinct().count();
     }
 

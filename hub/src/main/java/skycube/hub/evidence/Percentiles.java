@@ -122,7 +122,7 @@ public final class Percentiles {
         known = 0;
         for (int at = starts[group]; at < starts[group + 1]; at++) {
             histogram[buckets[at]] = Fold.add(histogram[buckets[at]], counts[at]);
-known = Fold.add(known, counts[at]);
+            known = Fold.add(known, counts[at]);
             firstBucket = Math.min(firstBucket, buckets[at]);
             lastBucket = Math.max(lastBucket, buckets[at]);
         }

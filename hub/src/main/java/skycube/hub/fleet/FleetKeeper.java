@@ -303,7 +303,9 @@ public final class FleetKeeper {
     private void acceptDeclaredLosses(Now now) {
         for (SiteLine line : links.activeLines()) {
             String site = line.site().name();
-            if (line.fork().filter(KnownLog.Fork::isDeclared).isPresent() && !hasManyRecentLosses(line.site(), now) && acceptingLoss.add(site)) {
+            if (line.fork().filter(KnownLog.Fork::isDeclared).isPresent()
+                    && !hasManyRecentLosses(line.site(), now)
+                    && acceptingLoss.add(site)) {
                 var _ = acceptLoss(site, now).thenRun(() -> acceptingLoss.remove(site));
             }
         }

@@ -20,6 +20,11 @@ import skycube.wire.Report.Status;
  */
 final class Bookmarks {
     private static final long ABANDONED_MILLIS = 600_000;
+
+    /** Of the marks that the site no longer reports. Beyond this the oldest go, and their windows are asked for once sealed. */
+    private static final int MAX_UNREPORTED = 1_000;
+
+    private static final long MARK_BYTES = 200;
     /**
      * @param open the rest of {@code series}, after the windows that were reported as sealed
      * @param cutAt when the site was last seen at that position, by this hub's elapsed time; not stored
@@ -100,6 +105,8 @@ final class Bookmarks {
             long since = old == null || grows ? cutAt : old.cutAt;
             marks.add(new Mark(chain, series, open, report.position(), since));
         }
+        marks.subList(0, Math.max(0, marks.size() - report.series().size() - MAX_UNREPORTED))
+                .clear();
         reported = report.series();
         reporter = chain;
         reportedBy = Long.MIN_VALUE;
@@ -145,6 +152,10 @@ final class Bookmarks {
 
     private boolean isReported(Mark mark) {
         return reported.contains(mark.series) && mark.chain.equals(reporter);
+    }
+
+    long heapBytes() {
+        return MARK_BYTES * (marks.size() + 2);
     }
 
     byte[] toBytes() {

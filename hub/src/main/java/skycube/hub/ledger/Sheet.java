@@ -35,6 +35,8 @@ import skycube.wire.Report.Withheld;
 public final class Sheet {
     private static final int BUCKET_BITS = 32 - Integer.numberOfLeadingZeros(Buckets.COUNT);
 
+    private static final long OBJECT_BYTES = 40;
+
     private final Shape shape;
     private final Tally groups;
     private final List<Tally> histograms;
@@ -43,6 +45,7 @@ public final class Sheet {
 
     private final Map<Range, Split> splits = new LinkedHashMap<>();
     private final List<Source> sources = new ArrayList<>();
+    private long splitBytes;
     private long[] delivered;
     private long @Nullable [] caps;
     /** By row, how far the totals could be when a chain started over at the present coverage. */
@@ -187,6 +190,11 @@ public final class Sheet {
                 + 1_000L * (splits.size() + 1);
     }
 
+    /** About what it has in objects, which unlike its tables cannot spill. */
+    long objectBytes() {
+        return splitBytes + OBJECT_BYTES * sources.size() + groups.objectBytes();
+    }
+
     /** Comes before the update's cells. */
     void begin(Chain chain, long frame, boolean advances, @Nullable Status news) {
         boolean replacesCaps = (advances && !isComplete()) || sources.isEmpty();
@@ -208,7 +216,7 @@ public final class Sheet {
             current.clear();
         }
         caps = replacesCaps ? newCaps : tighter(caps, newCaps);
-        news.splits().forEach(split -> splits.put(split.range(), split));
+        news.splits().forEach(this::addSplit);
         status = new Status(news.window(), false, news.sealedAt(), news.late(), news.withheld(), List.of());
     }
 
@@ -278,7 +286,7 @@ public final class Sheet {
 
     void read(ByteReader in) {
         status = Plain.readStatus(shape, in);
-        status.splits().forEach(split -> splits.put(split.range(), split));
+        status.splits().forEach(this::addSplit);
         sources.addAll(in.list(() -> Source.read(in)));
         current.or(BitSet.valueOf(in.bytes()));
         boolean capped = in.flag();
@@ -318,7 +326,16 @@ public final class Sheet {
             }
         }
         caps = tighter(caps, other.caps);
-        splits.putAll(other.splits);
+        other.splits.values().forEach(this::addSplit);
+    }
+
+    private void addSplit(Split split) {
+        splitBytes += bytesOf(split) - (splits.put(split.range(), split) instanceof Split old ? bytesOf(old) : 0);
+    }
+
+    private static long bytesOf(Split split) {
+        return OBJECT_BYTES * (4L + split.pieces().size())
+                + split.range().group().bytes().length;
     }
 
     /** The last source stays that of the chain which this sheet follows. */

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -38,14 +41,18 @@ final class Shelf {
         boolean hasLostFacts;
 
         long usedAt;
+        final BoardCharge charge = new BoardCharge();
     }
 
     private final Store store;
     private final Crew crew;
     private final Map<BoardId, Slot> slots = new ConcurrentHashMap<>();
+    private final long maxHeapBytes;
     private long now;
 
-    Shelf(Store store, Crew crew, Now start) {
+    /** @param heapBytes the hub's, of which the boards may take half */
+    Shelf(Store store, Crew crew, long heapBytes, Now start) {
+        maxHeapBytes = heapBytes / 2;
         this.store = store;
         this.crew = crew;
         now = start.elapsed();
@@ -58,9 +65,12 @@ final class Shelf {
             slot.usedAt = now;
         });
         // Every site will be waiting by the time that these are first needed.
-        slots.keySet().stream()
+        Iterator<BoardId> recent = slots.keySet().stream()
                 .filter(id -> id.window().end() > start.wall() - IDLE_MILLIS)
-                .forEach(this::find);
+                .iterator();
+        for (long loaded = 0; recent.hasNext() && loaded < maxHeapBytes; ) {
+            loaded += find(recent.next()) instanceof Board board ? board.heapBytes() : 0;
+        }
     }
 
     @Nullable
@@ -99,9 +109,21 @@ final class Shelf {
             boolean wasInMemory = isInMemory(id);
             if (find(id) instanceof Board board) {
                 change.accept(board);
-                requireNonNull(slots.get(id)).board = wasInMemory ? board : null;
+                slots.computeIfPresent(id, (_, slot) -> {
+                    slot.board = wasInMemory ? board : null;
+                    return slot;
+                });
             }
         }
+    }
+
+    /** The board must be on the shelf. */
+    BoardCharge chargeOf(BoardId id) {
+        return requireNonNull(slots.get(id)).charge;
+    }
+
+    Stream<BoardCharge> charges() {
+        return slots.values().stream().map(slot -> slot.charge);
     }
 
     boolean isInMemory(BoardId id) {
@@ -136,18 +158,19 @@ final class Shelf {
                 .toList();
     }
 
-    /** @param remember whether some bookmark still covers the window */
-    void discard(BoardId id, boolean remember, List<Store.Change> changes) {
+    /** @param coveredBy a site whose bookmark still covers the window, so that the loss of its facts must be remembered */
+    void discard(BoardId id, Optional<String> coveredBy, List<Store.Change> changes) {
         Slot old = slots.remove(id);
         if (old != null && old.shape != null) {
             deleteFacts(id, changes);
         }
-        if (!remember) {
+        if (coveredBy.isEmpty()) {
             changes.add(new Store.Delete(id.key(INDEX).toArray()));
             return;
         }
         var cleared = new Slot();
         cleared.wasCleared = true;
+        cleared.charge.assignTo(coveredBy.get());
         cleared.usedAt = now;
         slots.put(id, cleared);
         if (old == null || old.shape != null || old.hasLostFacts) {
@@ -169,14 +192,25 @@ final class Shelf {
     /** Lets go of the boards that were used longest ago. All their entries must have been written. */
     void trim(long memoryBytes, Now time) {
         now = time.elapsed();
+        trim(memoryBytes);
+    }
+
+    /** Lets go of only as many as the heap has no room for. */
+    void trimToHeap() {
+        trim(Long.MAX_VALUE);
+    }
+
+    private void trim(long memoryBytes) {
         long held = 0;
+        long heldInHeap = 0;
         for (Slot slot : slots.values().stream()
                 .filter(one -> one.board != null)
                 .sorted(Comparator.comparingLong(one -> -one.usedAt))
                 .toList()) {
             held += requireNonNull(slot.board).memoryBytes();
+            heldInHeap += slot.board.heapBytes();
             // A board that is still being reported to would only be read straight back, and large ones spill anyway.
-            if (now - slot.usedAt > (held > memoryBytes ? 10_000 : IDLE_MILLIS)) {
+            if (now - slot.usedAt > (held > memoryBytes ? 10_000 : IDLE_MILLIS) || heldInHeap > maxHeapBytes) {
                 slot.board = null;
             }
         }

@@ -86,6 +86,10 @@ public final class Tally {
         return numbers.memoryBytes() + own.memoryBytes() + (inherited == null ? 0 : inherited.memoryBytes());
     }
 
+    long objectBytes() {
+        return own.objectBytes() + (inherited == null ? 0 : inherited.objectBytes());
+    }
+
     int row(long number) {
         return own.ensure(numbers.add(number));
     }

@@ -21,4 +21,10 @@ record Update(
     long cells() {
         return blocks.stream().mapToLong(Partial::size).sum();
     }
+
+    /** About how large it is. */
+    long bytes() {
+        return blocks.stream().mapToLong(Partial::memoryBytes).sum()
+                + (status == null ? 0 : 1_000L * status.splits().size());
+    }
 }

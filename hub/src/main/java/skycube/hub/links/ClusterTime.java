@@ -128,8 +128,7 @@ public final class ClusterTime {
 
     /** Whether {@link #now} rests on a site's word, or on both hubs' clocks. */
     public boolean isVouchedFor(Now now) {
-        return !opinions(now).isEmpty()
-                || peerAgreesWith(now(now), now);
+        return !opinions(now).isEmpty() || peerAgreesWith(now(now), now);
     }
 
     /** Moves {@link #sealed} on, and stores it ahead of whatever is deleted by it. */
@@ -152,7 +151,7 @@ public final class ClusterTime {
             toldOn = otherHub;
             toldAt = now.elapsed();
             List<TimeOpinion> opinions = opinions(now);
-boolean isBySites = !opinions.isEmpty() && !isOneAgainstThisClock(opinions, now);
+            boolean isBySites = !opinions.isEmpty() && !isOneAgainstThisClock(opinions, now);
             otherHub.send(new Message.Clock(isBySites ? now(now) : now.wall(), isBySites, expiredBy), now);
         }
     }
@@ -196,7 +195,8 @@ boolean isBySites = !opinions.isEmpty() && !isOneAgainstThisClock(opinions, now)
     }
 
     private boolean peerAgreesWith(long time, Now now) {
-        return peer.filter(clock -> Math.abs(clock.time(now) - time) <= TOLERANCE_MILLIS).isPresent();
+        return peer.filter(clock -> Math.abs(clock.time(now) - time) <= TOLERANCE_MILLIS)
+                .isPresent();
     }
 
     /** This machine's clock yields to the other hub if that has heard the sites, or if it is behind the stored seal. */
@@ -211,7 +211,8 @@ boolean isBySites = !opinions.isEmpty() && !isOneAgainstThisClock(opinions, now)
 
     /** Those of the sites that speak or, if fewer than two do, of all that have spoken. */
     private List<TimeOpinion> opinions(Now now) {
-        boolean twoSpeak = lines.stream().filter(line -> line.isSpeaking(now)).limit(2).count() == 2;
+        boolean twoSpeak =
+                lines.stream().filter(line -> line.isSpeaking(now)).limit(2).count() == 2;
         return lines.stream()
                 .filter(line ->
                         twoSpeak ? line.isSpeaking(now) : line.progress().sealedBefore() != Long.MIN_VALUE)

@@ -39,6 +39,7 @@ import skycube.wire.Message.Lost;
 import skycube.wire.Message.Origin;
 import skycube.wire.Message.Progress;
 import skycube.wire.Message.Role;
+import skycube.wire.RateLimit;
 import skycube.wire.Report;
 import skycube.wire.SchemaFormat;
 
@@ -53,7 +54,17 @@ public final class SiteLine {
     /** A frame that was built this shortly before the hub woke is as good as a later one. */
     private static final long FRESH_MILLIS = 2_000;
 
+    /** A site leaves far less unacknowledged. Each frame counts for a kilobyte more than its length. */
+    private static final long MAX_INBOX_BYTES = 32 << 20;
+
+    /** A larger frame would hold up all else between the hubs. The site sends it to the other hub itself. */
+    private static final int MAX_RELAYED_BYTES = 4 << 20;
+
     private record Waiting(Facts facts, long since) {
+        long bytes() {
+            return facts.frame().length + 1_000L;
+        }
+
         /** The frame was built at this time, or earlier by as long as it took to cross. */
         long builtBy() {
             return since - 1_000L * facts.waitedSeconds();
@@ -70,6 +81,12 @@ public final class SiteLine {
     private final Backlog backlog = new Backlog();
     private final Map<Long, Meter> viewMeters = new HashMap<>();
 
+    /** A site's own pace is far below these. What is over them is ignored, and the site sends it again. */
+    private final RateLimit newChains = new RateLimit(100, 1_000);
+
+    private final RateLimit relays = new RateLimit(2_000, 10);
+    private final RateLimit refusalLog = new RateLimit(10, 60_000);
+    private long inboxBytes;
     private long metersPrunedAt;
     private long timeBeforeLastFrame = Long.MAX_VALUE;
     private FleetSite site;
@@ -172,7 +189,7 @@ public final class SiteLine {
         firstFrame = null;
         decoder = null;
         refusal = null;
-        inbox.clear();
+        clearInbox();
         orders = new OrderBook();
     }
 
@@ -290,11 +307,22 @@ public final class SiteLine {
         backlog.retainViews(isInUse);
     }
 
-    /** Returns why the frame's chain must not be followed, if its facts cannot be merged with those of the ledger. */
-    Optional<String> refuse(Facts facts, Schema schema, KnownLog known) {
+    boolean mayRelay(Facts facts, Now now) {
+        return facts.frame().length <= MAX_RELAYED_BYTES && relays.admits(now);
+    }
+
+    /**
+     * Returns why the frame's chain must not be followed, if its facts cannot be merged with those of the ledger.
+     *
+     * @param excess see {@link Ledger#excessOf}
+     */
+    Optional<String> refuse(Facts facts, Schema schema, KnownLog known, Optional<String> excess, Now now) {
         if (facts.origin().orElse(null) instanceof Origin origin) {
-            Optional<Refusal> found = check(origin, facts, schema, known);
-            if (found.isPresent() && (refusal == null || !refusal.reason.equals(found.get().reason))) {
+            Optional<Refusal> found = check(origin, facts, schema, known)
+                    .or(() -> excess.map(reason -> new Refusal(facts.chain(), reason, Optional.empty())));
+            if (found.isPresent()
+                    && (refusal == null || !refusal.reason.equals(found.get().reason))
+                    && refusalLog.admits(now)) {
                 LOG.error("Refusing the reports of {}: {}", site.name(), found.get().reason);
             }
             if (found.isPresent() && facts.chain().equals(chain)) {
@@ -330,7 +358,8 @@ public final class SiteLine {
     /** @param knownPosition the furthest that any chain of this site has reported; one before it is a deposed leader's */
     void onFacts(Facts facts, boolean isRelayed, long knownPosition, long arrivedAt, Now now) {
         int age = facts.chain().compareTo(chain);
-        if (age < 0 && now.since(appliedAt) < QUIET_MILLIS) {
+        if ((age < 0 && now.since(appliedAt) < QUIET_MILLIS)
+                || (age != 0 && facts.number() == 0 && !newChains.admits(now))) {
             return;
         }
         relayed = isRelayed;
@@ -349,8 +378,7 @@ public final class SiteLine {
             replies.add(facts.number() == 0 || age == 0 ? new Lost(facts.chain()) : new Ack(facts.chain(), 0, true));
         } else if (facts.number() == received && facts.frame().length > 0) {
             lead(!isRelayed && facts.role() != Role.FOLLOW);
-            inbox.add(new Waiting(facts, arrivedAt));
-            received++;
+            enqueue(new Waiting(facts, arrivedAt));
         } else if (inbox.isEmpty()) {
             replies.add(new Ack(chain, applied, facts.number() > received));
         }
@@ -380,11 +408,13 @@ public final class SiteLine {
     }
 
     /** Decodes the next frame. Different sites' lines may do so at the same time. */
-    Optional<Ledger.Arrival> decode(KnownViews views, Now now) {
+    Optional<Ledger.Arrival> decode(KnownViews views, FrameLimit limit, Now now) {
         Waiting next = inbox.remove();
+        inboxBytes -= next.bytes();
         Facts facts = next.facts;
         try {
             Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()), views);
+            limit.check(frame);
             account(frame, facts.frame().length, now);
             leastLag = Math.min(leastLag, now.elapsed() - facts.progress().clock());
             cutAt = facts.progress().position() == progress.position()
@@ -415,9 +445,7 @@ public final class SiteLine {
                     chain,
                     site.name(),
                     e.toString());
-            decoder = null;
-            inbox.clear();
-            replies.add(new Lost(chain));
+            loseChain();
             return Optional.empty();
         }
     }
@@ -446,11 +474,32 @@ public final class SiteLine {
         LOG.info("Following {} of {}", newChain, site.name());
         chain = newChain;
         decoder = codec.decoder();
-        inbox.clear();
+        clearInbox();
         received = 0;
         applied = 0;
         leastLag = Long.MAX_VALUE;
         orders = new OrderBook();
+    }
+
+    private void loseChain() {
+        decoder = null;
+        clearInbox();
+        replies.add(new Lost(chain));
+    }
+
+    private void enqueue(Waiting frame) {
+        if (inboxBytes > MAX_INBOX_BYTES) {
+            loseChain();
+            return;
+        }
+        inbox.add(frame);
+        inboxBytes += frame.bytes();
+        received++;
+    }
+
+    private void clearInbox() {
+        inbox.clear();
+        inboxBytes = 0;
     }
 
     private void lead(boolean nowLeads) {

@@ -1,14 +1,8 @@
 package skycube.hub.links;
 
-import skycube.wire.Message.Progress;
-import skycube.wire.Message.Facts;
-import skycube.wire.LogHistory.Epoch;
-import skycube.wire.Definition;
-import skycube.cube.Span;
-import skycube.cube.Series;
-import java.util.stream.IntStream;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import skycube.cube.Buckets;
 import skycube.cube.Cells;
 import skycube.cube.Column;
@@ -16,9 +10,15 @@ import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.Range;
+import skycube.cube.Series;
 import skycube.cube.Shape;
+import skycube.cube.Span;
 import skycube.cube.Split;
+import skycube.wire.Definition;
 import skycube.wire.Frame;
+import skycube.wire.LogHistory.Epoch;
+import skycube.wire.Message.Facts;
+import skycube.wire.Message.Progress;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
@@ -58,8 +58,10 @@ final class Vetting {
             Shape shape = report.shape();
             require(views.shapeOf(report.view()).map(shape::equals).orElseGet(() -> isPossible(shape)), "a shape");
             require(areInRange(report.position()), "a position");
-            require(report.series().size() <= SPARE_SERIES + SERIES_PER_QUERY * views.queriesOf(report.view())
-                    && report.series().stream().allMatch(Vetting::isPossible), "a series");
+            require(
+                    report.series().size() <= SPARE_SERIES + SERIES_PER_QUERY * views.queriesOf(report.view())
+                            && report.series().stream().allMatch(Vetting::isPossible),
+                    "a series");
             for (Block block : report.blocks()) {
                 require(block.windows().stream().allMatch(Vetting::isPossible), "a window");
                 check(block.totals().groups(), shape, false);
@@ -98,7 +100,8 @@ final class Vetting {
 
     /** A count or a sum is never negative, and the greatest of no values is -1. */
     private static boolean arePossible(long[] totals, Shape shape) {
-        return IntStream.range(0, totals.length).allMatch(measure -> isPossible(totals[measure], shape.folds().get(measure)));
+        return IntStream.range(0, totals.length)
+                .allMatch(measure -> isPossible(totals[measure], shape.folds().get(measure)));
     }
 
     private static boolean isPossible(long total, Fold fold) {
@@ -107,27 +110,34 @@ final class Vetting {
 
     private static void check(Status status, Shape shape) {
         require(isPossible(status.window()), "a window");
-        require(areInRange(status.late()) && (status.sealedAt() == Status.OPEN || areInRange(status.sealedAt())), "a seal");
+        require(
+                areInRange(status.late()) && (status.sealedAt() == Status.OPEN || areInRange(status.sealedAt())),
+                "a seal");
         Withheld withheld = status.withheld();
         if (withheld != null) {
             require(withheld.caps()[0] > 0 && arePossible(withheld.caps(), shape), "a cap");
-require(arePossible(withheld.totals(), shape), "a total");
+            require(arePossible(withheld.totals(), shape), "a total");
             if (withheld.coarse() != null) {
                 require(arePossible(withheld.coarse().caps(), shape), "a cap");
-check(withheld.coarse().cells(), shape, false);
+                check(withheld.coarse().cells(), shape, false);
             }
         }
         for (Split split : status.splits()) {
             Range range = split.range();
-require(range.distribution() >= 0 && range.distribution() < shape.distributions(), "a split");
-require(range.low() >= 0 && range.low() <= range.high() && split.pieces().size() <= Split.WAYS, "a split");
+            require(range.distribution() >= 0 && range.distribution() < shape.distributions(), "a split");
+            require(
+                    range.low() >= 0
+                            && range.low() <= range.high()
+                            && split.pieces().size() <= Split.WAYS,
+                    "a split");
             require(
                     split.pieces().stream()
                             .allMatch(piece -> range.low() <= piece.low()
                                     && piece.low() <= piece.high()
                                     && piece.high() <= range.high()
                                     && piece.high() - piece.low() < Math.max(1, Split.pieceWidth(range))
-                                    && piece.count() > 0 && piece.count() <= MAX_NUMBER),
+                                    && piece.count() > 0
+                                    && piece.count() <= MAX_NUMBER),
                     "a split");
         }
     }
@@ -143,7 +153,11 @@ require(range.low() >= 0 && range.low() <= range.high() && split.pieces().size()
             int end = isHistogram ? skip(Column.Type.INTEGER, key, at, buffer.length()) : at;
             require(end == buffer.length() && cells.get(row, 0) >= 0, "a cell");
             for (int measure = 1; measure < cells.width(); measure++) {
-                require(isHistogram || isPossible(cells.get(row, measure), shape.folds().get(measure)), "a negative total");
+                require(
+                        isHistogram
+                                || isPossible(
+                                        cells.get(row, measure), shape.folds().get(measure)),
+                        "a negative total");
             }
             require(!isHistogram || Long.compareUnsigned(Key.integerAt(key, at), Buckets.COUNT) < 0, "a bucket");
         }

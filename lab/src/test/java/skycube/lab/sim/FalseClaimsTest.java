@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -75,7 +76,14 @@ class FalseClaimsTest {
         hubs.run(20);
         hubs.<ChangeOutcome>call(EAST, (hub, now) -> hub.writeOff("s1", now.wall(), now));
 
-        assertThat(hubs.hub(EAST).fleet().site("s1").orElseThrow().writeOff().orElseThrow().agreedBy()).isLessThan(at(90));
+        assertThat(hubs.hub(EAST)
+                        .fleet()
+                        .site("s1")
+                        .orElseThrow()
+                        .writeOff()
+                        .orElseThrow()
+                        .agreedBy())
+                .isLessThan(at(90));
     }
 
     @Test
@@ -85,13 +93,18 @@ class FalseClaimsTest {
         liar.changeFacts(facts -> {
             var loss = new LogHistory.Epoch(ids.incrementAndGet(), 0, 0, at(0), true);
             return new Facts(
-                    new Chain(ids.get(), 0), 0, Message.Role.LEAD, facts.progress(),
-                    Optional.of(new Message.Origin(SchemaFormat.digest(Schema.CDN, LyingSite.NAME), LogHistory.EMPTY.with(loss))),
+                    new Chain(ids.get(), 0),
+                    0,
+                    Message.Role.LEAD,
+                    facts.progress(),
+                    Optional.of(new Message.Origin(
+                            SchemaFormat.digest(Schema.CDN, LyingSite.NAME), LogHistory.EMPTY.with(loss))),
                     facts.frame());
         });
         hubs.run(120);
 
-        assertThat(hubs.hub(EAST).fleet().site(LyingSite.NAME).orElseThrow().losses()).hasSizeBetween(1, 7);
+        assertThat(hubs.hub(EAST).fleet().site(LyingSite.NAME).orElseThrow().losses())
+                .hasSizeBetween(1, 7);
     }
 
     @Test
@@ -112,7 +125,9 @@ class FalseClaimsTest {
     private void shiftTime(long millis) {
         liar.changeFacts(facts -> {
             Progress was = facts.progress();
-            return Tampering.replace(facts, Progress.class,
+            return Tampering.replace(
+                    facts,
+                    Progress.class,
                     new Progress(was.position(), true, was.sealedBefore() + millis, was.clock() + millis, 250, 0));
         });
     }

@@ -1,29 +1,34 @@
 package skycube.lab.sim;
 
-import skycube.sql.Row;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
+
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Column;
 import skycube.cube.Fold;
+import skycube.cube.Partial;
 import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.Answer;
+import skycube.hub.Hub;
 import skycube.sql.Plan;
+import skycube.sql.Row;
 import skycube.wire.Report;
 
 /** One site sends well-coded frames with false contents. The simulator throws if a hub fails, or its work on a window. */
@@ -64,7 +69,8 @@ class FalseReportsTest {
         followAll();
         liar.replaceReports(report -> {
             report.blocks().stream()
-                    .flatMap(block -> Stream.concat(Stream.of(block.totals().groups()), block.totals().histograms().stream()))
+                    .flatMap(block ->
+                            Stream.concat(Stream.of(block.totals().groups()), block.totals().histograms().stream()))
                     .forEach(cells -> IntStream.range(0, cells.size() * cells.width())
                             .forEach(cell -> cells.set(cell / cells.width(), cell % cells.width(), total)));
             return List.of(report);
@@ -81,19 +87,32 @@ class FalseReportsTest {
         liar.replaceReports(report -> {
             var withheld = new Report.Withheld(most, new long[] {1}, false, null);
             var status = new Report.Status(new Span(at(40), at(45)), true, 1, 0, withheld, List.of());
-            return List.of(new Report(report.view(), report.shape(), report.position(), List.of(), false, List.of(), List.of(status)));
+            return List.of(new Report(
+                    report.view(), report.shape(), report.position(), List.of(), false, List.of(), List.of(status)));
         });
         hubs.runUntil(55);
 
-        assertThat(hubs.answer(EAST, "all", 40).rows().page(0, 1).getFirst().values().getFirst())
-                .isInstanceOfSatisfying(Row.Bounded.class, count -> assertThat(count.high()).isNull());
+        assertThat(hubs.answer(EAST, "all", 40)
+                        .rows()
+                        .page(0, 1)
+                        .getFirst()
+                        .values()
+                        .getFirst())
+                .isInstanceOfSatisfying(
+                        Row.Bounded.class, count -> assertThat(count.high()).isNull());
     }
 
-    @Test void aSeriesWithoutASlideStopsNoHub() {
+    @Test
+    void aSeriesWithoutASlideStopsNoHub() {
         hubs.put(EAST, "all", COUNT);
         liar.replaceReports(report -> List.of(new Report(
-                report.view(), report.shape(), report.position(), List.of(new Series(5_000, 0, 0)), false,
-                report.blocks(), report.statuses())));
+                report.view(),
+                report.shape(),
+                report.position(),
+                List.of(new Series(5_000, 0, 0)),
+                false,
+                report.blocks(),
+                report.statuses())));
         hubs.run(20);
 
         assertThat(hubs.machine(EAST).serving()).isPresent();
@@ -105,7 +124,9 @@ class FalseReportsTest {
         claimWithOtherShape(60);
         hubs.runUntil(64);
 
-        assertThat(hubs.answer(EAST, "all", 60).sites()).extracting(Answer.Coverage::site).contains("s1", "s2");
+        assertThat(hubs.answer(EAST, "all", 60).sites())
+                .extracting(Answer.Coverage::site)
+                .contains("s1", "s2");
         hubs.runUntil(85);
         assertThat(hubs.answer(EAST, "all", 60).isFinal()).isTrue();
     }
@@ -120,19 +141,66 @@ class FalseReportsTest {
         assertThat(hubs.answer(EAST, "all", 60).isFinal()).isTrue();
     }
 
+    @Test
+    void aSmallFrameThatNamesEndlessWindowsIsNotApplied() {
+        hubs.put(EAST, "all", COUNT);
+        List<Span> windows = IntStream.range(0, 80_000)
+                .mapToObj(n -> new Span(5_000L * n, 5_000L * n + 5_000))
+                .toList();
+        var block = new Report.Block(windows, Partial.empty(OTHER_SHAPE));
+        liar.changeHubs(parts -> Tampering.replace(parts, Hub.Capacity.class, Hub.Capacity.USUAL.within(512 << 20)));
+        hubs.machine(WEST).kill();
+        hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
+        liar.replaceReports(_ -> {
+            liar.stopLying();
+            return List.of(new Report(1, OTHER_SHAPE, 0, List.of(), false, List.of(block), List.of()));
+        });
+        hubs.run(20);
+
+        assertThat(hubs.machine(EAST).disk().writtenBytes()).isLessThan(1 << 20);
+    }
+
+    @Test
+    void aSiteThatSendsWindowsWithoutEndIsRefusedAndTheOthersGoOn() {
+        hubs.put(EAST, "all", COUNT);
+        liar.changeHubs(parts -> Tampering.replace(parts, Hub.Capacity.class, Hub.Capacity.USUAL.within(64 << 20)));
+        hubs.machine(WEST).kill();
+        hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
+        var views = new AtomicLong();
+        List<Span> windows = IntStream.range(1_000, 31_000)
+                .mapToObj(n -> new Span(at(5 * n), at(5 * n + 5)))
+                .toList();
+        var block = new Report.Block(windows, Partial.empty(OTHER_SHAPE));
+        liar.replaceReports(_ -> List.of(
+                new Report(views.incrementAndGet(), OTHER_SHAPE, 0, List.of(), false, List.of(block), List.of())));
+        hubs.runUntil(54);
+
+        assertThat(hubs.status(EAST).sites())
+                .extracting(site -> site.refusal().isPresent())
+                .containsExactly(true, false, false);
+        assertThat(hubs.answer(EAST, "all", 45).sites())
+                .extracting(Answer.Coverage::site)
+                .contains("s1", "s2");
+    }
+
     private void followAll() {
         for (int query = 0; query < QUERIES.size(); query++) {
             hubs.put(EAST, "q" + query, QUERIES.get(query));
-            hubs.follow(EAST, "q" + query, OptionalLong.empty(), answer -> answer.rows().page(0, 100));
+            hubs.follow(
+                    EAST,
+                    "q" + query,
+                    OptionalLong.empty(),
+                    answer -> answer.rows().page(0, 100));
         }
     }
 
     private void claimWithOtherShape(int second) {
         long view = Plan.compile(Schema.CDN, COUNT).view().id();
-        var status = new Report.Status(
-                new Span(at(second), at(second + 5)), true, Report.Status.OPEN, 0, null, List.of());
+        var status =
+                new Report.Status(new Span(at(second), at(second + 5)), true, Report.Status.OPEN, 0, null, List.of());
         liar.replaceReports(report -> List.of(
-                report, new Report(view, OTHER_SHAPE, report.position(), List.of(), false, List.of(), List.of(status))));
+                report,
+                new Report(view, OTHER_SHAPE, report.position(), List.of(), false, List.of(), List.of(status))));
         hubs.run(12);
         liar.stopLying();
     }

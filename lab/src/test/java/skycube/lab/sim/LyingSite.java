@@ -54,7 +54,9 @@ final class LyingSite implements Seams {
     public Uplink.Parts uplink(Uplink.Parts parts) {
         return parts.site().name().equals(NAME)
                 ? Tampering.replace(
-                        parts, FrameCodec.class, Tampering.changing(FrameCodec.class, parts.codec(), "encoder", this::lying))
+                        parts,
+                        FrameCodec.class,
+                        Tampering.changing(FrameCodec.class, parts.codec(), "encoder", this::lying))
                 : parts;
     }
 
@@ -73,7 +75,12 @@ final class LyingSite implements Seams {
     }
 
     private FrameCodec.Encoder lying(FrameCodec.Encoder real) {
-        return Tampering.around(FrameCodec.Encoder.class, real, "add", (arguments, _) ->
-                reportLie.apply((Report) arguments[0]).stream().mapToInt(real::add).sum());
+        return Tampering.around(
+                FrameCodec.Encoder.class,
+                real,
+                "add",
+                (arguments, _) -> reportLie.apply((Report) arguments[0]).stream()
+                        .mapToInt(real::add)
+                        .sum());
     }
 }

@@ -1,22 +1,22 @@
 package skycube.lab.sim;
 
-import skycube.wire.Report;
-import skycube.wire.FrameCodec;
-import skycube.cube.Shape;
-import skycube.cube.Fold;
-import skycube.cube.Cells;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
-import java.util.Collections;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import skycube.cube.Cells;
+import skycube.cube.Fold;
+import skycube.cube.Shape;
+import skycube.wire.FrameCodec;
 import skycube.wire.Messages;
+import skycube.wire.Report;
 
 /** Makes one small random change to bytes or to a message. */
 final class Mutations {
@@ -47,10 +47,21 @@ final class Mutations {
         try {
             Report changed = switch (random.nextInt(4)) {
                 case 0 -> of(report);
-                case 1 -> withLists(report, report.blocks().stream().map(block -> new Report.Block(block.windows(), of(block.totals()))).toList(), report.statuses());
+                case 1 ->
+                    withLists(
+                            report,
+                            report.blocks().stream()
+                                    .map(block -> new Report.Block(block.windows(), of(block.totals())))
+                                    .toList(),
+                            report.statuses());
                 case 2 -> withLists(report, report.blocks(), ofList(report.statuses()));
-                default -> withLists(report, report.blocks(), report.statuses().stream()
-                        .map(status -> withholding(status, report.shape())).toList());
+                default ->
+                    withLists(
+                            report,
+                            report.blocks(),
+                            report.statuses().stream()
+                                    .map(status -> withholding(status, report.shape()))
+                                    .toList());
             };
             FrameCodec.STANDARD.encoder().add(changed);
             return changed;
@@ -64,10 +75,13 @@ final class Mutations {
     }
 
     private Report.Status withholding(Report.Status status, Shape shape) {
-        Supplier<long[]> totals = () -> LongStream.generate(this::extreme).limit(shape.width()).toArray();
+        Supplier<long[]> totals =
+                () -> LongStream.generate(this::extreme).limit(shape.width()).toArray();
         var coarse = random.nextBoolean() ? null : new Report.Coarse(new Cells(shape.folds()), totals.get());
         return Tampering.replace(
-                status, Report.Withheld.class, new Report.Withheld(totals.get(), totals.get(), random.nextBoolean(), coarse));
+                status,
+                Report.Withheld.class,
+                new Report.Withheld(totals.get(), totals.get(), random.nextBoolean(), coarse));
     }
 
     private Cells ofCells(Cells cells) {
@@ -98,7 +112,7 @@ final class Mutations {
                     case String text -> text.substring(0, random.nextInt(text.length() + 1));
                     case byte[] bytes -> ofBytes(bytes);
                     case Cells cells -> ofCells(cells);
-case Optional<?> optional -> optional.map(this::of);
+                    case Optional<?> optional -> optional.map(this::of);
                     case List<?> list -> ofList(list);
                     case Record record -> ofRecord(record);
                     default -> value;
@@ -109,7 +123,8 @@ case Optional<?> optional -> optional.map(this::of);
         return EXTREMES[random.nextInt(EXTREMES.length)];
     }
 
-    private <T> List<T> ofList(List<T> list) { var changed = new ArrayList<>(list);
+    private <T> List<T> ofList(List<T> list) {
+        var changed = new ArrayList<>(list);
         if (!list.isEmpty()) {
             int at = random.nextInt(list.size());
             switch (random.nextInt(6)) {

@@ -15,7 +15,6 @@ import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.SimulatedNode;
 import skycube.wire.Endpoint;
 import skycube.wire.Message;
 import skycube.wire.Messages;
@@ -29,17 +28,27 @@ class SiteFarAheadTest {
     private long aheadMillis;
     private long finalStart;
 
-    private final TwoHubs hubs = new TwoHubs(new Seams() {
-        @Override
-        public Endpoint endpoint(Endpoint real) {
-            return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
-                if (Messages.decode((byte[]) arguments[1]) instanceof Message.Facts facts && aheadMillis > 0) {
-                    Message.Progress was = facts.progress();
-                    var ahead = new Message.Progress(
-                            was.position(), true, was.sealedBefore() + aheadMillis, now().wall() + aheadMillis, 250, 0);
-                    arguments[1] = Messages.encode(Tampering.replace(facts, Message.Progress.class, ahead));
+    private final TwoHubs hubs = new TwoHubs(
+            new Seams() {
+                @Override
+                public Endpoint endpoint(Endpoint real) {
+                    return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
+                        if (Messages.decode((byte[]) arguments[1]) instanceof Message.Facts facts && aheadMillis > 0) {
+                            Message.Progress was = facts.progress();
+                            var ahead = new Message.Progress(
+                                    was.position(),
+                                    true,
+                                    was.sealedBefore() + aheadMillis,
+                                    now().wall() + aheadMillis,
+                                    250,
+                                    0);
+                            arguments[1] = Messages.encode(Tampering.replace(facts, Message.Progress.class, ahead));
+                        }
+                        return deliver.get();
+                    });
                 }
-                return deliver.get(); }); } }, 1);
+            },
+            1);
 
     @BeforeEach
     void makeAFinalAnswer() {

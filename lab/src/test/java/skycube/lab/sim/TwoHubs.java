@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.wire.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -17,6 +16,7 @@ import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
+import skycube.wire.Layout;
 
 /** A simulated cluster with light traffic, whose hubs a test calls step by step. */
 final class TwoHubs {
@@ -27,15 +27,15 @@ final class TwoHubs {
     private final List<Producer> producers;
 
     TwoHubs(Seams seams) {
-this(seams, 3);
-}
+        this(seams, 3);
+    }
 
-/** @param sites at most three */
-TwoHubs(Seams seams, int sites) {
+    /** @param sites at most three */
+    TwoHubs(Seams seams, int sites) {
         var load = new Load(2, 3, 0, false, 45);
         Layout all = Scenario.calm(load).layout();
-var layout = new Layout(all.schema(), all.hubs(), all.sites().subList(0, sites));
-world = new World(layout, 64 << 20, new SplittableRandom(1), seams);
+        var layout = new Layout(all.schema(), all.hubs(), all.sites().subList(0, sites));
+        world = new World(layout, 64 << 20, new SplittableRandom(1), seams);
         producers = world.sites().stream()
                 .map(site -> new Producer(world, site, load))
                 .toList();

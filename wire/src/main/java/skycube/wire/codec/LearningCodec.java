@@ -28,6 +28,7 @@ public final class LearningCodec implements FrameCodec {
     private static final int MAGIC = 0x534b5903;
 
     private final long memoryBytes;
+    private final DecodingLimit limit;
 
     public LearningCodec() {
         this(DEFAULT_MEMORY_BYTES);
@@ -35,7 +36,12 @@ public final class LearningCodec implements FrameCodec {
 
     /** @param memoryBytes part of the format: both ends must have the same */
     public LearningCodec(long memoryBytes) {
+        this(memoryBytes, DecodingLimit.NONE);
+    }
+
+    public LearningCodec(long memoryBytes, DecodingLimit limit) {
         this.memoryBytes = memoryBytes;
+        this.limit = limit;
     }
 
     @Override
@@ -84,7 +90,7 @@ public final class LearningCodec implements FrameCodec {
                             .formatted(expected, found));
                 }
                 checksum = found;
-                var coder = new RangeDecoder(body);
+                var coder = new RangeDecoder(body, limit);
                 var reports = new ArrayList<Report>();
                 while (chain.continues(coder, false)) {
                     reports.add(chain.read());

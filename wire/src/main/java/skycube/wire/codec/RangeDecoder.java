@@ -2,15 +2,27 @@ package skycube.wire.codec;
 
 /** Follows a {@link RangeEncoder}, keeping the distance from the interval's low end to the point that it named. */
 final class RangeDecoder extends Coder {
+    /** The clock is read after every so much work. */
+    private static final long TIMED_WORK = 1 << 18;
+
     private final byte[] bytes;
+    private final DecodingLimit allowed;
+    private final long beganAt;
+    private long untimedWork;
     private int at;
     private long distance;
     private long range = FULL_RANGE;
     private long workLeft;
 
     RangeDecoder(byte[] bytes) {
+        this(bytes, DecodingLimit.NONE);
+    }
+
+    RangeDecoder(byte[] bytes, DecodingLimit limit) {
         this.bytes = bytes;
-        workLeft = Math.min(MAX_WORK, FREE_WORK + WORK_PER_BYTE * bytes.length);
+        allowed = limit;
+        beganAt = limit.millis().getAsLong();
+        workLeft = Math.min(Math.min(MAX_WORK, limit.maxWork()), FREE_WORK + WORK_PER_BYTE * bytes.length);
         while (at < RANGE_BYTES) {
             shift();
         }
@@ -44,6 +56,11 @@ final class RangeDecoder extends Coder {
     void spend(long work) {
         require(work >= 0 && work <= workLeft, "more than its size allows");
         workLeft -= work;
+        untimedWork += work;
+        if (untimedWork >= TIMED_WORK) {
+            untimedWork = 0;
+            require(allowed.millis().getAsLong() - beganAt <= allowed.maxMillis(), "more than can be decoded in time");
+        }
     }
 
     private void widen() {

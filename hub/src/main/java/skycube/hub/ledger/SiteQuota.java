@@ -1,0 +1,62 @@
+package skycube.hub.ledger;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import skycube.hub.Store;
+
+/**
+ * Counts what each site's facts take, and says when one site has so much that the hub would soon stop. A site that heeds the
+ * {@link BoardBudget} comes near that only on a hub that is far too small. Safe for any thread.
+ */
+final class SiteQuota {
+    /** A site's facts may take this many times the room that is left on the disk. */
+    private static final long DISK_FACTOR = 3;
+
+    /** A site that takes no more than this is not why a disk is full. */
+    private static final long SMALL_BYTES = 64 << 20;
+
+    private static final String REMEDY =
+            ". Give the hub more, or delete queries. If its nodes did not send that much, its key is stolen";
+
+    /** @param heapBytes only what stays in the heap however short that is */
+    record Usage(long diskBytes, long heapBytes) {
+        static final Usage NONE = new Usage(0, 0);
+
+        Usage plus(Usage more) {
+            return new Usage(diskBytes + more.diskBytes, heapBytes + more.heapBytes);
+        }
+
+        Usage minus(Usage less) {
+            return new Usage(diskBytes - less.diskBytes, heapBytes - less.heapBytes);
+        }
+    }
+
+    private final long maxHeapBytes;
+    private final Map<String, Usage> usages = new ConcurrentHashMap<>();
+    private final Store store;
+
+    SiteQuota(long heapBytes, Store store) {
+        this.store = store;
+        maxHeapBytes = heapBytes / 4;
+    }
+
+    void add(String site, Usage more) {
+        usages.merge(site, more, Usage::plus);
+    }
+
+    /** Forgets all usage, so that it can be counted anew. */
+    void clear() {
+        usages.clear();
+    }
+
+    Optional<String> excessOf(String site) {
+        Usage usage = usages.getOrDefault(site, Usage.NONE);
+        if (usage.heapBytes > maxHeapBytes) {
+            return Optional.of("its windows that are not final take a quarter of this hub's heap" + REMEDY);
+        }
+        return usage.diskBytes > SMALL_BYTES && usage.diskBytes / DISK_FACTOR > store.freeBytes()
+                ? Optional.of("its windows that are not final take most of the room on this hub's disk" + REMEDY)
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,136 @@
+package skycube.hub.ledger;
+
+import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Name;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Place;
+import skycube.cube.Range;
+import skycube.cube.Series;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.hub.Crew;
+import skycube.hub.Hub;
+import skycube.hub.MemoryStore;
+import skycube.wire.Chain;
+import skycube.wire.FleetSite;
+import skycube.wire.Frame;
+import skycube.wire.Layout;
+import skycube.wire.LogHistory;
+import skycube.wire.Message;
+import skycube.wire.Report;
+
+/** One site sends without end, whatever it is told. */
+@Timeout(120)
+class SiteQuotaTest {
+    private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 1);
+    private static final Now START = new Now(0, 0);
+    private static final Hub.Capacity CAPACITY = new Hub.Capacity(6_000_000, 0, 64 << 20);
+
+    private final MemoryStore store = new MemoryStore();
+    private final Ledger ledger = new Ledger(store, Crew.NONE, CAPACITY, START);
+    private long frames;
+
+    @Test
+    void endlessNamesAreChargedToTheSiteThatSendsThemAndNotToOthersInThatWindow() {
+        store.setFreeBytes(1 << 20);
+        commit("honest", names(0, 1));
+        sendUntilRefused(round -> names(round, 500));
+        commit("honest", names(-1, 1));
+
+        assertThat(ledger.excessOf("honest")).isEmpty();
+        store.setFreeBytes(1 << 30);
+        assertThat(ledger.excessOf("thief")).isEmpty();
+    }
+
+    @Test
+    void endlessWindowsLeaveTheHeapAndAreForgottenWhenALossIsAccepted() {
+        sendUntilRefused(round -> report(
+                0,
+                List.of(),
+                List.of(),
+                IntStream.range(0, 5_000)
+                        .mapToObj(n -> status(5_000 * round + n, List.of()))
+                        .toList()));
+
+        assertThat(boardsInMemory(ledger)).isLessThan(20_000);
+        assertThat(boardsInMemory(new Ledger(store, Crew.NONE, CAPACITY, START)))
+                .isLessThan(20_000);
+
+        var loss = new FleetSite.DataLoss(0, 0, LogHistory.EMPTY.with(new LogHistory.Epoch(7, 0, 0, 0, true)));
+        ledger.applyLosses(
+                FleetSite.of(new Layout.Site(new Place("thief", "r"), "east")).with(loss));
+        assertThat(ledger.excessOf("thief")).isEmpty();
+    }
+
+    @Test
+    void endlessViewsAreCharged() {
+        List<Series> series =
+                IntStream.range(0, 60).mapToObj(n -> Series.once(window(n))).toList();
+        sendUntilRefused(round -> report(round, series, List.of(), List.of()));
+    }
+
+    @Test
+    void endlessSplitsAreCharged() {
+        var group = new Name(new byte[10_000]);
+        sendUntilRefused(round -> report(
+                0,
+                List.of(),
+                List.of(),
+                List.of(status(0, List.of(new Split(new Range(0, group, round, round), List.of()))))));
+    }
+
+    private void sendUntilRefused(IntFunction<Report> reportOfRound) {
+        for (int round = 1; ledger.excessOf("thief").isEmpty(); round++) {
+            assertThat(round).isLessThan(2_000);
+            commit("thief", reportOfRound.apply(round));
+        }
+    }
+
+    private static long boardsInMemory(Ledger ledger) {
+        return IntStream.range(0, 100_000)
+                .filter(n -> ledger.isInMemory(new BoardId(0, window(n))))
+                .count();
+    }
+
+    private static Report names(int round, int count) {
+        Partial totals = Partial.empty(SHAPE);
+        for (int name = 0; name < count; name++) {
+            totals.groups().merge(totals.groups().row(new Key().text(round + "/" + name + "x".repeat(16_000))), 0, 1);
+        }
+        return report(
+                0, List.of(), List.of(new Report.Block(List.of(window(0)), totals)), List.of(status(0, List.of())));
+    }
+
+    private static Report.Status status(int window, List<Split> splits) {
+        return new Report.Status(window(window), true, Report.Status.OPEN, 0, null, splits);
+    }
+
+    private static Span window(int number) {
+        return new Span(5_000L * number, 5_000L * (number + 1));
+    }
+
+    private static Report report(
+            long view, List<Series> series, List<Report.Block> blocks, List<Report.Status> statuses) {
+        return new Report(view, SHAPE, 1, series, false, blocks, statuses);
+    }
+
+    private void commit(String site, Report report) {
+        var progress = new Message.Progress(1, true, 0, 0, 0, 0);
+        ledger.commit(
+                List.of(new Ledger.Arrival(
+                        site, new Chain(1, 0), frames++, progress, Optional.empty(), 0, new Frame(List.of(report)))),
+                _ -> 1);
+    }
+}
