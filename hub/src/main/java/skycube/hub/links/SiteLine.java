@@ -413,7 +413,7 @@ public final class SiteLine {
         inboxBytes -= next.bytes();
         Facts facts = next.facts;
         try {
-            Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()), views);
+            Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()), facts.progress(), views);
             limit.check(frame);
             account(frame, facts.frame().length, now);
             leastLag = Math.min(leastLag, now.elapsed() - facts.progress().clock());

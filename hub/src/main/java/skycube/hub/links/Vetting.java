@@ -53,11 +53,11 @@ final class Vetting {
         }
     }
 
-    static Frame check(Frame frame, KnownViews views) {
+    static Frame check(Frame frame, Progress progress, KnownViews views) {
         for (Report report : frame.reports()) {
             Shape shape = report.shape();
             require(views.shapeOf(report.view()).map(shape::equals).orElseGet(() -> isPossible(shape)), "a shape");
-            require(areInRange(report.position()), "a position");
+            require(report.position() >= 0 && report.position() <= progress.position(), "a position");
             require(
                     report.series().size() <= SPARE_SERIES + SERIES_PER_QUERY * views.queriesOf(report.view())
                             && report.series().stream().allMatch(Vetting::isPossible),

@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import skycube.hub.ledger.BoardId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -181,6 +182,38 @@ class FalseReportsTest {
         assertThat(hubs.answer(EAST, "all", 45).sites())
                 .extracting(Answer.Coverage::site)
                 .contains("s1", "s2");
+    }
+
+    @Test
+    void totalsOfWindowsFarAheadDoNotOutlastTheLie() {
+        hubs.put(EAST, "all", COUNT);
+        var ahead = new Span(at(86_400), at(86_405));
+        var status = new Report.Status(ahead, true, 0, 0, null, List.of());
+        liar.replaceReports(report -> List.of(report, new Report(
+                report.view(), report.shape(), report.position(), report.series(), false, List.of(), List.of(status))));
+        hubs.run(15);
+        assertThat(storedEntriesOf(ahead)).isPositive();
+        liar.stopLying();
+        hubs.run(40);
+
+        assertThat(storedEntriesOf(ahead)).isZero();
+    }
+
+    @Test
+    void norDoThoseOfAOneTimeQuestionThatEndsFarAhead() {
+        var span = new Span(at(0), at(100_000_000));
+        assertThat(hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now))).isInstanceOf(Hub.Found.class);
+        assertThat(storedEntriesOf(span)).isPositive();
+        hubs.run(40);
+
+        assertThat(storedEntriesOf(span)).isZero();
+    }
+
+    private long storedEntriesOf(Span window) {
+        var entries = new AtomicLong();
+        byte[] prefix = new BoardId(Plan.compile(Schema.CDN, COUNT).view().id(), window).key('b').toArray();
+        hubs.machine(EAST).disk().scan(prefix, (_, _) -> entries.incrementAndGet());
+        return entries.get();
     }
 
     private void followAll() {
