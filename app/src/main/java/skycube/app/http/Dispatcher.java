@@ -1,5 +1,8 @@
 package skycube.app.http;
 
+import skycube.wire.LogThrottle;
+import skycube.app.Clock;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -23,8 +26,12 @@ final class Dispatcher extends Handler.Abstract {
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
     private static final String SCHEME = "Bearer ";
 
-    private final Tokens tokens;
+    /** Failures with this many frames in common count as the same. */
+private static final int TELLING_FRAMES = 5;
+
+private final Tokens tokens;
     private final Routes routes;
+private final LogThrottle failures = new LogThrottle();
 
     Dispatcher(Tokens tokens, Routes routes) {
         this.tokens = tokens;
@@ -44,7 +51,7 @@ final class Dispatcher extends Handler.Abstract {
         } catch (IOException | InterruptedException e) {
             done.failed(new EofException(e));
         } catch (RuntimeException e) {
-            LOG.error("{} {} failed", request.getMethod(), request.getHttpURI().getPath(), e);
+            logFailure(request, e);
             refuse(new Problem(500, "the node met a fault of its own; its log says more"), response, done);
         }
         return true;
@@ -63,6 +70,14 @@ final class Dispatcher extends Handler.Abstract {
             response.getHeaders().put("WWW-Authenticate", "Bearer");
         }
         response.write(true, ByteBuffer.wrap(problem.body().toString().getBytes(UTF_8)), done);
+    }
+
+    /** Whoever has found a request that fails must not be able to fill the disk by repeating it. */
+    private synchronized void logFailure(Request request, RuntimeException failure) {
+        String place = Arrays.stream(failure.getStackTrace()).limit(TELLING_FRAMES).toList().toString();
+        if (failures.admits(failure.getClass().getName() + place, Clock.now())) {
+            LOG.error("{} {} failed", request.getMethod(), request.getHttpURI().getPath(), failure);
+        }
     }
 
     /** Only a request with a valid token keeps its connection, so a stranger can neither idle nor pipeline. */

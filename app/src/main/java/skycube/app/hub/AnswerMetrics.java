@@ -1,5 +1,7 @@
 package skycube.app.hub;
 
+import java.util.TreeMap;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,7 +44,8 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
         metrics.gauge("skycube_answer_sites", help, answer.sites().size(), "query", query, "state", "covered");
         metrics.gauge("skycube_answer_sites", help, complete, "query", query, "state", "complete");
         metrics.gauge("skycube_answer_sites", help, answer.missing().size(), "query", query, "state", "missing");
-        var seen = new HashMap<List<String>, Integer>();
+        // Strangers choose the labels, and could give them all one hash.
+var seen = new TreeMap<String[], Integer>(Arrays::compare);
         int wanted = Math.min(limit, answer.rows().count());
         int reported = 0;
         while (reported < wanted && metrics.length() < maxLength) {
@@ -77,7 +80,7 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
                 labels);
     }
 
-    private void report(Row row, Map<List<String>, Integer> seen, Metrics metrics) {
+    private void report(Row row, Map<String[], Integer> seen, Metrics metrics) {
         List<String> labels = labels(row, seen);
         if (row.maybe()) {
             metrics.flag(
@@ -122,7 +125,7 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
     }
 
     /** Rows that would have equal labels, as when SELECT leaves out a group column, are told apart by a number. */
-    private List<String> labels(Row row, Map<List<String>, Integer> seen) {
+    private List<String> labels(Row row, Map<String[], Integer> seen) {
         var labels = new LinkedHashMap<String, String>(Map.of("query", query));
         for (int i = 0; i < answer.columns().size(); i++) {
             if (keyColumns.contains(answer.columns().get(i)) && row.values().get(i) instanceof Row.Exact exact) {
@@ -131,7 +134,7 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
                 labels.put(isFree ? name : "group_" + i, String.valueOf(exact.value()));
             }
         }
-        int repeat = seen.merge(List.copyOf(labels.values()), 1, Integer::sum);
+        int repeat = seen.merge(labels.values().toArray(String[]::new), 1, Integer::sum);
         if (repeat > 1) {
             labels.put("repeat", Integer.toString(repeat));
         }

@@ -60,7 +60,7 @@ public final class Times {
             return text.matches("\\d{1,15}")
                     ? Long.parseLong(text)
                     : OffsetDateTime.parse(text).toInstant().toEpochMilli();
-        } catch (DateTimeParseException _) {
+        } catch (DateTimeParseException | ArithmeticException _) {
             throw new IllegalArgumentException(
                     "expected milliseconds since the epoch or a time such as \"2027-01-04T17:00:00Z\", found \"" + text
                             + "\"");

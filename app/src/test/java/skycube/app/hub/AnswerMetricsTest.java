@@ -1,5 +1,7 @@
 package skycube.app.hub;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,7 +52,20 @@ class AnswerMetricsTest {
     }
 
     @Test
-    void aScrapeThatIsCutShortByRowsOrByLengthSaysHowManyItOmits() throws IOException {
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void labelsWithEqualHashesDoNotMakeAScrapeEndless() {
+        Row[] rows = IntStream.range(1 << 17, 1 << 18)
+                .mapToObj(n -> Integer.toBinaryString(n).replace("0", "Aa").replace("1", "BB"))
+                .map(domain -> new Row(List.of(new Row.Exact(domain)), false))
+                .toArray(Row[]::new);
+        var metrics = new Metrics();
+
+        new AnswerMetrics("q", List.of("n"), Answers.of(0, "r", true, Answers.listing(rows))).report(rows.length, Long.MAX_VALUE, metrics);
+
+        assertThat(new String(metrics.toBytes(), UTF_8)).contains("skycube_answer_rows_omitted{query=\"q\"} 0");
+    }
+
+    @Test void aScrapeThatIsCutShortByRowsOrByLengthSaysHowManyItOmits() throws IOException {
         assertThat(scrape(Answers.of(2_500), 100_000, Long.MAX_VALUE))
                 .contains("column=\"n\"} 2499\n", "skycube_answer_rows_omitted{query=\"q\"} 0\n");
         assertThat(scrape(Answers.of(2_500), 1_200, Long.MAX_VALUE))

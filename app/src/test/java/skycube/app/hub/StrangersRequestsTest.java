@@ -1,5 +1,8 @@
 package skycube.app.hub;
 
+import skycube.app.Web;
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +49,24 @@ class StrangersRequestsTest {
         } finally {
             System.setErr(usual);
         }
-        assertThat(logged.toString(UTF_8)).doesNotContain("aaaaaaaa", "a.a.a.a.");
+        assertThat(logged.toString(UTF_8)).doesNotContain("aaaaaaaa", "a.a.a.a."); }
+
+    @Test
+    void aRequestThatFailsIsLoggedOnceHoweverOftenItComes(@TempDir Path folder) throws IOException {
+        SmallCluster cluster = SmallCluster.in(folder, false);
+        var routes = new Routes().add("GET", "/bug", Routes.Access.PUBLIC, _ -> {
+            throw new IllegalStateException("a bug in a handler");
+        });
+        var logged = new ByteArrayOutputStream();
+        PrintStream usual = System.err;
+        try (var _ = cluster.open("east").serve(routes)) {
+            System.setErr(new PrintStream(logged, true, UTF_8));
+            Web web = Web.of(cluster, "east");
+            IntStream.range(0, 5).forEach(_ -> assertThat(web.get("/bug").statusCode()).isEqualTo(500));
+        } finally {
+            System.setErr(usual);
+        }
+
+        assertThat(logged.toString(UTF_8)).containsOnlyOnce("a bug in a handler");
     }
 }

@@ -17,7 +17,7 @@ public enum Format {
             case NDJSON -> body;
             case JSON_ARRAY -> new ArrayLines(body);
             case OTLP_PROTOBUF -> OtlpLogs.toLines(new OtlpProtobuf(body), schema, share);
-            case OTLP_JSON -> OtlpLogs.toLines(new OtlpJson(body), schema, share);
+            case OTLP_JSON -> OtlpLogs.toLines(new OtlpJson(body, share), schema, share);
         };
     }
 }

@@ -24,7 +24,13 @@ final class OtlpJson implements OtlpSyntax {
             .build();
     private static final byte[] NOT_UTF_8 = {(byte) 0xff};
 
+    /** A longer text pays for its copies: the parser's characters, a string, and the bytes that are made of that. */
+    private static final int FREE_CHARS = 64 << 10;
+
+    private static final int COPY_BYTES_PER_CHAR = 6;
+
     private final JsonParser json;
+    private final Allowance.Share share;
 
     /**
      * Bytes that are not UTF-8 become two first halves of a surrogate pair, so they spoil only the text that holds them.
@@ -44,7 +50,8 @@ final class OtlpJson implements OtlpSyntax {
         }
     }
 
-    OtlpJson(InputStream body) throws IOException {
+    OtlpJson(InputStream body, Allowance.Share share) throws IOException {
+this.share = share;
         json = JSON.createParser(new InputStreamReader(body, new MarkingDecoder()));
     }
 
@@ -76,12 +83,14 @@ final class OtlpJson implements OtlpSyntax {
     @Override
     public byte[] text() throws IOException {
         require(json.hasToken(JsonToken.VALUE_STRING), "a string");
+payForLongText();
         return UTF_8.newEncoder().canEncode(json.getText()) ? json.getText().getBytes(UTF_8) : NOT_UTF_8;
     }
 
     /** A number that is no long is given as the nearest one, which no field allows, and so costs only its record. */
     @Override
     public long integer() throws IOException {
+payForLongText();
         try {
             return Long.parseLong(json.getText());
         } catch (NumberFormatException _) {
@@ -98,7 +107,8 @@ final class OtlpJson implements OtlpSyntax {
     @Override
     public double real() throws IOException {
         require(json.currentToken().isScalarValue(), "a number");
-        return json.getValueAsDouble(Double.NaN);
+        payForLongText();
+return json.getValueAsDouble(Double.NaN);
     }
 
     /** Protobuf's own JSON allows {@code resource_logs} too, and passing over that would lose every record. */
@@ -109,6 +119,12 @@ final class OtlpJson implements OtlpSyntax {
             }
         }
         return json::skipChildren;
+    }
+
+    private void payForLongText() throws IOException {
+        if (json.getTextLength() > FREE_CHARS) {
+            share.growBy((long) COPY_BYTES_PER_CHAR * json.getTextLength());
+        }
     }
 
     private void require(boolean condition, String expected) throws JsonParseException {
