@@ -206,14 +206,13 @@ final class Registrar {
                 });
     }
 
-    CompletableFuture<Lookup> lookBack(String sql, Span span, long timeoutMillis, Now now) {
-        Plan.compile(parts.layout().schema(), sql);
+    CompletableFuture<Lookup> lookBack(String sql, Span span, long timeoutMillis, BooleanSupplier isAbandoned, Now now) { Plan.compile(parts.layout().schema(), sql);
         var once = new Definition(
                 nextId, Definition.LOOK_BACK, sql, Series.once(span), Span.SLICE_MILLIS, false, "", time(), false);
         if (tryAdd(once).orElse(null) instanceof String refusal) {
             return CompletableFuture.completedFuture(new Hub.NotYet(refusal));
         }
-        return waits.await(() -> answers.isOver(once), timeoutMillis, now)
+        return waits.await(() -> answers.isOver(once) || isAbandoned.getAsBoolean(), timeoutMillis, now)
                 .thenCompose(_ -> answers.read(once, span.start(), null, polledAt.get()))
                 .whenComplete((_, _) ->
                         waits.await(() -> true, 0, polledAt.get()).thenRun(() -> learn(List.of(DeletedIds.of(once)))));

@@ -1,5 +1,6 @@
 package skycube.app.http;
 
+import org.eclipse.jetty.http.HttpFields;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -158,6 +159,15 @@ public final class Call {
     /** Breaks the connection, and so wakes a blocked write. Any thread may call it. */
     public void disconnect() {
         request.getConnectionMetaData().getConnection().getEndPoint().close();
+    }
+
+    /** Whether the client has stopped waiting for the reply. Ask only after reading the body, and before replying. */
+    public boolean hasHungUp() {
+        int swallowed = LimitedConnection.of(request).readAhead();
+        if (swallowed > 0) {
+            response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
+        }
+        return swallowed < 0;
     }
 
     boolean isConnected() {

@@ -1,5 +1,6 @@
 package skycube.app.http;
 
+import org.eclipse.jetty.util.BufferUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -114,6 +115,20 @@ final class LimitedConnection extends HttpConnection {
 
     boolean isConnected() {
         return socket.isOpen();
+    }
+
+    /**
+     * Jetty reads nothing while a request is handled, so this reads to find out. Only the thread that handles the request may
+     * call it, after it has read the body. It swallows the start of any request that was sent behind this one.
+     *
+     * @return -1 if the client has hung up, and otherwise how many bytes were swallowed
+     */
+    int readAhead() {
+        try {
+            return getEndPoint().fill(BufferUtil.allocate(1));
+        } catch (IOException _) {
+            return -1;
+        }
     }
 
     /** Resets the connection, so that the kernel too forgets what was not read. Any thread may call it. */

@@ -1,5 +1,6 @@
 package skycube.app.hub;
 
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -131,15 +132,19 @@ final class AnswerHandlers {
 
     void lookBack(Call call) throws IOException, InterruptedException {
         SiteHeader.requireNone(call);
-        pages.reply(call, null, () -> answer(LookBack.read(call)), this::answer);
+        pages.reply(call, null, () -> answer(LookBack.read(call), call::hasHungUp), this::answer);
     }
 
     private Answer answer(LookBack request) throws InterruptedException {
+        return answer(request, () -> false);
+    }
+
+    private Answer answer(LookBack request, BooleanSupplier hasHungUp) throws InterruptedException {
         Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
         long timeout = request.timeoutMillis();
         enter(looksBack, "looks back");
         try {
-            return found(desk.await(timeout, (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, now)));
+            return found(HangUpWatch.await(hasHungUp, isAbandoned -> desk.await(timeout, (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, isAbandoned, now))));
         } finally {
             looksBack.release();
         }
