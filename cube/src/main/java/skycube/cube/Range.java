@@ -1,11 +1,14 @@
 package skycube.cube;
 
 import java.util.Comparator;
+
 /** The values from {@code low} to {@code high}, both included, of one group in one of a view's distributions. */
 public record Range(int distribution, Name group, long low, long high) implements Comparable<Range> {
     /** A hash table needs an order to stay quick when somebody has chosen keys whose hashes are equal. */
     private static final Comparator<Range> ORDER = Comparator.comparingInt(Range::distribution)
-            .thenComparing(Range::group).thenComparingLong(Range::low).thenComparingLong(Range::high);
+            .thenComparing(Range::group)
+            .thenComparingLong(Range::low)
+            .thenComparingLong(Range::high);
 
     @Override
     public int compareTo(Range other) {

@@ -23,6 +23,7 @@ import skycube.hub.Hub.Standing;
 import skycube.hub.Hub.Unconfirmed;
 import skycube.hub.answers.Answers;
 import skycube.hub.links.Links;
+import skycube.sql.ConditionBudget;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
@@ -206,7 +207,9 @@ final class Registrar {
                 });
     }
 
-    CompletableFuture<Lookup> lookBack(String sql, Span span, long timeoutMillis, BooleanSupplier isAbandoned, Now now) { Plan.compile(parts.layout().schema(), sql);
+    CompletableFuture<Lookup> lookBack(
+            String sql, Span span, long timeoutMillis, BooleanSupplier isAbandoned, Now now) {
+        Plan.compile(parts.layout().schema(), sql);
         var once = new Definition(
                 nextId, Definition.LOOK_BACK, sql, Series.once(span), Span.SLICE_MILLIS, false, "", time(), false);
         if (tryAdd(once).orElse(null) instanceof String refusal) {
@@ -241,12 +244,19 @@ final class Registrar {
 
     /** Adds a definition that has the next id, or says why there is no room for it. */
     private Optional<String> tryAdd(Definition definition) {
-        Optional<String> refusal = registry.quota().refusal(definition);
+        Optional<String> refusal = registry.quota().refusal(definition).or(() -> refusalOfConditions(definition));
         if (refusal.isEmpty()) {
             nextId++;
             learn(List.of(definition));
         }
         return refusal;
+    }
+
+    /** One-time questions have a budget of their own, as they have a quota. */
+    private Optional<String> refusalOfConditions(Definition wanted) {
+        return ConditionBudget.refusal(
+                answers.viewsOfQueries(known -> known.isLookBack() == wanted.isLookBack()),
+                Plan.compileStored(parts.layout().schema(), wanted.sql()).view());
     }
 
     private long time() {

@@ -56,10 +56,12 @@ public final class MemoryStore implements Store {
     }
 
     private List<byte[]> keysUnder(byte[] prefix) {
-return entries.tailMap(prefix).keySet().stream().takeWhile(beginsWith(prefix)).toList();
-}
+        return entries.tailMap(prefix).keySet().stream()
+                .takeWhile(beginsWith(prefix))
+                .toList();
+    }
 
-private static Predicate<byte[]> beginsWith(byte[] prefix) {
+    private static Predicate<byte[]> beginsWith(byte[] prefix) {
         return key -> key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
     }
 }

@@ -1,7 +1,9 @@
 package skycube.sql;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import skycube.cube.Filter;
 import skycube.cube.View;
@@ -15,16 +17,13 @@ final class ConditionLimits {
 
     private int tests;
     private int passes;
+    private final Set<Filter.Like> searches = new HashSet<>();
 
     private ConditionLimits() {}
 
     /** @throws SqlException if the query is over a limit */
     static void check(View view, Condition having) {
-        var cost = new ConditionLimits();
-        var filters = new ArrayList<>(List.of(view.filter()));
-        view.measures().forEach(measure -> filters.add(measure.filter()));
-        view.distributions().forEach(distribution -> filters.add(distribution.filter()));
-        filters.stream().distinct().forEach(cost::add);
+        ConditionLimits cost = of(view);
         cost.add(having);
         if (cost.tests > MAX_TESTS) {
             throw SqlException.overLimit(
@@ -36,6 +35,25 @@ final class ConditionLimits {
                     + " passes over each text, and a query may have " + MAX_PASSES
                     + ". Use fewer patterns with text between two %, or shorten such text where it has an _");
         }
+    }
+
+    /** Counts what a site does for that view. */
+    static ConditionLimits of(View view) {
+        var cost = new ConditionLimits();
+        var filters = new ArrayList<>(List.of(view.filter()));
+        view.measures().forEach(measure -> filters.add(measure.filter()));
+        view.distributions().forEach(distribution -> filters.add(distribution.filter()));
+        filters.stream().distinct().forEach(cost::add);
+        return cost;
+    }
+
+    int tests() {
+        return tests;
+    }
+
+    /** The patterns that need a pass. */
+    Set<Filter.Like> searches() {
+        return searches;
     }
 
     private void add(Condition condition) {
@@ -54,7 +72,11 @@ final class ConditionLimits {
             case Filter.Between _, Filter.In _, Filter.Before _ -> tests++;
             case Filter.Like like -> {
                 tests++;
-                passes += LikeMatcher.passesOf(like.pattern());
+                int needed = LikeMatcher.passesOf(like.pattern());
+                passes += needed;
+                if (needed > 0) {
+                    searches.add(like);
+                }
             }
         }
     }

@@ -1,12 +1,10 @@
 package skycube.app.http;
 
-import skycube.wire.LogThrottle;
-import skycube.app.Clock;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpFields;
@@ -18,8 +16,10 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.app.Clock;
 import skycube.app.security.Tokens;
 import skycube.sql.SqlException;
+import skycube.wire.LogThrottle;
 
 /** Finds a request's route, checks its token, and turns whatever goes wrong into a problem. */
 final class Dispatcher extends Handler.Abstract {
@@ -27,11 +27,11 @@ final class Dispatcher extends Handler.Abstract {
     private static final String SCHEME = "Bearer ";
 
     /** Failures with this many frames in common count as the same. */
-private static final int TELLING_FRAMES = 5;
+    private static final int TELLING_FRAMES = 5;
 
-private final Tokens tokens;
+    private final Tokens tokens;
     private final Routes routes;
-private final LogThrottle failures = new LogThrottle();
+    private final LogThrottle failures = new LogThrottle();
 
     Dispatcher(Tokens tokens, Routes routes) {
         this.tokens = tokens;
@@ -74,7 +74,10 @@ private final LogThrottle failures = new LogThrottle();
 
     /** Whoever has found a request that fails must not be able to fill the disk by repeating it. */
     private synchronized void logFailure(Request request, RuntimeException failure) {
-        String place = Arrays.stream(failure.getStackTrace()).limit(TELLING_FRAMES).toList().toString();
+        String place = Arrays.stream(failure.getStackTrace())
+                .limit(TELLING_FRAMES)
+                .toList()
+                .toString();
         if (failures.admits(failure.getClass().getName() + place, Clock.now())) {
             LOG.error("{} {} failed", request.getMethod(), request.getHttpURI().getPath(), failure);
         }

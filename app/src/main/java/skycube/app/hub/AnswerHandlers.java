@@ -1,12 +1,12 @@
 package skycube.app.hub;
 
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
@@ -144,7 +144,11 @@ final class AnswerHandlers {
         long timeout = request.timeoutMillis();
         enter(looksBack, "looks back");
         try {
-            return found(HangUpWatch.await(hasHungUp, isAbandoned -> desk.await(timeout, (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, isAbandoned, now))));
+            return found(HangUpWatch.await(
+                    hasHungUp,
+                    isAbandoned -> desk.await(
+                            timeout,
+                            (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, isAbandoned, now))));
         } finally {
             looksBack.release();
         }

@@ -1,11 +1,10 @@
 package skycube.app.hub;
 
-import java.util.TreeMap;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Metrics;
@@ -45,7 +44,7 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
         metrics.gauge("skycube_answer_sites", help, complete, "query", query, "state", "complete");
         metrics.gauge("skycube_answer_sites", help, answer.missing().size(), "query", query, "state", "missing");
         // Strangers choose the labels, and could give them all one hash.
-var seen = new TreeMap<String[], Integer>(Arrays::compare);
+        var seen = new TreeMap<String[], Integer>(Arrays::compare);
         int wanted = Math.min(limit, answer.rows().count());
         int reported = 0;
         while (reported < wanted && metrics.length() < maxLength) {

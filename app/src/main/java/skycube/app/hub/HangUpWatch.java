@@ -25,7 +25,8 @@ final class HangUpWatch {
         return await(FIRST_CHECK_MILLIS, hasHungUp, work);
     }
 
-    static <T> T await(long firstCheckMillis, BooleanSupplier hasHungUp, Function<BooleanSupplier, T> work) throws InterruptedException {
+    static <T> T await(long firstCheckMillis, BooleanSupplier hasHungUp, Function<BooleanSupplier, T> work)
+            throws InterruptedException {
         var isAbandoned = new AtomicBoolean();
         var result = new FutureTask<>(() -> work.apply(isAbandoned::get));
         Thread.startVirtualThread(result);

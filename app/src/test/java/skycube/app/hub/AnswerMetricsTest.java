@@ -1,7 +1,5 @@
 package skycube.app.hub;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +7,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import skycube.app.answers.Answers;
 import skycube.app.http.Metrics;
 import skycube.cube.Span;
@@ -60,12 +60,14 @@ class AnswerMetricsTest {
                 .toArray(Row[]::new);
         var metrics = new Metrics();
 
-        new AnswerMetrics("q", List.of("n"), Answers.of(0, "r", true, Answers.listing(rows))).report(rows.length, Long.MAX_VALUE, metrics);
+        new AnswerMetrics("q", List.of("n"), Answers.of(0, "r", true, Answers.listing(rows)))
+                .report(rows.length, Long.MAX_VALUE, metrics);
 
         assertThat(new String(metrics.toBytes(), UTF_8)).contains("skycube_answer_rows_omitted{query=\"q\"} 0");
     }
 
-    @Test void aScrapeThatIsCutShortByRowsOrByLengthSaysHowManyItOmits() throws IOException {
+    @Test
+    void aScrapeThatIsCutShortByRowsOrByLengthSaysHowManyItOmits() throws IOException {
         assertThat(scrape(Answers.of(2_500), 100_000, Long.MAX_VALUE))
                 .contains("column=\"n\"} 2499\n", "skycube_answer_rows_omitted{query=\"q\"} 0\n");
         assertThat(scrape(Answers.of(2_500), 1_200, Long.MAX_VALUE))

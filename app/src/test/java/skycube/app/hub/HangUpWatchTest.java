@@ -2,6 +2,7 @@ package skycube.app.hub;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -36,10 +37,15 @@ class HangUpWatchTest {
                 return ended.complete(true);
             });
         });
-        SocketFactory sockets = isHttps ? Tls.forClients(cluster.secrets().authorityCertificate()).getSocketFactory() : SocketFactory.getDefault();
+        SocketFactory sockets = isHttps
+                ? Tls.forClients(cluster.secrets().authorityCertificate()).getSocketFactory()
+                : SocketFactory.getDefault();
         try (var _ = cluster.open("east").serve(routes)) {
-            try (Socket socket = sockets.createSocket(InetAddress.getLoopbackAddress(), cluster.topology().httpOf("east").port())) {
-                socket.getOutputStream().write("POST /wait HTTP/1.1\r\nHost: hub\r\nContent-Length: 2\r\n\r\n{}".getBytes(UTF_8));
+            try (Socket socket = sockets.createSocket(
+                    InetAddress.getLoopbackAddress(),
+                    cluster.topology().httpOf("east").port())) {
+                socket.getOutputStream()
+                        .write("POST /wait HTTP/1.1\r\nHost: hub\r\nContent-Length: 2\r\n\r\n{}".getBytes(UTF_8));
                 BooleanSupplier isAbandoned = condition.get();
                 Thread.sleep(200);
                 assertThat(isAbandoned.getAsBoolean()).isFalse();

@@ -1,8 +1,5 @@
 package skycube.app.hub;
 
-import skycube.app.Web;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,12 +9,15 @@ import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.app.SmallCluster;
+import skycube.app.Web;
 import skycube.app.http.Routes;
 
 /** Whoever can reach a node's port needs no token to send these, so they must not fill its log. */
@@ -49,7 +49,8 @@ class StrangersRequestsTest {
         } finally {
             System.setErr(usual);
         }
-        assertThat(logged.toString(UTF_8)).doesNotContain("aaaaaaaa", "a.a.a.a."); }
+        assertThat(logged.toString(UTF_8)).doesNotContain("aaaaaaaa", "a.a.a.a.");
+    }
 
     @Test
     void aRequestThatFailsIsLoggedOnceHoweverOftenItComes(@TempDir Path folder) throws IOException {
@@ -62,7 +63,8 @@ class StrangersRequestsTest {
         try (var _ = cluster.open("east").serve(routes)) {
             System.setErr(new PrintStream(logged, true, UTF_8));
             Web web = Web.of(cluster, "east");
-            IntStream.range(0, 5).forEach(_ -> assertThat(web.get("/bug").statusCode()).isEqualTo(500));
+            IntStream.range(0, 5)
+                    .forEach(_ -> assertThat(web.get("/bug").statusCode()).isEqualTo(500));
         } finally {
             System.setErr(usual);
         }

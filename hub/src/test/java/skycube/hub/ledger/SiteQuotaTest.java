@@ -1,6 +1,5 @@
 package skycube.hub.ledger;
 
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import skycube.cube.Column;
 import skycube.cube.Fold;
 import skycube.cube.Key;

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -191,5 +192,22 @@ class CatalogBoundsTest {
 
     private SimulatedSite site(int index) {
         return hubs.world().sites().get(index);
+    }
+
+    @Test
+    void notEveryNumberOfQueriesWithTheCostliestConditionsIsAccepted() {
+        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        hubs.world().sites().forEach(site -> site.nodes().forEach(node -> node.kill()));
+        String costly = "SELECT count(*) AS n FROM requests WHERE path LIKE '%%" + "a_".repeat(4_000) + "%d%%'";
+
+        List<Hub.Registration> replies = IntStream.range(0, 200)
+                .mapToObj(n -> hubs.put(EAST, "q" + n, costly.formatted(n)))
+                .toList();
+
+        assertThat(replies.stream()
+                        .filter(reply -> !(reply instanceof Hub.Registered))
+                        .count())
+                .as("queries refused, of 200 that each need 126 passes over every path")
+                .isPositive();
     }
 }

@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.hub.ledger.BoardId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.ByteWriter;
 import skycube.cube.Column;
 import skycube.cube.Fold;
 import skycube.cube.Partial;
@@ -189,8 +189,16 @@ class FalseReportsTest {
         hubs.put(EAST, "all", COUNT);
         var ahead = new Span(at(86_400), at(86_405));
         var status = new Report.Status(ahead, true, 0, 0, null, List.of());
-        liar.replaceReports(report -> List.of(report, new Report(
-                report.view(), report.shape(), report.position(), report.series(), false, List.of(), List.of(status))));
+        liar.replaceReports(report -> List.of(
+                report,
+                new Report(
+                        report.view(),
+                        report.shape(),
+                        report.position(),
+                        report.series(),
+                        false,
+                        List.of(),
+                        List.of(status))));
         hubs.run(15);
         assertThat(storedEntriesOf(ahead)).isPositive();
         liar.stopLying();
@@ -202,7 +210,8 @@ class FalseReportsTest {
     @Test
     void norDoThoseOfAOneTimeQuestionThatEndsFarAhead() {
         var span = new Span(at(0), at(100_000_000));
-        assertThat(hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now))).isInstanceOf(Hub.Found.class);
+        assertThat(hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now)))
+                .isInstanceOf(Hub.Found.class);
         assertThat(storedEntriesOf(span)).isPositive();
         hubs.run(40);
 
@@ -211,7 +220,12 @@ class FalseReportsTest {
 
     private long storedEntriesOf(Span window) {
         var entries = new AtomicLong();
-        byte[] prefix = new BoardId(Plan.compile(Schema.CDN, COUNT).view().id(), window).key('b').toArray();
+        byte[] prefix = new ByteWriter()
+                .oneByte('b')
+                .fixed(Plan.compile(Schema.CDN, COUNT).view().id())
+                .fixed(window.start())
+                .fixed(window.end())
+                .toArray();
         hubs.machine(EAST).disk().scan(prefix, (_, _) -> entries.incrementAndGet());
         return entries.get();
     }

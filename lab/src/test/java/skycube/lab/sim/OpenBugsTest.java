@@ -81,24 +81,6 @@ class OpenBugsTest {
     }
 
     @Test
-    @KnownBug(value = "nothing bounds the conditions of all queries together", failsWith = "refused")
-    void notEveryNumberOfQueriesWithTheCostliestConditionsIsAccepted() {
-        var hubs = new TwoHubs(Seams.UNTOUCHED);
-        hubs.world().sites().forEach(site -> site.nodes().forEach(node -> node.kill()));
-        String costly = COUNT + " WHERE path LIKE '%%" + "a_".repeat(4_000) + "%d%%'";
-
-        List<Hub.Registration> replies = IntStream.range(0, 200)
-                .mapToObj(n -> hubs.put(EAST, "q" + n, costly.formatted(n)))
-                .toList();
-
-        assertThat(replies.stream()
-                        .filter(reply -> !(reply instanceof Hub.Registered))
-                        .count())
-                .as("queries refused, of 200 that each need 126 passes over every path")
-                .isPositive();
-    }
-
-    @Test
     @KnownBug(value = "each start of a hub begins a new range of ids", failsWith = "entries")
     void oneTimeQuestionsLeaveNoMoreInTheCatalogHoweverOftenAHubStarts() {
         var hubs = new TwoHubs(Seams.UNTOUCHED);

@@ -51,7 +51,7 @@ final class OtlpJson implements OtlpSyntax {
     }
 
     OtlpJson(InputStream body, Allowance.Share share) throws IOException {
-this.share = share;
+        this.share = share;
         json = JSON.createParser(new InputStreamReader(body, new MarkingDecoder()));
     }
 
@@ -83,14 +83,14 @@ this.share = share;
     @Override
     public byte[] text() throws IOException {
         require(json.hasToken(JsonToken.VALUE_STRING), "a string");
-payForLongText();
+        payForLongText();
         return UTF_8.newEncoder().canEncode(json.getText()) ? json.getText().getBytes(UTF_8) : NOT_UTF_8;
     }
 
     /** A number that is no long is given as the nearest one, which no field allows, and so costs only its record. */
     @Override
     public long integer() throws IOException {
-payForLongText();
+        payForLongText();
         try {
             return Long.parseLong(json.getText());
         } catch (NumberFormatException _) {
@@ -108,7 +108,7 @@ payForLongText();
     public double real() throws IOException {
         require(json.currentToken().isScalarValue(), "a number");
         payForLongText();
-return json.getValueAsDouble(Double.NaN);
+        return json.getValueAsDouble(Double.NaN);
     }
 
     /** Protobuf's own JSON allows {@code resource_logs} too, and passing over that would lose every record. */

@@ -50,12 +50,14 @@ class OtlpRequestTest {
 
     @Test
     void anUnfinishedRequestPaysForTheCopiesOfALongText() {
-        String body = "{\"resourceLogs\": [{\"scopeLogs\": [{\"logRecords\": [{\"body\": {\"stringValue\": \"" + "x".repeat(4_000_000) + "\"}" + " ".repeat(20_000);
+        String body = "{\"resourceLogs\": [{\"scopeLogs\": [{\"logRecords\": [{\"body\": {\"stringValue\": \""
+                + "x".repeat(4_000_000) + "\"}" + " ".repeat(20_000);
 
         assertThat(heldWhenItStops(body)).isGreaterThan(20_000_000);
     }
 
-    @Test void aRequestThatIsAloneIsTakenHoweverSmallTheHeapIs() throws IOException {
+    @Test
+    void aRequestThatIsAloneIsTakenHoweverSmallTheHeapIs() throws IOException {
         Receipt receipt = take(request("x".repeat(60), Collections.nCopies(100_000, RECORD)));
 
         assertThat(receipt.saved()).isEqualTo(100_000);

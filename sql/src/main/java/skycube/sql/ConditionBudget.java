@@ -1,0 +1,121 @@
+package skycube.sql;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import skycube.cube.Column;
+import skycube.cube.Filter;
+import skycube.cube.View;
+import skycube.cube.aggregate.LikeMatcher;
+
+/**
+ * Bounds the work that the conditions of all queries together make for one record at a site. Equal views count once.
+ * One whose WHERE asks for a few values of a text column counts only for records with those. The others share equal patterns.
+ */
+public final class ConditionBudget {
+    /** Four times what one query may have. */
+    static final int MAX_TESTS = 4 * ConditionLimits.MAX_TESTS;
+
+    static final int MAX_PASSES = 4 * ConditionLimits.MAX_PASSES;
+
+    /** So few tests cost less than totalling the view does, which only the number of queries bounds. */
+    static final int FREE_TESTS = 16;
+
+    /** A view that asks for more values counts for all records, which keeps the counting itself cheap. */
+    private static final int MAX_VALUES = 16;
+
+    /** What some records cost. */
+    private static final class Load {
+        long tests;
+        long passes;
+
+        void add(long moreTests, long morePasses) {
+            tests += moreTests;
+            passes += morePasses;
+        }
+    }
+
+    private final Load ofAllRecords = new Load();
+    private final Set<Filter.Like> searchesOfAllRecords = new HashSet<>();
+    private final Map<Column, Map<String, Load>> byColumnAndValue = new HashMap<>();
+
+    private ConditionBudget() {}
+
+    /**
+     * Says why there is no room for one more view, if there is none. One that adds nothing always has room.
+     *
+     * @param present the views of the queries so far, in any order and with repeats
+     */
+    public static Optional<String> refusal(Stream<View> present, View wanted) {
+        if (!isCostly(ConditionLimits.of(wanted))) {
+            return Optional.empty();
+        }
+        Set<View> costly =
+                present.filter(view -> isCostly(ConditionLimits.of(view))).collect(Collectors.toSet());
+        if (costly.contains(wanted)) {
+            return Optional.empty();
+        }
+        var budget = new ConditionBudget();
+        costly.forEach(budget::add);
+        long maxTests = Math.max(MAX_TESTS, budget.worst(load -> load.tests));
+        long maxPasses = Math.max(MAX_PASSES, budget.worst(load -> load.passes));
+        budget.add(wanted);
+        long tests = budget.worst(load -> load.tests);
+        long passes = budget.worst(load -> load.passes);
+        if (passes > maxPasses) {
+            return Optional.of(
+                    "the LIKE patterns of all queries together would need %d passes over a record's texts, and may need %d"
+                            .formatted(passes, MAX_PASSES));
+        }
+        return tests > maxTests
+                ? Optional.of("the queries with over %d tests would together make %d for a record, and may make %d"
+                        .formatted(FREE_TESTS, tests, MAX_TESTS))
+                : Optional.empty();
+    }
+
+    private static boolean isCostly(ConditionLimits view) {
+        return view.tests() > FREE_TESTS || !view.searches().isEmpty();
+    }
+
+    private void add(View view) {
+        ConditionLimits cost = ConditionLimits.of(view);
+        long tests = cost.tests() > FREE_TESTS ? cost.tests() : 0;
+        if (requiredValues(view.filter()).orElse(null) instanceof Filter.In(var column, var values)
+                && values.size() <= MAX_VALUES) {
+            long passes = passesOf(cost.searches().stream());
+            Map<String, Load> byValue = byColumnAndValue.computeIfAbsent(column, _ -> new HashMap<>());
+            values.forEach(
+                    value -> byValue.computeIfAbsent(value, _ -> new Load()).add(tests, passes));
+        } else {
+            ofAllRecords.add(tests, passesOf(cost.searches().stream().filter(searchesOfAllRecords::add)));
+        }
+    }
+
+    private static long passesOf(Stream<Filter.Like> searches) {
+        return searches.mapToLong(search -> LikeMatcher.passesOf(search.pattern()))
+                .sum();
+    }
+
+    /** For a record that has the costliest value in every column. */
+    private long worst(ToLongFunction<Load> measure) {
+        return measure.applyAsLong(ofAllRecords)
+                + byColumnAndValue.values().stream()
+                        .mapToLong(byValue -> byValue.values().stream()
+                                .mapToLong(measure)
+                                .max()
+                                .orElse(0))
+                        .sum();
+    }
+
+    /** The term by which a site's index picks the view's records, if it is on a text column. */
+    private static Optional<Filter> requiredValues(Filter filter) {
+        List<Filter> terms = filter instanceof Filter.And(var all) ? all : List.of(filter);
+        return terms.stream().filter(Filter.In.class::isInstance).findFirst();
+    }
+}

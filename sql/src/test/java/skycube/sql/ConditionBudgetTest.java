@@ -1,0 +1,61 @@
+package skycube.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Schema;
+import skycube.cube.View;
+
+class ConditionBudgetTest {
+    private final List<View> taken = new ArrayList<>();
+
+    @Test
+    void thePassesOfAllQueriesAreBoundedHoweverTheyAreSplit() {
+        assertThat(countTaken(600, n -> "path LIKE '%" + n + "%'")).isEqualTo(ConditionBudget.MAX_PASSES);
+    }
+
+    @Test
+    void soAreTheTestsOfQueriesWithMany() {
+        IntFunction<String> costly = n -> IntStream.range(0, 100)
+                .mapToObj(test -> "path LIKE '/" + n + "/" + test + "%'")
+                .collect(Collectors.joining(" OR "));
+
+        assertThat(countTaken(30, costly)).isEqualTo(ConditionBudget.MAX_TESTS / 100);
+    }
+
+    @Test
+    void aPatternCountsOnceAndOnlyForTheRecordsThatReachIt() {
+        assertThat(countTaken(600, n -> "bytes > " + n + " AND path LIKE '%bot%'"))
+                .isEqualTo(600);
+        assertThat(countTaken(600, n -> "domain = 'd" + n + "' AND path LIKE '%" + n + "%'"))
+                .isEqualTo(600);
+        assertThat(countTaken(600, n -> "domain = 'd0' AND path LIKE '%x" + n + "%'"))
+                .isEqualTo(ConditionBudget.MAX_PASSES - 2);
+    }
+
+    @Test
+    void aFullBudgetRefusesNeitherOrdinaryQueriesNorAViewThatIsThereAlready() {
+        countTaken(600, n -> "path LIKE '%" + n + "%'");
+
+        assertThat(countTaken(100, n -> "status = " + n + " AND path LIKE '/video/%'"))
+                .isEqualTo(100);
+        assertThat(countTaken(100, n -> "path LIKE '%" + n + "%'")).isEqualTo(100);
+    }
+
+    private int countTaken(int count, IntFunction<String> condition) {
+        int before = taken.size();
+        for (int n = 0; n < count; n++) {
+            View view = Plan.compile(Schema.CDN, "SELECT count(*) FROM requests WHERE " + condition.apply(n))
+                    .view();
+            if (ConditionBudget.refusal(taken.stream(), view).isEmpty()) {
+                taken.add(view);
+            }
+        }
+        return taken.size() - before;
+    }
+}
