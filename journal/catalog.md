@@ -26,7 +26,7 @@ site puts in one Raft command. A checkpoint holds the catalog whole, and already
 
 Dropping tombstones after a time brings a query back from any disk that is older. Dropping them once every node has confirmed
 does so too, since a backup confirms nothing. So a deletion is never forgotten, but made small: a hub numbers its definitions
-consecutively from a random start, and `DeletedIds` is a range of ids. Ranges merge in any order and need no clock. After 1,500
+consecutively from a random start, and `DeletedIds` is a range of ids. Ranges merge in any order and need no clock. Only hubs join them, since each is [signed](stolen-site-key.md). After 1,500
 deletions there are 1,000 tombstones and one range; 1,000 questions leave one range (`CatalogBoundsTest`). A stored counter
 would have saved the range that each start of a hub costs, but an old disk would then give out a deleted id.
 

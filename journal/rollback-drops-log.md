@@ -8,4 +8,4 @@ The older release then refuses it, and changes nothing.
 
 **Cost.** A node cannot go back to the older release on its folder.
 
-**Test.** `DataFolderTest.aFolderOfTheReleaseBeforeIsTakenAndThenLabelledSoThatThatReleaseRefusesIt`.
+**Test.** `DataFolderTest.aFolderOfAnEarlierReleaseIsTakenAndThenLabelledSoThatThatReleaseRefusesIt`.

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Disk;
 
 class DataFolderTest {
@@ -102,13 +104,14 @@ class DataFolderTest {
                 "skycube 1 hub east %08x\n".formatted(Disk.checksum(owner, 0, owner.length)));
         assertRefusedUnchanged("hub east", "an older version of Skycube, in format 1");
 
-        Files.writeString(folder.resolve("identity"), new OwnerLabel(6, "hub east").line());
-        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format 6");
+        Files.writeString(folder.resolve("identity"), new OwnerLabel(7, "hub east").line());
+        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format 7");
     }
 
-    @Test
-    void aFolderOfTheReleaseBeforeIsTakenAndThenLabelledSoThatThatReleaseRefusesIt() throws IOException {
-        var before = new OwnerLabel(4, "hub east");
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aFolderOfAnEarlierReleaseIsTakenAndThenLabelledSoThatThatReleaseRefusesIt(int format) throws IOException {
+        var before = new OwnerLabel(format, "hub east");
         Files.writeString(folder.resolve("identity"), before.line());
         Files.createFile(folder.resolve(before.fileName()));
         addData("store");
@@ -116,7 +119,7 @@ class DataFolderTest {
 
         DataFolder.lock(folder, "hub east").close();
 
-        var now = new OwnerLabel(5, "hub east");
+        var now = new OwnerLabel(6, "hub east");
         assertThat(folder.resolve("identity")).hasContent(now.line());
         assertThat(folder.resolve(now.fileName())).exists();
         assertThat(folder.resolve(before.fileName())).doesNotExist();

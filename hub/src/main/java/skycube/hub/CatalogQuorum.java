@@ -59,7 +59,9 @@ final class CatalogQuorum {
 
     private boolean hasReplied(Optional<Session> session, long request) {
         session.ifPresent(open -> open.requestChanges(request, polledAt.get()));
-        return session.filter(open -> open.answeredRequest() >= request).isPresent();
+        return session.filter(open ->
+                        open.answeredRequest() >= request && open.unstored().isEmpty())
+                .isPresent();
     }
 
     private boolean isOnlyHub() {

@@ -2,6 +2,7 @@ package skycube.hub;
 
 import java.util.Optional;
 import skycube.cube.Now;
+import skycube.hub.answers.FleetCertainty;
 import skycube.hub.fleet.FleetKeeper;
 import skycube.hub.links.Links;
 
@@ -86,6 +87,15 @@ final class CatchUp {
                                         || links.hasCatalogOf(line.site().name()))))
                 .findFirst()
                 .map(line -> "news of the site " + line.site().name());
+    }
+
+    /** Present while the hub would serve without the queries or the fleet that a site has, only for want of their proofs. */
+    Optional<String> whyCatalogIsUnproved() {
+        return links.entryCheck().doubts().stream()
+                .findFirst()
+                .filter(_ -> !keeper.hasFleet()
+                        || (keeper.certainty() != FleetCertainty.PROVED && !links.hasAnySitesCatalog()))
+                .map("a catalog that it can believe, since "::concat);
     }
 
     private boolean hasNobodyToHear(Now now) {

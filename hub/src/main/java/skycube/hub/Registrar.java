@@ -27,6 +27,7 @@ import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.DeletedIds;
+import skycube.wire.SignedEntry;
 
 /** Makes every change to the catalog, and waits until a second machine has it. {@link Hub} documents the calls. */
 final class Registrar {
@@ -65,7 +66,12 @@ final class Registrar {
         nextId = parts.random().nextLong();
     }
 
+    /** Signs and adds entries that this hub vouches for. */
     void learn(List<? extends Catalog.Entry> entries) {
+        learnProved(SignedEntry.unsigned(entries));
+    }
+
+    void learnProved(List<SignedEntry> entries) {
         if (registry.add(entries)) {
             answers.onCatalog(registry.catalog().live());
         }

@@ -3,16 +3,20 @@ package skycube.hub;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.DeletedIds;
+import skycube.wire.Proof;
+import skycube.wire.SignedEntry;
 
 /**
  * The hub's copy of the catalog. Besides standing queries it holds each look back while it lasts, under a name that no
- * operator can give. The fleet in it is stored by {@link skycube.hub.fleet.ActiveFleet}.
+ * operator can give. Every entry has a proof under the present secrets: those of an earlier release, or from before the
+ * secrets were replaced, are signed anew at the start. The fleet in it is stored by {@link skycube.hub.fleet.ActiveFleet}.
  */
 final class Registry {
 
@@ -20,18 +24,23 @@ final class Registry {
     private static final char DELETED_IDS = 'Q';
 
     private final Store store;
+    private final CatalogKeys keys;
+    private final Crew crew;
     private final CatalogQuota quota = new CatalogQuota();
     private Catalog catalog;
     /** Replaced whole, so that any thread may read it. */
     private volatile NameIndex names;
 
-    Registry(Store store) {
+    Registry(Store store, CatalogKeys keys, Crew crew) {
         this.store = store;
-        var stored = new ArrayList<Catalog.Entry>();
-        store.scan(new byte[] {DEFINITIONS}, (_, value) -> stored.add(Definition.read(new ByteReader(value))));
-        store.scan(new byte[] {DELETED_IDS}, (_, value) -> stored.add(DeletedIds.read(new ByteReader(value))));
+        this.keys = keys;
+        this.crew = crew;
+        var stored = new ArrayList<SignedEntry>();
+        store.scan(new byte[] {DEFINITIONS}, (_, value) -> stored.add(load(value, Definition::read)));
+        store.scan(new byte[] {DELETED_IDS}, (_, value) -> stored.add(load(value, DeletedIds::read)));
         catalog = Catalog.EMPTY.with(stored);
-        stored.forEach(quota::add);
+        stored.forEach(signed -> quota.add(signed.entry()));
+        replaceBy(catalog);
         names = new NameIndex(catalog);
     }
 
@@ -56,32 +65,56 @@ final class Registry {
         return catalog.live().stream().filter(definition -> definition.isLookBack() && definition.createdAt() < millis);
     }
 
-    /** Returns whether any of them was news. */
-    boolean add(List<? extends Catalog.Entry> entries) {
-        Catalog before = catalog;
-        catalog = before.with(entries);
-        if (catalog == before) {
+    /** Takes entries that are known to be genuine, with or without a proof. Returns whether any of them was news. */
+    boolean add(List<SignedEntry> entries) {
+        Catalog merged = catalog.with(
+                entries.stream().filter(one -> !catalog.has(one.entry())).toList());
+        if (merged == catalog) {
             return false;
         }
-        var changes = new ArrayList<Store.Change>();
-        before.withoutFleet().filter(old -> !catalog.lists(old)).forEach(old -> {
-            changes.add(new Store.Delete(key(old)));
-            quota.remove(old);
-        });
-        catalog.withoutFleet().filter(entry -> !before.lists(entry)).forEach(entry -> {
-            changes.add(save(entry));
-            quota.add(entry);
-        });
-        store.write(changes);
-        store.sync();
+        replaceBy(merged);
         names = new NameIndex(catalog);
         return true;
     }
 
-    private static Store.Put save(Catalog.Entry entry) {
+    /** Joins its ranges of deleted ids, signs what needs it, and stores the difference. */
+    private void replaceBy(Catalog merged) {
+        Catalog joined = merged.with(SignedEntry.unsigned(merged.joinedRanges()));
+        List<SignedEntry> toSign = joined.signedEntries().stream()
+                .filter(one -> one.proof().authority() != keys.authority())
+                .toList();
+        Catalog before = catalog;
+        catalog = joined.with(crew.map(toSign, one -> keys.sign(one.entry())));
+        if (catalog != before) {
+            storeChangesSince(before);
+        }
+    }
+
+    private void storeChangesSince(Catalog before) {
+        var changes = new ArrayList<Store.Change>();
+        before.withoutFleet().filter(old -> !catalog.lists(old)).forEach(old -> {
+            changes.add(new Store.Delete(key(old.entry())));
+            quota.remove(old.entry());
+        });
+        catalog.withoutFleet().filter(added -> !before.lists(added)).forEach(added -> {
+            changes.add(save(added));
+            quota.add(added.entry());
+        });
+        store.write(changes);
+        store.sync();
+    }
+
+    private static Store.Put save(SignedEntry signed) {
         var out = new ByteWriter();
-        entry.write(out);
-        return new Store.Put(key(entry), out.toArray());
+        signed.entry().write(out);
+        signed.proof().write(out);
+        return new Store.Put(key(signed.entry()), out.toArray());
+    }
+
+    /** An earlier release stored no proof after the entry. */
+    private static SignedEntry load(byte[] value, Function<ByteReader, Catalog.Entry> readEntry) {
+        var in = new ByteReader(value);
+        return new SignedEntry(readEntry.apply(in), in.remaining() > 0 ? Proof.read(in) : Proof.NONE);
     }
 
     private static byte[] key(Catalog.Entry entry) {

@@ -1,23 +1,26 @@
 package skycube.wire;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
 /**
  * The newest {@link Fleet}, the live definitions, and what has been deleted: recent deletions as tombstones, and all others
  * as {@link DeletedIds}. Immutable. Merging is commutative and idempotent, refuses nothing and never undoes a deletion.
+ *
+ * <p>Each entry keeps its {@link Proof}, so merging never makes an entry of its own. Of two copies of one entry that were
+ * signed under different authorities, the one that was merged last stays. That is how new secrets reach the sites' copies.
  */
 public final class Catalog {
-    /** What catalogs exchange. As bytes it is 0 for a definition, 1 for a fleet or 2 for deleted ids, and then its own. */
+    /** What catalogs exchange, each as a {@link SignedEntry}. */
     public sealed interface Entry permits Definition, DeletedIds, Fleet {
         void write(ByteWriter out);
 
@@ -31,50 +34,29 @@ public final class Catalog {
 
     public static final Catalog EMPTY = new Catalog(new TreeMap<>(), new TreeMap<>(), Optional.empty(), 0);
 
-    private final NavigableMap<Long, Definition> byId;
-    /** By their first ids. They neither overlap nor touch, and hold no id of {@link #byId}. */
-    private final NavigableMap<Long, DeletedIds> deletedIds;
+    private final NavigableMap<Long, SignedEntry> byId;
+    /** By their first ids. None lies within another, or holds an id of {@link #byId}. */
+    private final NavigableMap<Long, SignedEntry> deletedIds;
 
-    private final Optional<Fleet> fleet;
+    private final Optional<SignedEntry> fleet;
     private final long fleetDigest;
     private final long digest;
 
     /** A hub asks the same for each of its sites. */
     private volatile @Nullable Excess lastExcess;
 
-    private record Excess(long overDigest, List<Entry> entries) {}
+    private record Excess(long overDigest, List<SignedEntry> entries) {}
 
     private Catalog(
-            NavigableMap<Long, Definition> byId,
-            NavigableMap<Long, DeletedIds> deletedIds,
-            Optional<Fleet> fleet,
+            NavigableMap<Long, SignedEntry> byId,
+            NavigableMap<Long, SignedEntry> deletedIds,
+            Optional<SignedEntry> fleet,
             long fleetDigest) {
         this.byId = byId;
         this.deletedIds = deletedIds;
         this.fleet = fleet;
         this.fleetDigest = fleetDigest;
-        this.digest = withoutFleet().mapToLong(Catalog::digestOf).sum() + fleetDigest;
-    }
-
-    /** Ids are consecutive, so they are scrambled: otherwise different sets of them would have equal sums. */
-    static long digestOf(Entry entry) {
-        return switch (entry) {
-            case Fleet fleet -> fleet.digest();
-            case DeletedIds(long first, long last) -> scramble(~scramble(first) + last);
-            case Definition tombstone
-            when tombstone.deleted() ->
-                scramble(scramble(scramble(tombstone.id()) + tombstone.deletedAt())
-                        + tombstone.name().hashCode());
-            case Definition live -> scramble(live.id());
-        };
-    }
-
-    private static long scramble(long value) {
-        long mixed = value + 1;
-        for (int round = 0; round < 3; round++) {
-            mixed = (mixed ^ mixed >>> 31) * 0x9e3779b97f4a7c15L;
-        }
-        return mixed ^ mixed >>> 31;
+        this.digest = withoutFleet().mapToLong(SignedEntry::digest).sum() + fleetDigest;
     }
 
     /** Equal for equal catalogs, so that two nodes can tell in eight bytes that they agree. */
@@ -89,84 +71,90 @@ public final class Catalog {
 
     /** Empty until a hub has founded the cluster, and word of that has come. */
     public Optional<Fleet> fleet() {
+        return fleet.map(Catalog::fleetIn);
+    }
+
+    public Optional<SignedEntry> signedFleet() {
         return fleet;
     }
 
-    public List<Entry> entries() {
+    public List<SignedEntry> signedEntries() {
         return Stream.concat(fleet.stream(), withoutFleet()).toList();
     }
 
-    public Stream<Entry> withoutFleet() {
+    public List<Entry> entries() {
+        return signedEntries().stream().map(SignedEntry::entry).toList();
+    }
+
+    public Stream<SignedEntry> withoutFleet() {
         return Stream.concat(deletedIds.values().stream(), byId.values().stream());
     }
 
     /** The live definitions and the tombstones, in the order of their ids. */
     public List<Definition> all() {
-        return List.copyOf(byId.values());
+        return byId.values().stream().map(Catalog::definitionIn).toList();
     }
 
     public List<Definition> live() {
-        return byId.values().stream()
-                .filter(definition -> !definition.deleted())
-                .toList();
+        return all().stream().filter(definition -> !definition.deleted()).toList();
     }
 
-    /** Whether merging that entry would change nothing. */
+    /** Whether the catalog has that entry, with any proof, or one that replaces it. */
     public boolean has(Entry entry) {
         return switch (entry) {
             case Definition definition ->
-                byId.get(definition.id()) instanceof Definition known
-                        ? Definition.PRECEDENCE.compare(known, definition) <= 0
+                byId.get(definition.id()) instanceof SignedEntry known
+                        ? Definition.PRECEDENCE.compare(definitionIn(known), definition) <= 0
                         : has(DeletedIds.of(definition));
-            case DeletedIds(long first, long last) -> {
-                Map.Entry<Long, DeletedIds> before = deletedIds.floorEntry(first);
-                yield before != null && before.getValue().last() >= last;
-            }
-            case Fleet other -> fleet.isPresent() && !other.supersedes(fleet.get());
+            case DeletedIds ids -> rangeAround(ids, deletedIds) != null;
+            case Fleet other -> fleet.isPresent() && !other.supersedes(fleetIn(fleet.get()));
         };
     }
 
-    /** Whether that very entry is one of {@link #entries}, and has not been replaced by a later one. */
-    public boolean lists(Entry entry) {
-        return entry.equals(
-                switch (entry) {
-                    case Definition definition -> byId.get(definition.id());
-                    case DeletedIds ids -> deletedIds.get(ids.first());
-                    case Fleet _ -> fleet.orElse(null);
-                });
+    /** Whether merging that entry would change nothing. */
+    public boolean has(SignedEntry signed) {
+        return copyOf(signed.entry()) instanceof SignedEntry copy
+                ? copy.proof().authority() == signed.proof().authority()
+                : has(signed.entry());
+    }
+
+    /** Whether that very entry is one of {@link #signedEntries}, and has not been replaced by a later one. */
+    public boolean lists(SignedEntry signed) {
+        return signed.equals(copyOf(signed.entry()));
     }
 
     /** What that catalog lacks of this one. */
-    public List<Entry> beyond(Catalog other) {
+    public List<SignedEntry> beyond(Catalog other) {
         Excess excess = lastExcess;
         if (excess == null || excess.overDigest != other.digest) {
             excess = new Excess(
                     other.digest,
-                    entries().stream().filter(one -> !other.has(one)).toList());
+                    signedEntries().stream().filter(one -> !other.has(one)).toList());
             lastExcess = excess;
         }
         return excess.entries;
     }
 
     /** This very catalog, if none of them is news. */
-    public Catalog with(Collection<? extends Entry> entries) {
-        List<? extends Entry> news = entries.stream().filter(one -> !has(one)).toList();
+    public Catalog with(Collection<SignedEntry> entries) {
+        List<SignedEntry> news = entries.stream().filter(one -> !has(one)).toList();
         if (news.isEmpty()) {
             return this;
         }
         var definitions = new TreeMap<>(byId);
         var ranges = new TreeMap<>(deletedIds);
-        Optional<Fleet> newest = fleet;
-        for (Entry entry : news) {
-            switch (entry) {
-                case Definition one -> definitions.merge(one.id(), one, BinaryOperator.minBy(Definition.PRECEDENCE));
-                case DeletedIds ids -> join(ids, ranges);
+        Optional<SignedEntry> newest = fleet;
+        for (SignedEntry signed : news) {
+            switch (signed.entry()) {
+                case Definition one -> definitions.merge(one.id(), signed, Catalog::prevailing);
+                case DeletedIds _ -> addRange(signed, ranges);
                 case Fleet one ->
-                    newest = newest.filter(known -> !one.supersedes(known)).or(() -> Optional.of(one));
+                    newest = newest.filter(known -> fleetIn(known).supersedes(one))
+                            .or(() -> Optional.of(signed));
             }
         }
-        for (Entry entry : news) {
-            if (entry instanceof DeletedIds(long first, long last)) {
+        for (SignedEntry signed : news) {
+            if (signed.entry() instanceof DeletedIds(long first, long last)) {
                 definitions.subMap(first, true, last, true).clear();
             }
         }
@@ -177,44 +165,71 @@ public final class Catalog {
                 newest.equals(fleet) ? fleetDigest : newest.orElseThrow().digest());
     }
 
-    /** Adds the range, joined with all that it overlaps or touches. */
-    private static void join(DeletedIds added, NavigableMap<Long, DeletedIds> ranges) {
-        long first = added.first();
-        long last = added.last();
-        var neighbours =
-                ranges.headMap(successor(last), true).descendingMap().values().iterator();
-        while (neighbours.hasNext()) {
-            DeletedIds neighbour = neighbours.next();
-            if (successor(neighbour.last()) < added.first()) {
-                break;
-            }
-            first = Math.min(first, neighbour.first());
-            last = Math.max(last, neighbour.last());
-            neighbours.remove();
+    /** Drops the entries with those {@linkplain SignedEntry#digest digests}. It returns this very catalog if there are none. */
+    public Catalog without(Collection<Long> digests) {
+        Set<Long> dropped = Set.copyOf(digests);
+        List<SignedEntry> all = signedEntries();
+        List<SignedEntry> kept =
+                all.stream().filter(one -> !dropped.contains(one.digest())).toList();
+        return kept.size() == all.size() ? this : EMPTY.with(kept);
+    }
+
+    /** One range for each run of several that overlap or touch. Only a hub can sign these, and they then replace the runs. */
+    public List<DeletedIds> joinedRanges() {
+        var runs = new ArrayList<DeletedIds>();
+        for (SignedEntry signed : deletedIds.values()) {
+            DeletedIds next = rangeIn(signed);
+            boolean continuesRun =
+                    !runs.isEmpty() && next.first() - 1 <= runs.getLast().last();
+            runs.add(continuesRun ? new DeletedIds(runs.removeLast().first(), next.last()) : next);
         }
-        ranges.put(first, new DeletedIds(first, last));
+        return runs.stream().filter(run -> !has(run)).toList();
     }
 
-    private static long successor(long id) {
-        return id == Long.MAX_VALUE ? id : id + 1;
+    /** The entry here that neither replaces that one nor is replaced by it. */
+    private @Nullable SignedEntry copyOf(Entry entry) {
+        return switch (entry) {
+            case Definition one ->
+                byId.get(one.id()) instanceof SignedEntry known
+                                && Definition.PRECEDENCE.compare(definitionIn(known), one) == 0
+                        ? known
+                        : null;
+            case DeletedIds ids ->
+                deletedIds.get(ids.first()) instanceof SignedEntry known && ids.equals(known.entry()) ? known : null;
+            case Fleet one -> fleet.filter(known -> one.equals(known.entry())).orElse(null);
+        };
     }
 
-    public static ByteWriter write(List<? extends Entry> entries, ByteWriter out) {
-        return out.list(
-                entries,
-                entry -> entry.write(out.oneByte(
-                        switch (entry) {
-                            case Definition _ -> 0;
-                            case Fleet _ -> 1;
-                            case DeletedIds _ -> 2;
-                        })));
+    private static SignedEntry prevailing(SignedEntry known, SignedEntry added) {
+        return Definition.PRECEDENCE.compare(definitionIn(known), definitionIn(added)) < 0 ? known : added;
     }
 
-    public static List<Entry> read(ByteReader in) {
-        return in.list(() -> switch (in.below(3)) {
-            case 0 -> Definition.read(in);
-            case 1 -> Fleet.read(in);
-            default -> DeletedIds.read(in);
-        });
+    /** Puts the range in the place of all that lie within it, unless it lies within a larger one. */
+    private static void addRange(SignedEntry added, NavigableMap<Long, SignedEntry> ranges) {
+        DeletedIds ids = rangeIn(added);
+        if (rangeAround(ids, ranges) instanceof DeletedIds around && !around.equals(ids)) {
+            return;
+        }
+        ranges.subMap(ids.first(), true, ids.last(), true)
+                .values()
+                .removeIf(other -> rangeIn(other).last() <= ids.last());
+        ranges.put(ids.first(), added);
+    }
+
+    private static @Nullable DeletedIds rangeAround(DeletedIds ids, NavigableMap<Long, SignedEntry> ranges) {
+        Map.Entry<Long, SignedEntry> before = ranges.floorEntry(ids.first());
+        return before != null && rangeIn(before.getValue()).last() >= ids.last() ? rangeIn(before.getValue()) : null;
+    }
+
+    private static Definition definitionIn(SignedEntry signed) {
+        return (Definition) signed.entry();
+    }
+
+    private static DeletedIds rangeIn(SignedEntry signed) {
+        return (DeletedIds) signed.entry();
+    }
+
+    private static Fleet fleetIn(SignedEntry signed) {
+        return (Fleet) signed.entry();
     }
 }

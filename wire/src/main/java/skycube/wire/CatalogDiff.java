@@ -35,20 +35,20 @@ final class CatalogDiff {
         return new CatalogListing(
                 differing,
                 own.withoutFleet()
-                        .map(Catalog::digestOf)
+                        .map(SignedEntry::digest)
                         .filter(digest -> wanted.contains(Math.floorMod(digest, ours.length)))
                         .limit(MAX_LISTED)
                         .toList());
     }
 
     /** @param listing the peer's reply to the summary of this same catalog */
-    static List<Catalog.Entry> missing(Catalog own, CatalogListing listing) {
+    static List<SignedEntry> missing(Catalog own, CatalogListing listing) {
         int buckets = summarize(own).sums().size();
         Set<Integer> differing = Set.copyOf(listing.buckets());
         Set<Long> held = Set.copyOf(listing.digests());
         return own.withoutFleet()
                 .filter(entry -> {
-                    long digest = Catalog.digestOf(entry);
+                    long digest = entry.digest();
                     return differing.contains(Math.floorMod(digest, buckets)) && !held.contains(digest);
                 })
                 .toList();
@@ -57,7 +57,7 @@ final class CatalogDiff {
     private static long[] sums(Catalog catalog, int buckets) {
         var sums = new long[buckets];
         catalog.withoutFleet()
-                .mapToLong(Catalog::digestOf)
+                .mapToLong(SignedEntry::digest)
                 .forEach(digest -> sums[Math.floorMod(digest, buckets)] += digest);
         return sums;
     }

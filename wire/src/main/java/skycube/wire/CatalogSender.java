@@ -31,13 +31,11 @@ final class CatalogSender {
 
     /** @param completes the catalog that the peer has in full once it has stored this piece */
     private record Piece(
-            List<Catalog.Entry> entries,
-            int bytes,
-            @Nullable Catalog completes) {}
+            List<SignedEntry> entries, int bytes, @Nullable Catalog completes) {}
 
     private final Catalog greetedWith;
     private final Deque<Piece> unconfirmed = new ArrayDeque<>();
-    private Deque<Catalog.Entry> unsent = new ArrayDeque<>();
+    private Deque<SignedEntry> unsent = new ArrayDeque<>();
 
     /** All of it is at the peer, on its way or in {@link #unsent}. It is null until the difference is known. */
     private @Nullable Catalog offered;
@@ -65,7 +63,7 @@ final class CatalogSender {
         owesSummary = true;
         owesFleet = hello.fleetDigest() != greetedWith.fleetDigest();
         if (!owesFleet) {
-            onPeerHas(greetedWith.fleet().stream().toList());
+            onPeerHas(greetedWith.signedFleet().stream().toList());
         }
     }
 
@@ -73,7 +71,7 @@ final class CatalogSender {
         listing = reply;
     }
 
-    void onPeerHas(List<? extends Catalog.Entry> entries) {
+    void onPeerHas(List<SignedEntry> entries) {
         storedBesides = storedBesides.with(entries);
     }
 
@@ -126,7 +124,8 @@ final class CatalogSender {
             owesSummary = false;
             // The fleet does not wait for the round trip, because it decides what the peer does with all other
             // messages.
-            if (durable.fleet().orElse(null) instanceof Fleet fleet && (owesFleet || !greetedWith.has(fleet))) {
+            if (durable.signedFleet().orElse(null) instanceof SignedEntry fleet
+                    && (owesFleet || !greetedWith.has(fleet))) {
                 send(List.of(fleet), null, link);
             }
             link.send(CatalogDiff.summarize(greetedWith));
@@ -139,9 +138,9 @@ final class CatalogSender {
     }
 
     /** The fleet and deletions go first. New definitions go before older ones, since a client may be waiting. */
-    private void enqueue(List<Catalog.Entry> news, Catalog durable) {
+    private void enqueue(List<SignedEntry> news, Catalog durable) {
         unsent = new ArrayDeque<>(Stream.concat(news.stream(), unsent.stream().filter(durable::lists))
-                .sorted(Comparator.comparing(entry -> entry instanceof Definition one && !one.deleted()))
+                .sorted(Comparator.comparing(signed -> signed.entry() instanceof Definition one && !one.deleted()))
                 .toList());
         offered = durable;
     }
@@ -152,10 +151,10 @@ final class CatalogSender {
     }
 
     private void sendPiece(Catalog whole, Link link) {
-        var entries = new ArrayList<Catalog.Entry>();
+        var entries = new ArrayList<SignedEntry>();
         int bytes = 0;
         while (!unsent.isEmpty()) {
-            Catalog.Entry next = unsent.element();
+            SignedEntry next = unsent.element();
             if (!storedBesides.has(next)) {
                 bytes += next.bytes();
                 if (bytes > PIECE_BYTES && !entries.isEmpty()) {
@@ -173,12 +172,14 @@ final class CatalogSender {
         owesLastPiece = false;
     }
 
-    private void send(List<Catalog.Entry> entries, @Nullable Catalog completes, Link link) {
+    private void send(List<SignedEntry> entries, @Nullable Catalog completes, Link link) {
         unconfirmed.add(new Piece(entries, link.send(new Definitions(entries, completes != null)), completes));
     }
 
     private void onPeerHasAll(Catalog whole) {
         storedInFull = whole;
-        storedBesides = Catalog.EMPTY.with(storedBesides.beyond(whole));
+        storedBesides = Catalog.EMPTY.with(storedBesides.signedEntries().stream()
+                .filter(one -> !whole.has(one.entry()))
+                .toList());
     }
 }

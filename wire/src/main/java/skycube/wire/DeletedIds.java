@@ -6,7 +6,7 @@ import skycube.cube.CorruptException;
 
 /**
  * Says that every definition with an id from {@code first} to {@code last}, inclusive, has been deleted. It replaces their
- * tombstones. A hub numbers the definitions of one run consecutively, so neighbouring ranges join and stay few.
+ * tombstones. A hub numbers the definitions of one run consecutively, so it can join neighbouring ranges, and they stay few.
  *
  * <pre>
  * first:8 last-first

@@ -3,6 +3,7 @@ package skycube.wire;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
@@ -24,13 +25,14 @@ public final class Session {
     private final Connection connection;
     private final long openedAt;
     private final Catalog greetedWith;
-    /** For each {@link Definitions} received and not yet confirmed, what it held. */
-    private final Deque<List<Catalog.Entry>> unstored = new ArrayDeque<>();
+    /** Those that were received and are not yet confirmed. */
+    private final Deque<Definitions> unstored = new ArrayDeque<>();
 
     private final CatalogSender sender;
 
     private @Nullable Hello greeting;
     private @Nullable CatalogSummary unanswered;
+    private boolean hasTheirCatalogArrived;
     private boolean hasTheirCatalog;
     private long storedMessages;
     private long sentAt;
@@ -66,7 +68,7 @@ public final class Session {
         return greeting != null && greeting.reachesOtherHub();
     }
 
-    /** Whether all that the peer had at the start has arrived. */
+    /** Whether all that the peer had at the start has arrived, and is on this end's disk. */
     public boolean hasTheirCatalog() {
         return hasTheirCatalog;
     }
@@ -95,8 +97,8 @@ public final class Session {
     }
 
     /** What has arrived and is not yet known to be on this end's disk. */
-    public List<Catalog.Entry> unstored() {
-        return unstored.stream().flatMap(List::stream).toList();
+    public List<SignedEntry> unstored() {
+        return unstored.stream().flatMap(piece -> piece.entries().stream()).toList();
     }
 
     public long silentMillis(Now now) {
@@ -125,11 +127,11 @@ public final class Session {
         return true;
     }
 
-    /** Confirms what this catalog, which must be on disk, has of the peer's entries. */
-    public void confirm(Catalog durable, Now now) {
+    /** Confirms the peer's pieces, in their order, as far as all their entries are on this end's disk. */
+    public void confirm(Predicate<SignedEntry> isStored, Now now) {
         long before = storedMessages;
-        for (; !unstored.isEmpty() && unstored.element().stream().allMatch(durable::has); storedMessages++) {
-            unstored.remove();
+        for (; !unstored.isEmpty() && unstored.element().entries().stream().allMatch(isStored); storedMessages++) {
+            hasTheirCatalog |= unstored.remove().isLast();
         }
         if (storedMessages > before) {
             send(new Stored(storedMessages), now);
@@ -143,7 +145,10 @@ public final class Session {
      */
     public void offer(Catalog durable, boolean addsNews, Now now) {
         // While the peer's catalog is arriving, most changes are entries that the peer has too.
-        sender.poll(durable, (addsNews || peersRequest != null) && hasTheirCatalog, message -> transmit(message, now));
+        sender.poll(
+                durable,
+                (addsNews || peersRequest != null) && hasTheirCatalogArrived,
+                message -> transmit(message, now));
         if (peersRequest != null && sender.hasSentAll(durable)) {
             send(new ChangesSent(peersRequest.request()), now);
             peersRequest = null;
@@ -173,6 +178,7 @@ public final class Session {
         }
         greeting = hello;
         hasTheirCatalog = hello.catalogDigest() == greetedWith.digest();
+        hasTheirCatalogArrived = hasTheirCatalog;
         sender.onHello(hello);
     }
 
@@ -181,7 +187,7 @@ public final class Session {
             throw new CorruptException("it has sent over " + unstored.size() + " unconfirmed pieces of its catalog");
         }
         sender.onPeerHas(piece.entries());
-        unstored.add(piece.entries());
-        hasTheirCatalog |= piece.isLast();
+        unstored.add(piece);
+        hasTheirCatalogArrived |= piece.isLast();
     }
 }

@@ -10,6 +10,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Series;
 
@@ -28,23 +30,61 @@ final class CatalogTest {
                 news.add(DeletedIds.of(definition));
             }
         }
-        Catalog atOnce = Catalog.EMPTY.with(news);
+        Catalog atOnce = joined(Catalog.EMPTY.with(SignedEntry.unsigned(news)));
         Collections.shuffle(news, new SplittableRandom(1));
         Catalog piecemeal = Catalog.EMPTY;
         for (int from = 0; from < news.size(); from += 50) {
-            piecemeal = piecemeal.with(news.subList(from, Math.min(news.size(), from + 50)));
+            piecemeal =
+                    joined(piecemeal.with(SignedEntry.unsigned(news.subList(from, Math.min(news.size(), from + 50)))));
         }
 
         assertThat(piecemeal.entries()).isEqualTo(atOnce.entries()).hasSize(15 + 15 + 30);
         assertThat(piecemeal.digest()).isEqualTo(atOnce.digest());
         assertThat(atOnce.live()).hasSize(15);
-        assertThat(atOnce.with(news)).isSameAs(atOnce);
+        assertThat(atOnce.with(SignedEntry.unsigned(news))).isSameAs(atOnce);
+    }
+
+    @Test
+    void aSiteKeepsEachRangeWithItsProofUntilAHubHasSignedTheJoinedOne() {
+        List<SignedEntry> parts = List.of(
+                signed(new DeletedIds(1, 4), 7), signed(new DeletedIds(3, 6), 7), signed(new DeletedIds(7, 7), 7));
+        Catalog atSite = Catalog.EMPTY.with(parts);
+        SignedEntry whole = signed(new DeletedIds(1, 7), 7);
+
+        assertThat(atSite.signedEntries()).isEqualTo(parts);
+        assertThat(atSite.joinedRanges()).containsExactly(new DeletedIds(1, 7));
+        assertThat(atSite.with(List.of(whole)).with(parts).signedEntries()).containsExactly(whole);
+    }
+
+    @Test
+    void aProofUnderOtherSecretsReplacesTheStoredOneButUndoesNoDeletion() {
+        Definition kept = definition(1, "sql");
+        Definition deleted = definition(2, "sql");
+        SignedEntry tombstone = signed(deleted.tombstone("q2", 5), 7);
+        Catalog before = Catalog.EMPTY.with(List.of(signed(kept, 7), tombstone));
+
+        Catalog after = before.with(List.of(signed(kept, 8), signed(deleted, 8)));
+
+        assertThat(after.signedEntries()).containsExactly(signed(kept, 8), tombstone);
+        assertThat(after.digest()).isNotEqualTo(before.digest());
+    }
+
+    @Test
+    void proofsSurviveTheLinkAndASignerIsWrittenOnceForARunOfEntries() {
+        var entries = new ArrayList<>(SignedEntry.unsigned(List.of(definition(0, "sql"))));
+        for (int id = 1; id < 100; id++) {
+            entries.add(signed(definition(id, "sql"), id / 50 + 1));
+        }
+        byte[] bytes = SignedEntry.write(entries, new ByteWriter()).toArray();
+
+        assertThat(SignedEntry.read(new ByteReader(bytes))).isEqualTo(entries);
+        assertThat(bytes.length).isLessThan(100 * 50);
     }
 
     @Test
     void setsOfConsecutiveIdsWithEqualSumsHaveDifferentDigests() {
-        Catalog outer = Catalog.EMPTY.with(List.of(definition(1, "sql"), definition(4, "sql")));
-        Catalog inner = Catalog.EMPTY.with(List.of(definition(2, "sql"), definition(3, "sql")));
+        Catalog outer = Catalog.EMPTY.with(SignedEntry.unsigned(List.of(definition(1, "sql"), definition(4, "sql"))));
+        Catalog inner = Catalog.EMPTY.with(SignedEntry.unsigned(List.of(definition(2, "sql"), definition(3, "sql"))));
 
         assertThat(outer.digest()).isNotEqualTo(inner.digest());
     }
@@ -55,9 +95,18 @@ final class CatalogTest {
         var endless = new Definition(1, "q", "sql", new Series(5_000L << 30, 5_000, 0), 5_000, false, "", 0, false);
 
         for (Definition definition : List.of(neverRests, endless)) {
-            byte[] bytes = Messages.encode(new Message.Definitions(List.of(definition), true));
+            byte[] bytes = Messages.encode(new Message.Definitions(SignedEntry.unsigned(List.of(definition)), true));
             assertThatThrownBy(() -> Messages.decode(bytes)).isInstanceOf(CorruptException.class);
         }
+    }
+
+    private static SignedEntry signed(Catalog.Entry entry, long authority) {
+        return new SignedEntry(entry, new Proof(authority, new byte[300], new byte[] {(byte) entry.hashCode()}));
+    }
+
+    /** As at a hub. */
+    private static Catalog joined(Catalog catalog) {
+        return catalog.with(SignedEntry.unsigned(catalog.joinedRanges()));
     }
 
     static Definition definition(long id, String sql) {

@@ -56,7 +56,7 @@ final class SessionTest {
         var site = new End(Catalog.EMPTY);
         run(hub, site, 5_000);
         Definition added = definition(1_000, "sql");
-        hub.catalog = hub.catalog.with(List.of(added));
+        hub.catalog = hub.catalog.with(SignedEntry.unsigned(List.of(added)));
 
         run(hub, site, 1_500);
 
@@ -66,7 +66,7 @@ final class SessionTest {
     @Test
     void aReconnectionAfterOneChangeCostsLittle() {
         Catalog before = queries(0, 4_000, 100);
-        var hub = new End(before.with(List.of(definition(5_000, "sql"))));
+        var hub = new End(before.with(SignedEntry.unsigned(List.of(definition(5_000, "sql")))));
         var site = new End(before);
 
         run(hub, site, 2_000);
@@ -81,7 +81,7 @@ final class SessionTest {
         Catalog common = queries(0, size, 10);
         var east = new End(changed(common, 100_000));
         var west = new End(changed(common, 200_000));
-        Catalog merged = east.catalog.with(west.catalog.entries());
+        Catalog merged = east.catalog.with(west.catalog.signedEntries());
 
         run(east, west, 20_000);
 
@@ -96,7 +96,7 @@ final class SessionTest {
         var site = new End(Catalog.EMPTY);
         site.stores = false;
         for (int id = 0; id < 100; id++) {
-            hub.catalog = hub.catalog.with(List.of(definition(id, "sql")));
+            hub.catalog = hub.catalog.with(SignedEntry.unsigned(List.of(definition(id, "sql"))));
             run(hub, site, 300);
         }
         assertThat(site.session.unstored()).hasSize(CatalogSender.WINDOW_PIECES);
@@ -118,17 +118,17 @@ final class SessionTest {
                 default -> {}
             }
         }
-        return common.with(changes);
+        return common.with(SignedEntry.unsigned(changes));
     }
 
     private Catalog queries(long firstId, int count, int randomBytes) {
-        return Catalog.EMPTY.with(LongStream.range(firstId, firstId + count)
+        return Catalog.EMPTY.with(SignedEntry.unsigned(LongStream.range(firstId, firstId + count)
                 .mapToObj(id -> {
                     var bytes = new byte[randomBytes];
                     random.nextBytes(bytes);
                     return definition(id, Base64.getEncoder().encodeToString(bytes));
                 })
-                .toList());
+                .toList()));
     }
 
     private void run(End one, End other, long millis) {
@@ -159,7 +159,7 @@ final class SessionTest {
                 session.handle(Messages.decode(other.sent.remove().message()));
             }
             catalog = stores ? catalog.with(session.unstored()) : catalog;
-            session.confirm(catalog, new Now(time, time));
+            session.confirm(catalog::has, new Now(time, time));
             session.offer(catalog, true, new Now(time, time));
         }
 

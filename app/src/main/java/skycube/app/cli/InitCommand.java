@@ -51,9 +51,11 @@ public final class InitCommand implements Subcommand, Runnable {
             throw new Failure("--days must be 1 or more");
         }
         var topology = Topology.load(file);
-        ClusterId id = clusterId(new ClusterIdFile(file, new Secrets(topology.secrets())));
-        int written =
-                Provisioning.fill(topology, id, Duration.ofDays(days), renew).size();
+        var idFile = new ClusterIdFile(file, new Secrets(topology.secrets()));
+        ClusterId id = clusterId(idFile);
+        int written = Provisioning.fill(topology, id, idFile.authoritiesOf(id), Duration.ofDays(days), renew)
+                .size();
+        idFile.recordAuthority(id);
         System.out.println(
                 written == 0
                         ? topology.secrets() + " is complete, for cluster " + id + "."

@@ -2,16 +2,21 @@ package skycube.app.hub;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import skycube.app.Failure;
 import skycube.app.Node;
 import skycube.app.NodeOptions;
 import skycube.app.OverwriteDetector;
 import skycube.app.Subcommand;
 import skycube.app.security.Identity;
+import skycube.hub.Hub;
 import skycube.wire.FrameCodec;
 
 @Command(name = "hub", description = "Run a hub.")
@@ -30,13 +35,35 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
             description = "Let the topology remove that hub although this one has not copied all its final answers.")
     private Optional<String> lostHub = Optional.empty();
 
+    @Option(
+            names = "--trust-entries-of",
+            paramLabel = "SITE",
+            description =
+                    "Take that site's queries, deletions and fleet, although this hub cannot check who made them.")
+    private List<String> trustedSites = new ArrayList<>();
+
+    @Option(
+            names = "--drop-entries-of",
+            paramLabel = "SITE",
+            description = "Have that site drop the queries, deletions and fleet that this hub lacks and cannot check.")
+    private List<String> distrustedSites = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         var warmUp = WarmUp.start(() -> FrameRehearsal.run(FrameCodec.STANDARD), WARM_UP_LIMIT);
         Node node = options.open(Identity.Role.HUB);
-        HubProcess hub = HubProcess.start(node, warmUp, lostHub);
+        HubProcess hub = HubProcess.start(node, warmUp, this::applyOptions);
         OverwriteDetector.watch(node.data());
         hub.http().join();
         return 0;
+    }
+
+    private void applyOptions(Hub hub) {
+        if (!Collections.disjoint(trustedSites, distrustedSites)) {
+            throw new Failure("pass --trust-entries-of or --drop-entries-of for a site, not both");
+        }
+        lostHub.ifPresent(hub::declareLost);
+        trustedSites.forEach(site -> hub.decideOnUnprovedEntries(site, true));
+        distrustedSites.forEach(site -> hub.decideOnUnprovedEntries(site, false));
     }
 }

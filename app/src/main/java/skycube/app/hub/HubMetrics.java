@@ -37,6 +37,10 @@ final class HubMetrics {
                 "skycube_fleet_confirmed",
                 "Whether the hub cannot have missed a change of the fleet. Until then it makes no final answer.",
                 status.knowsFleet());
+        metrics.gauge(
+                "skycube_unproved_catalogs",
+                "Sites with catalog entries that the hub lacks and cannot check, which wait for an operator.",
+                status.unprovedCatalogs().size());
         metrics.gauge("skycube_queries", "Standing queries.", status.queries());
         metrics.gauge("skycube_views", "Distinct views that the standing queries need.", status.views());
         status.sites().stream().filter(site -> !site.isRetired()).forEach(site -> report(site, metrics));

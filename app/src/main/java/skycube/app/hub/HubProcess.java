@@ -2,9 +2,9 @@ package skycube.app.hub;
 
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.Clock;
@@ -16,6 +16,7 @@ import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpServer;
 import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
+import skycube.app.security.HubKeys;
 import skycube.cube.CorruptException;
 import skycube.hub.Hub;
 import skycube.hub.Store;
@@ -26,7 +27,7 @@ import skycube.wire.TopologyRefusedException;
 record HubProcess(HttpServer http) {
     private static final Logger LOG = LoggerFactory.getLogger(HubProcess.class);
 
-    static HubProcess start(Node node, WarmUp warmUp, Optional<String> lostHub)
+    static HubProcess start(Node node, WarmUp warmUp, Consumer<Hub> applyOptions)
             throws IOException, InterruptedException {
         var loop = new LinkLoop(cause -> {
             new StoreFolder(node.data().path()).noteIfDamage(cause);
@@ -35,7 +36,7 @@ record HubProcess(HttpServer http) {
         var reserve = DiskReserve.of(node.data().path());
         SpillCollector.start(node.data().path(), reserve::spareBytes);
         Hub hub = recover(node, loop, reserve);
-        lostHub.ifPresent(hub::declareLost);
+        applyOptions.accept(hub);
         warmUp.await();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));
@@ -87,6 +88,7 @@ record HubProcess(HttpServer http) {
                 node.topology().layout(),
                 node.name(),
                 store,
+                new HubKeys(node.secrets(), node.name()),
                 node.dialer(loop),
                 FrameCodec.STANDARD,
                 workers,

@@ -49,6 +49,7 @@ record SiteHandlers(Desk desk, Node node) {
 
     private static List<String> warningsOf(Hub.Status status) {
         var warnings = new ArrayList<>(status.warnings());
+        warnings.addAll(status.unprovedCatalogs());
         if (status.waitingFor().isEmpty() && status.isCopyingFinals()) {
             warnings.add(
                     "this hub has yet to copy final answers from the other, which may have the only copy. Keep that"

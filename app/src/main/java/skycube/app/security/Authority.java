@@ -100,7 +100,7 @@ public record Authority(Credential credential) {
                     subject,
                     pair.getPublic());
             extensions.addTo(builder, pair.getPublic());
-            var signature = new JcaContentSignerBuilder("SHA256withECDSA")
+            var signature = new JcaContentSignerBuilder(Credential.SIGNATURE_ALGORITHM)
                     .build(signer == null ? pair.getPrivate() : signer.key());
             return new Credential(
                     pair.getPrivate(), new JcaX509CertificateConverter().getCertificate(builder.build(signature)));

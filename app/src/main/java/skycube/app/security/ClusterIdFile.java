@@ -13,8 +13,9 @@ import skycube.app.Failure;
  * The file {@code TOPOLOGY.cluster-id}, in which {@code init} keeps the cluster's id so that it outlives the secrets.
  * Nodes do not read it.
  *
- * <p>Its three lines are {@code skycube cluster-id 1}, the id, and the path of the topology for which it was written.
- * The path reveals a copy of the whole folder, which may be meant for another cluster.
+ * <p>Its first three lines are {@code skycube cluster-id 1}, the id, and the path of the topology for which it was written.
+ * The path reveals a copy of the whole folder, which may be meant for another cluster. The public key of each authority that
+ * {@code init} has seen follows, as {@link FormerAuthorities}. Nothing in the file is secret.
  */
 public final class ClusterIdFile {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterIdFile.class);
@@ -22,7 +23,7 @@ public final class ClusterIdFile {
     private static final String CHOICES =
             "pass `--cluster ID` to keep a cluster and its data folders, or `--new-cluster` to start another";
 
-    private record Content(ClusterId id, String topology) {}
+    private record Content(ClusterId id, String topology, FormerAuthorities authorities) {}
 
     private final Path topology;
     private final Path file;
@@ -59,20 +60,54 @@ public final class ClusterIdFile {
             throw new Failure("%s holds secrets of cluster %s, whose id cannot change; use an empty secrets folder"
                     .formatted(secrets.folder(), found));
         });
-        try {
-            Secrets.write(file, HEADER + "\n" + id + "\n" + topology + "\n");
-        } catch (Failure e) {
-            LOG.warn("{}. To replace the secrets later, you will need `--cluster {}`", e.getMessage(), id);
-        }
+        write(new Content(id, topology.toString(), authoritiesOf(id)));
         return id;
+    }
+
+    /** It knows of none if it is missing, damaged or of another cluster. */
+    public FormerAuthorities authoritiesOf(ClusterId id) {
+        return readIfOf(id).map(Content::authorities).orElse(FormerAuthorities.NONE);
+    }
+
+    /** Adds the authority that the secrets have now, for the time when they will have been replaced. */
+    public void recordAuthority(ClusterId id) {
+        readIfOf(id).ifPresent(kept -> {
+            FormerAuthorities all = kept.authorities().with(secrets.authorityPublicKey());
+            if (!all.equals(kept.authorities())) {
+                write(new Content(id, kept.topology(), all));
+            }
+        });
+    }
+
+    private Optional<Content> readIfOf(ClusterId id) {
+        try {
+            return Optional.of(read()).filter(kept -> kept.id().equals(id));
+        } catch (Failure _) {
+            return Optional.empty();
+        }
+    }
+
+    private void write(Content content) {
+        try {
+            Secrets.write(
+                    file,
+                    String.join(
+                            "\n",
+                            HEADER,
+                            content.id().text(),
+                            content.topology(),
+                            content.authorities().pem()));
+        } catch (Failure e) {
+            LOG.warn("{}. To replace the secrets later, you will need `--cluster {}`", e.getMessage(), content.id());
+        }
     }
 
     private Content read() {
         List<String> lines = Secrets.read(file).lines().toList();
-        if (lines.size() != 3 || !lines.getFirst().equals(HEADER)) {
+        if (lines.size() < 3 || !lines.getFirst().equals(HEADER)) {
             throw new Failure(file + " is damaged or of another version; " + CHOICES);
         }
-        return new Content(new ClusterId(lines.get(1)), lines.get(2));
+        return new Content(new ClusterId(lines.get(1)), lines.get(2), FormerAuthorities.in(file));
     }
 
     private static Path inRealFolder(Path file) {

@@ -11,12 +11,15 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skycube.app.Failure;
 
 /** A private key and its certificate. They share one PEM file, so that a renewal replaces both or neither. */
 public record Credential(PrivateKey key, X509Certificate certificate) {
+    static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
+
     public static Credential read(Path file) {
         String pem = Secrets.read(file);
         try {
@@ -38,7 +41,7 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
     /** Whether the certificate is this key's. A file that was put together from two others may fail this. */
     boolean isPair() {
         try {
-            var signature = Signature.getInstance("SHA256withECDSA");
+            var signature = Signature.getInstance(SIGNATURE_ALGORITHM);
             signature.initSign(key);
             byte[] signed = signature.sign();
             signature.initVerify(certificate.getPublicKey());
@@ -53,8 +56,12 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
     }
 
     public String certificatePem() {
+        return pem("CERTIFICATE", encodedCertificate());
+    }
+
+    byte[] encodedCertificate() {
         try {
-            return pem("CERTIFICATE", certificate.getEncoded());
+            return certificate.getEncoded();
         } catch (CertificateException e) {
             throw new IllegalStateException(e);
         }
@@ -67,7 +74,11 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
     }
 
     private static X509Certificate certificateIn(String pem) throws GeneralSecurityException {
-        var encoded = new ByteArrayInputStream(section(pem, "CERTIFICATE"));
+        return decodeCertificate(section(pem, "CERTIFICATE"));
+    }
+
+    static X509Certificate decodeCertificate(byte[] bytes) throws CertificateException {
+        var encoded = new ByteArrayInputStream(bytes);
         return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(encoded);
     }
 
@@ -76,16 +87,22 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
                 .formatted(file, what, cause.getMessage()));
     }
 
-    private static String pem(String kind, byte[] bytes) {
+    static String pem(String kind, byte[] bytes) {
         String lines = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(bytes);
         return "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(kind, lines, kind);
     }
 
     private static byte[] section(String pem, String kind) throws GeneralSecurityException {
-        Matcher section =
+        return sections(pem, kind).stream().findFirst().orElse(new byte[0]);
+    }
+
+    static List<byte[]> sections(String pem, String kind) throws GeneralSecurityException {
+        Matcher sections =
                 Pattern.compile("-----BEGIN " + kind + "-----([^-]+)-----END").matcher(pem);
         try {
-            return Base64.getMimeDecoder().decode(section.find() ? section.group(1) : "");
+            return sections.results()
+                    .map(section -> Base64.getMimeDecoder().decode(section.group(1)))
+                    .toList();
         } catch (IllegalArgumentException e) {
             throw new GeneralSecurityException("its " + kind + " is not Base64", e);
         }

@@ -31,16 +31,22 @@ public final class Provisioning {
         return fill(topology, cluster, DEFAULT_LIFE, false);
     }
 
+    public static List<Path> fill(Topology topology, ClusterId cluster, Duration life, boolean renew) {
+        return fill(topology, cluster, FormerAuthorities.NONE, life, renew);
+    }
+
     /**
      * @param cluster for the authority, if one has to be made
+     * @param former for the hubs' credentials, if those have to be made
      * @param renew whether to replace the nodes' certificates; the authority and the tokens stay
      */
-    public static List<Path> fill(Topology topology, ClusterId cluster, Duration life, boolean renew) {
+    public static List<Path> fill(
+            Topology topology, ClusterId cluster, FormerAuthorities former, Duration life, boolean renew) {
         var provisioning = new Provisioning(topology, Instant.now());
         provisioning.ensureAuthority(cluster);
         provisioning.write(provisioning.secrets.ingestToken(), false, () -> Tokens.generate() + "\n");
         provisioning.write(provisioning.secrets.operatorToken(), false, () -> Tokens.generate() + "\n");
-        Identity.allIn(topology).forEach(identity -> provisioning.certify(identity, life, renew));
+        Identity.allIn(topology).forEach(identity -> provisioning.certify(identity, former, life, renew));
         return provisioning.written;
     }
 
@@ -58,13 +64,14 @@ public final class Provisioning {
         }
     }
 
-    private void certify(Identity identity, Duration life, boolean renew) {
+    private void certify(Identity identity, FormerAuthorities former, Duration life, boolean renew) {
         String node = identity.node();
         var hosts = new TreeSet<>(List.of(topology.httpOf(node).host(), "localhost", "127.0.0.1"));
         write(
                 secrets.credential(node),
                 renew,
-                () -> authority().issue(identity, now, life).pem());
+                () -> authority().issue(identity, now, life).pem()
+                        + (identity.role() == Identity.Role.HUB ? former.pem() : ""));
         write(
                 secrets.httpsCredential(node),
                 renew,

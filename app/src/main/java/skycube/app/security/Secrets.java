@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -19,6 +20,10 @@ public record Secrets(Path folder) {
     /** The authority's certificate, which every node and HTTPS client needs. */
     public Path authorityCertificate() {
         return folder.resolve("ca.pem");
+    }
+
+    PublicKey authorityPublicKey() {
+        return Credential.readCertificate(authorityCertificate()).getPublicKey();
     }
 
     /** The authority's key, which only {@code init} needs. */

@@ -17,6 +17,7 @@ import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.FleetSite;
 import skycube.wire.Layout;
+import skycube.wire.SignedEntry;
 import skycube.wire.TopologyRefusedException;
 
 /**
@@ -50,8 +51,13 @@ final class CompiledCatalog implements CatalogKeeper {
     }
 
     @Override
-    public void remember(List<Catalog.Entry> entries) {
+    public void remember(List<SignedEntry> entries) {
         log.remember(entries);
+    }
+
+    @Override
+    public void forget(List<Long> digests) {
+        log.forget(digests);
     }
 
     List<Demand> demands() {

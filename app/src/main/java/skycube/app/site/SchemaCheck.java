@@ -74,7 +74,7 @@ final class SchemaCheck implements Endpoint {
     public void onMessage(Connection from, byte[] message, Now now) {
         try {
             if (Messages.decode(message) instanceof Message.Definitions(var entries, var _)) {
-                if (!entries.isEmpty() && entries.getFirst() instanceof Fleet fleet) {
+                if (!entries.isEmpty() && entries.getFirst().entry() instanceof Fleet fleet) {
                     clustersSchema.complete(Optional.of(fleet.schema()));
                 }
                 awaited.remove(from);

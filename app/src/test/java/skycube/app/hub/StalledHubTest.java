@@ -47,7 +47,7 @@ class StalledHubTest {
     }
 
     /** Returns once the loop can no longer touch the store, which is about to be closed. */
-    private static void stopForGood(LinkLoop loop) {
+    static void stopForGood(LinkLoop loop) {
         var stopped = new CompletableFuture<Void>();
         var _ = loop.submit(_ -> {
             stopped.complete(null);

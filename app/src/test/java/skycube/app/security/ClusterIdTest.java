@@ -20,10 +20,14 @@ import skycube.app.Node;
 import skycube.app.SmallCluster;
 import skycube.app.topology.Topology;
 import skycube.cube.Schema;
+import skycube.wire.DeletedIds;
 import skycube.wire.Fleet;
 import skycube.wire.Layout;
+import skycube.wire.SignedEntry;
 
 class ClusterIdTest {
+    private static final DeletedIds ENTRY = new DeletedIds(1, 2);
+
     @TempDir
     Path folder;
 
@@ -49,6 +53,42 @@ class ClusterIdTest {
         assertThat(cluster.authority()).isNotEqualTo(before);
         assertThat(cluster.id()).isEqualTo(id);
         startEast(cluster.file());
+    }
+
+    @Test
+    void hubsStillCheckEntriesThatAHubSignedBeforeEverySecretWasReplacedTwice() throws IOException {
+        SignedEntry byHub = keysOf("west").sign(ENTRY);
+        SignedEntry bySite = keysOf("fra-1").sign(ENTRY);
+
+        for (int time = 0; time < 2; time++) {
+            Files.move(cluster.secrets().folder(), folder.resolve("secrets-" + time));
+            init(cluster.file());
+        }
+        init(cluster.file(), "--renew");
+
+        assertThat(keysOf("east").authority()).isNotEqualTo(byHub.proof().authority());
+        assertThat(keysOf("east").verifies(byHub)).isTrue();
+        assertThat(keysOf("east").verifies(bySite)).isFalse();
+    }
+
+    @Test
+    void aRenewalLeavesProofsAsTheyAre() {
+        SignedEntry before = keysOf("west").sign(ENTRY);
+
+        init(cluster.file(), "--renew");
+
+        assertThat(keysOf("east").authority()).isEqualTo(before.proof().authority());
+        assertThat(keysOf("east").verifies(before)).isTrue();
+    }
+
+    @Test
+    void aNewClusterTakesNoEntryOfTheLast() throws IOException {
+        SignedEntry before = keysOf("east").sign(ENTRY);
+        removeSecrets();
+
+        init(cluster.file(), "--new-cluster");
+
+        assertThat(keysOf("east").verifies(before)).isFalse();
     }
 
     @Test
@@ -116,6 +156,10 @@ class ClusterIdTest {
 
         assertThat(init(cluster.file(), "--renew")).isEqualTo(Failure.MISCONFIGURED);
         assertThat(complaints.toString()).contains("two authorities");
+    }
+
+    private HubKeys keysOf(String node) {
+        return new HubKeys(cluster.secrets(), node);
     }
 
     private void removeSecrets() throws IOException {

@@ -69,6 +69,11 @@ public final class FleetKeeper {
         }
     }
 
+    /** False while the hub has only its file to go by. */
+    public boolean hasFleet() {
+        return !active.get().isDraft();
+    }
+
     public FleetCertainty certainty() {
         return proof.certainty();
     }
@@ -239,6 +244,7 @@ public final class FleetKeeper {
         boolean hasHeardPeer = file.hubs().size() == 1 || links.hasPeersCatalog();
         if (hasHeardSites(isPatient, now)
                 && links.hasAnySitesCatalog()
+                && links.entryCheck().doubts().isEmpty()
                 && (hasHeardPeer || !(isPatient || links.peer().isUp()))) {
             active.adopt(file.founded(links.latestTime(now)), now);
         }

@@ -12,7 +12,9 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Node;
 import skycube.app.hub.RocksStore;
+import skycube.app.security.HubKeys;
 import skycube.app.security.Identity;
+import skycube.app.security.Secrets;
 import skycube.app.security.Tokens;
 import skycube.app.topology.Topology;
 import skycube.cube.Now;
@@ -40,6 +42,7 @@ final class PastHub implements AutoCloseable {
                         topology.layout(),
                         name,
                         new UnsyncedStore(store),
+                        new HubKeys(new Secrets(topology.secrets()), name),
                         endpoint.dialer(hubs),
                         FrameCodec.STANDARD,
                         Runnable::run,

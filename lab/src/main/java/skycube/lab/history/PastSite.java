@@ -39,6 +39,7 @@ import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.FrameCodec;
 import skycube.wire.LinkBudget;
+import skycube.wire.SignedEntry;
 
 /** A site's leader that runs through the past without Raft. At the end all three nodes get its files. */
 final class PastSite implements CatalogKeeper {
@@ -124,10 +125,15 @@ final class PastSite implements CatalogKeeper {
     }
 
     @Override
-    public void remember(List<Catalog.Entry> entries) {
+    public void remember(List<SignedEntry> entries) {
         state.apply(new Command.Remember(entries));
         demands = compiler.of(state.catalog());
         cube.keepFor(demands);
+    }
+
+    @Override
+    public void forget(List<Long> digests) {
+        throw new IllegalStateException("a hub has refused entries that only hubs gave this site");
     }
 
     void keepRecordsFor(long millis) {

@@ -42,6 +42,7 @@ import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.LogHistory;
 import skycube.wire.Report;
+import skycube.wire.SignedEntry;
 
 /** The uplinks of some of a topology's sites, each on its own thread as in a real leader, with what they can share. */
 public final class LightSites implements AutoCloseable {
@@ -172,8 +173,17 @@ public final class LightSites implements AutoCloseable {
         }
 
         @Override
-        public void remember(List<Catalog.Entry> entries) {
-            catalog = catalog.with(entries);
+        public void remember(List<SignedEntry> entries) {
+            show(catalog.with(entries));
+        }
+
+        @Override
+        public void forget(List<Long> digests) {
+            show(catalog.without(digests));
+        }
+
+        private void show(Catalog next) {
+            catalog = next;
             demands = compiler.of(catalog);
             cube.keep(demands.stream().map(Demand::view).collect(Collectors.toSet()));
         }

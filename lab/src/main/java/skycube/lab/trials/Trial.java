@@ -21,6 +21,7 @@ import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
+import skycube.wire.SignedEntry;
 
 /** Runs one {@link Setup} until all its windows are final. */
 final class Trial implements Seams {
@@ -142,8 +143,13 @@ final class Trial implements Seams {
         }
 
         @Override
-        public void remember(List<Catalog.Entry> entries) {
+        public void remember(List<SignedEntry> entries) {
             log.remember(entries);
+        }
+
+        @Override
+        public void forget(List<Long> digests) {
+            log.forget(digests);
         }
     }
 }

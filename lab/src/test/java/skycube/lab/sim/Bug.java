@@ -39,6 +39,7 @@ import skycube.wire.Catalog;
 import skycube.wire.Connection;
 import skycube.wire.Definition;
 import skycube.wire.Report;
+import skycube.wire.SignedEntry;
 
 /** Bugs that such a system could well have, planted between the product's parts. */
 enum Bug implements Seams {
@@ -60,7 +61,7 @@ enum Bug implements Seams {
         /** The log keeps the tombstone, so the judge holds it to be safe, but no hub is told of it again. */
         @Override
         public Uplink.Parts uplink(Uplink.Parts parts) {
-            var everLive = new ArrayList<Definition>();
+            var everLive = new ArrayList<SignedEntry>();
             var shown = new IdentityHashMap<Catalog, Catalog>();
             return replace(
                     parts,
@@ -70,7 +71,9 @@ enum Bug implements Seams {
                             parts.catalog(),
                             "catalog",
                             (Catalog real) -> shown.computeIfAbsent(real, _ -> {
-                                everLive.addAll(real.live());
+                                real.withoutFleet()
+                                        .filter(one -> one.entry() instanceof Definition query && !query.deleted())
+                                        .forEach(everLive::add);
                                 return Catalog.EMPTY.with(everLive);
                             })));
         }

@@ -19,6 +19,7 @@ import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedKeys;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.wire.Catalog;
@@ -57,7 +58,7 @@ class CatalogBoundsTest {
                 .<Catalog.Entry>mapToObj(
                         id -> new Definition(id, "q" + id, COUNT, tomorrow, 5_000, false, "test", time, false))
                 .toList();
-        site(0).nodes().forEach(node -> node.remember(known));
+        site(0).nodes().forEach(node -> node.remember(SimulatedKeys.FIRST.signed(known)));
         for (int second = 0; second < 60 && names(EAST).size() < known.size(); second++) {
             hubs.run(1);
         }

@@ -73,6 +73,7 @@ class OldQuestionsTest implements Seams {
                 parts.layout(),
                 parts.name(),
                 parts.store(),
+                parts.keys(),
                 parts.dialer(),
                 parts.codec(),
                 parts.workers(),

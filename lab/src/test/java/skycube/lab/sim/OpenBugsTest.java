@@ -20,8 +20,6 @@ import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
-import skycube.wire.Catalog;
-import skycube.wire.DeletedIds;
 
 /** Those of the README's known issues that a simulated cluster shows. Each test states what should happen, and fails. */
 @Execution(CONCURRENT)
@@ -29,19 +27,6 @@ class OpenBugsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
     private static final StandingQuery TOP =
             StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
-
-    @Test
-    @KnownBug(value = "hubs take any catalog entry from any site", failsWith = "the query")
-    void aSiteCannotDeleteAQuery() {
-        var hubs = new TwoHubs(Seams.UNTOUCHED);
-        var query = (Hub.Registered) hubs.put(EAST, "q", COUNT);
-        List<Catalog.Entry> forged = List.of(DeletedIds.of(query.query().definition()));
-
-        hubs.world().sites().getFirst().nodes().forEach(node -> node.remember(forged));
-        hubs.run(10);
-
-        assertThat(hubs.hub(EAST).query("q")).as("the query").isPresent();
-    }
 
     @Test
     @KnownBug(value = "a hub on an empty disk does not know which deletions it lacks", failsWith = "the query")

@@ -77,6 +77,7 @@ class UnrecoverableWindowsTest implements Seams {
                 parts.layout(),
                 parts.name(),
                 parts.store(),
+                parts.keys(),
                 parts.dialer(),
                 parts.codec(),
                 parts.workers(),

@@ -47,6 +47,7 @@ import skycube.site.log.store.SegmentFolder;
 import skycube.site.log.store.SegmentStore;
 import skycube.wire.Catalog;
 import skycube.wire.LogHistory;
+import skycube.wire.SignedEntry;
 
 /** One node's part in its site's log, on Apache Ratis. {@code docs/site-log.md} tells how it works and fails. */
 public final class ReplicatedLog implements SiteLog {
@@ -209,11 +210,18 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     @Override
-    public void remember(List<Catalog.Entry> entries) {
-        List<Catalog.Entry> news =
+    public void remember(List<SignedEntry> entries) {
+        List<SignedEntry> news =
                 entries.stream().filter(entry -> !catalog().has(entry)).toList();
         if (!news.isEmpty() && remembering.isDone()) {
             remembering = route(Commands.encode(new Command.Remember(news)));
+        }
+    }
+
+    @Override
+    public void forget(List<Long> digests) {
+        if (leadingTerm().isPresent() && remembering.isDone()) {
+            remembering = propose(Commands.encode(new Command.Forget(digests)));
         }
     }
 

@@ -39,6 +39,7 @@ import skycube.wire.Message.Relayed;
 import skycube.wire.Messages;
 import skycube.wire.SchemaFormat;
 import skycube.wire.Session;
+import skycube.wire.SignedEntry;
 
 /** A site's side of the wide-area protocol. It runs on every node, and speaks only while that node leads. */
 public final class Uplink implements Endpoint {
@@ -96,7 +97,10 @@ public final class Uplink implements Endpoint {
     private Catalog lastCatalog = Catalog.EMPTY;
     private long catalogChangedAt;
     private long rememberedAt = Now.LONG_AGO;
-    private List<Catalog.Entry> remembering = List.of();
+    private List<SignedEntry> remembering = List.of();
+    /** The digests of forged entries, until the log has dropped them. */
+    private List<Long> forgetting = List.of();
+
     private long turnAt = Now.LONG_AGO;
     private long chainsBegun;
     private long framesSent;
@@ -124,7 +128,7 @@ public final class Uplink implements Endpoint {
             try {
                 Message message = session == null ? null : Messages.decode(bytes);
                 if (message instanceof Message.Definitions(var entries, var _)) {
-                    entries.forEach(this::noteSchema);
+                    entries.forEach(signed -> noteSchema(signed.entry()));
                 }
                 if (session != null && message != null && !session.handle(message)) {
                     handle(line, session, message, now);
@@ -161,6 +165,11 @@ public final class Uplink implements Endpoint {
             return;
         }
         Catalog catalog = parts.catalog().catalog();
+        if (!forgetting.isEmpty() && catalog.without(forgetting) == catalog) {
+            // The forged entries may have replaced genuine ones, which only a new session finds to be missing.
+            forgetting = List.of();
+            lines.forEach(line -> line.dialing().restart(0, now));
+        }
         for (HubLine line : lines) {
             // That hub's last orders may be lost, and only a frame tells the other that it must give its own.
             if (line.poll(leading.getAsLong(), catalog, reachesAnother(line), now) && broadcast != null) {
@@ -246,6 +255,10 @@ public final class Uplink implements Endpoint {
                 needs = HubNeeds.of(
                         lines.stream().filter(each -> each.isIn(catalog)).toList(), catalog);
             }
+            case Message.Unproved(var digests) -> {
+                forgetting = digests;
+                parts.catalog().forget(digests);
+            }
             case Message.Refused(String reason) -> line.onRefused(reason, now);
             case Relayed(var _, Message.ToSite inner) ->
                 lines.stream().filter(other -> other != line).forEach(other -> onReply(other, inner, now));
@@ -294,17 +307,17 @@ public final class Uplink implements Endpoint {
                 broadcast.feed().demand(demandsByView(), now);
             }
         }
-        var unstored = new ArrayList<Catalog.Entry>();
+        var unstored = new ArrayList<SignedEntry>();
         for (HubLine line : lines) {
             Session session = line.dialing().session();
             if (session != null) {
-                session.confirm(catalog, now);
+                session.confirm(catalog::has, now);
                 unstored.addAll(session.unstored());
                 session.offer(catalog, now.since(catalogChangedAt) >= ECHO_MILLIS, now);
             }
         }
-        List<Catalog.Entry> news = unstored.stream()
-                .filter(one -> !catalog.has(one) && fitsRecords(one))
+        List<SignedEntry> news = unstored.stream()
+                .filter(one -> !catalog.has(one) && fitsRecords(one.entry()))
                 .distinct()
                 .toList();
         if (!news.isEmpty() && now.since(rememberedAt) >= (news.equals(remembering) ? 10 : 1) * REMEMBER_MILLIS) {

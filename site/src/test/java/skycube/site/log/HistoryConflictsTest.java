@@ -13,6 +13,7 @@ import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.Layout;
 import skycube.wire.LogHistory;
+import skycube.wire.SignedEntry;
 
 class HistoryConflictsTest {
     @Test
@@ -38,7 +39,7 @@ class HistoryConflictsTest {
         Fleet fleet = Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of(site)), 60_000)
                 .founded(0)
                 .with(FleetSite.of(site).with(new FleetSite.DataLoss(0, 9_000, after.tail(1))));
-        state.apply(new Command.Remember(List.of(fleet)));
+        state.apply(new Command.Remember(SignedEntry.unsigned(List.of(fleet))));
 
         assertThat(HistoryConflicts.isLossAccepted(before, state)).isTrue();
         assertThat(HistoryConflicts.isLossAccepted(after, state)).isFalse();

@@ -21,6 +21,7 @@ import skycube.wire.LogHistory;
 import skycube.wire.Message;
 import skycube.wire.Messages;
 import skycube.wire.SettingHistory;
+import skycube.wire.SignedEntry;
 
 /** A fleet is never cut into pieces, so the largest one must fit wherever a fleet goes. */
 class LargestFleetTest {
@@ -41,7 +42,7 @@ class LargestFleetTest {
 
     @Test
     void itFitsInAMessage() {
-        var message = new Message.Definitions(List.of(fleet), true);
+        var message = new Message.Definitions(SignedEntry.unsigned(List.of(fleet)), true);
         byte[] bytes = Messages.encode(message);
 
         assertThat(fleet.regionChanges()).isEqualTo(Fleet.MAX_REGION_CHANGES);
@@ -53,7 +54,7 @@ class LargestFleetTest {
     void itFitsInASitesLog() {
         var replica = new Replica(Schema.CDN, (_, _) -> {}, _ -> {});
         replica.reset(Checkpoint.origin(new MemoryRecords()));
-        byte[] command = Commands.encode(new Command.Remember(List.of(fleet)));
+        byte[] command = Commands.encode(new Command.Remember(SignedEntry.unsigned(List.of(fleet))));
         List<byte[]> entries =
                 RaftEntries.pack(1, List.of(Commands.encode(new Command.BeginEpoch(1, 7, START)), command));
 

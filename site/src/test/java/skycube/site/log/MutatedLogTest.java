@@ -40,6 +40,7 @@ import skycube.wire.FleetSite;
 import skycube.wire.Layout;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
+import skycube.wire.SignedEntry;
 
 /** Commands and checkpoints are changed at random and given good checksums. What is accepted must not stop a node later. */
 class MutatedLogTest {
@@ -84,7 +85,8 @@ class MutatedLogTest {
                 fleet().withHistory(new SettingHistory(List.of(new SettingHistory.Entry(1, Fleet.HUBS, ""))));
 
         for (Fleet fleet : List.of(lossWithoutEpoch, hubsWithoutList)) {
-            assertThat(ForwardedCommands.refusal(Schema.CDN, Commands.encode(new Command.Remember(List.of(fleet)))))
+            assertThat(ForwardedCommands.refusal(
+                            Schema.CDN, Commands.encode(new Command.Remember(SignedEntry.unsigned(List.of(fleet))))))
                     .isPresent();
         }
     }
@@ -138,7 +140,7 @@ class MutatedLogTest {
         return List.of(
                 save(new Sender("p", 1, 99), START - 1, START, START + 6_000),
                 save(new Sender(Sender.MARK_PREFIX + "file", 1, 0)),
-                new Command.Remember(List.of(fleet(), query, new DeletedIds(5, 9))));
+                new Command.Remember(SignedEntry.unsigned(List.of(fleet(), query, new DeletedIds(5, 9)))));
     }
 
     private static Command settings() {

@@ -35,6 +35,7 @@ import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.log.state.SiteSettings;
 import skycube.wire.Definition;
+import skycube.wire.SignedEntry;
 import skycube.wire.TopologyRefusedException;
 
 /**
@@ -236,7 +237,7 @@ final class NodeMain implements SiteLog.Listener {
         var definition =
                 new Definition(id, "q" + id, "SELECT 1", new Series(5_000, 5_000, 0), 5_000, false, "", 0, false);
         boolean isKnown = log.catalog().has(definition);
-        log.remember(List.of(definition));
+        log.remember(SignedEntry.unsigned(List.of(definition)));
         return String.valueOf(isKnown);
     }
 

@@ -32,6 +32,7 @@ import skycube.wire.Message.Ask;
 import skycube.wire.Message.Orders;
 import skycube.wire.Message.Steer;
 import skycube.wire.Sieve;
+import skycube.wire.SignedEntry;
 
 final class FeedTest {
     private static final View VIEW = new View(
@@ -147,8 +148,13 @@ final class FeedTest {
         }
 
         @Override
-        public void remember(List<Catalog.Entry> entries) {
+        public void remember(List<SignedEntry> entries) {
             throw new AssertionError("a feed stores no query");
+        }
+
+        @Override
+        public void forget(List<Long> digests) {
+            throw new AssertionError("a feed drops no query");
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.hub.CatalogKeys;
 import skycube.hub.Hub;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
@@ -27,6 +28,7 @@ public final class SimulatedHub {
     private int disksLost;
     private @Nullable Hub hub;
     private Layout file;
+    private CatalogKeys keys = SimulatedKeys.FIRST;
     private Optional<String> lostHub = Optional.empty();
     /** A fault and an operator may both have stopped it. It runs again once each has started it. */
     private int stops;
@@ -65,6 +67,11 @@ public final class SimulatedHub {
         file = next;
     }
 
+    /** It has those secrets from its next start on. */
+    public void setKeys(CatalogKeys next) {
+        keys = next;
+    }
+
     /** From its next start on, it runs with that {@code --lost}, or without. */
     public void setLostHub(Optional<String> other) {
         lostHub = other;
@@ -81,6 +88,11 @@ public final class SimulatedHub {
     }
 
     public void start() {
+        start(_ -> {});
+    }
+
+    /** @param options does what options on the command line would, for this start only */
+    public void start(Consumer<Hub> options) {
         stops = Math.max(0, stops - 1);
         if (stops > 0) {
             return;
@@ -89,6 +101,7 @@ public final class SimulatedHub {
                 file,
                 name(),
                 disk,
+                keys,
                 world.network().dialer(machine),
                 FrameCodec.STANDARD,
                 machine.executor(),
@@ -98,7 +111,7 @@ public final class SimulatedHub {
                 finals.toMillis());
         try {
             machine.boot(() -> world.seams()
-                    .endpoint(new Process(hub = new Hub(world.seams().hub(parts), machine.now()))));
+                    .endpoint(new Process(hub = new Hub(world.seams().hub(parts), machine.now()), options)));
         } catch (TopologyRefusedException refusal) {
             exit(refusal);
         }
@@ -175,9 +188,10 @@ public final class SimulatedHub {
     private final class Process implements Endpoint {
         private final Hub running;
 
-        Process(Hub running) {
+        Process(Hub running, Consumer<Hub> options) {
             this.running = running;
             lostHub.ifPresent(running::declareLost);
+            options.accept(running);
             running.onWindowFailure((window, failure) -> onWindowFailure.accept(window, failure));
         }
 

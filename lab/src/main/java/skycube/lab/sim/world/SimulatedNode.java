@@ -36,6 +36,7 @@ import skycube.wire.Connection;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
+import skycube.wire.SignedEntry;
 
 /** One node of a site: the real replicated state, cube and uplink, wired as the site process wires them. */
 public final class SimulatedNode implements CatalogKeeper {
@@ -162,8 +163,13 @@ public final class SimulatedNode implements CatalogKeeper {
     }
 
     @Override
-    public void remember(List<Catalog.Entry> entries) {
+    public void remember(List<SignedEntry> entries) {
         machine.post(random.nextInt(50), () -> site.remember(this, entries));
+    }
+
+    @Override
+    public void forget(List<Long> digests) {
+        machine.post(random.nextInt(50), () -> site.forget(this, digests));
     }
 
     /** The cube of its present or its last life. */

@@ -19,6 +19,7 @@ import skycube.site.views.SiteCube;
 import skycube.wire.Catalog;
 import skycube.wire.Layout;
 import skycube.wire.LogHistory;
+import skycube.wire.SignedEntry;
 
 /**
  * A site's three nodes, with Raft reduced to what it promises: one committed log, which only a leader in touch with
@@ -102,9 +103,15 @@ public final class SimulatedSite {
         return outcome.filter(SiteLog.Receipt.class::isInstance).map(SiteLog.Receipt.class::cast);
     }
 
-    void remember(SimulatedNode asker, List<Catalog.Entry> entries) {
+    void remember(SimulatedNode asker, List<SignedEntry> entries) {
         if (asker.isInTouch() && leader().isPresent() && !entries.stream().allMatch(catalog()::has)) {
             commit(new Command.Remember(entries));
+        }
+    }
+
+    void forget(SimulatedNode asker, List<Long> digests) {
+        if (asker.isInTouch() && leader().isPresent()) {
+            commit(new Command.Forget(digests));
         }
     }
 

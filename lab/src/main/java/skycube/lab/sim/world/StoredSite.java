@@ -29,6 +29,7 @@ import skycube.wire.Catalog;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
+import skycube.wire.SignedEntry;
 
 /** A site for long runs: one {@link StoredNode} that always leads, and the real {@link Uplink}. Its records expire. */
 public final class StoredSite implements CatalogKeeper {
@@ -95,11 +96,16 @@ public final class StoredSite implements CatalogKeeper {
     }
 
     @Override
-    public void remember(List<Catalog.Entry> entries) {
+    public void remember(List<SignedEntry> entries) {
         machine.post(random.nextInt(10), () -> {
             node.state().apply(new Command.Remember(entries));
             compileCatalog();
         });
+    }
+
+    @Override
+    public void forget(List<Long> digests) {
+        throw new IllegalStateException("a hub has refused entries that only hubs gave this site");
     }
 
     public SiteLog.Outcome save(SiteLog.Sender sender, Batch batch) {

@@ -2,7 +2,7 @@ package skycube.site.log.state;
 
 import java.util.List;
 import skycube.site.SiteLog;
-import skycube.wire.Catalog;
+import skycube.wire.SignedEntry;
 
 /** What a log entry can ask for. */
 public sealed interface Command {
@@ -26,7 +26,10 @@ public sealed interface Command {
         }
     }
 
-    record Remember(List<Catalog.Entry> entries) implements Command {}
+    record Remember(List<SignedEntry> entries) implements Command {}
+
+    /** Drops the catalog's entries with those digests. */
+    record Forget(List<Long> digests) implements Command {}
 
     record NoteFleetNews(FleetNews news) implements Command {}
 

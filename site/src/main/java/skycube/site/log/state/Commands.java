@@ -8,7 +8,7 @@ import skycube.cube.Schema;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
-import skycube.wire.Catalog;
+import skycube.wire.SignedEntry;
 
 /**
  * Commands as bytes, inside log entries that have their own version and checksum.
@@ -16,7 +16,7 @@ import skycube.wire.Catalog;
  * <pre>
  * 0 named? [producer sequence bodyHash] rejections rejectedCount batch [context]     see {@link Outcomes}, {@link BatchCodec}
  * 1 before keepFrom                                                        only read: 7 has replaced it
- * 2 count entry*                                                           see {@link Catalog.Entry}
+ * 2 count entry*                                                           see {@link SignedEntry}
  * 3 term id:8 startMillis
  * 4 changes     see {@link SiteSettings}
  * 5 asOf keepFrom                                                          only read: 8 has replaced it
@@ -24,6 +24,7 @@ import skycube.wire.Catalog;
  * 7 before keepFrom neededFrom
  * 8 asOf keepFrom neededFrom
  * 9 news     see {@link FleetNews}
+ * 10 count digest:8*
  * </pre>
  *
  * An entry of an earlier release has no context.
@@ -46,7 +47,8 @@ public final class Commands {
             }
             case Command.Seal(long before, long keepFrom, long neededFrom) ->
                 out.oneByte(7).varint(before).varint(keepFrom).varint(neededFrom);
-            case Command.Remember(List<Catalog.Entry> entries) -> Catalog.write(entries, out.oneByte(2));
+            case Command.Remember(List<SignedEntry> entries) -> SignedEntry.write(entries, out.oneByte(2));
+            case Command.Forget(List<Long> digests) -> out.oneByte(10).list(digests, out::fixed);
             case Command.NoteFleetNews(FleetNews news) -> news.write(out.oneByte(9));
             case Command.BeginEpoch(long term, long id, long startMillis, boolean isOnCopies) ->
                 out.oneByte(isOnCopies ? 6 : 3).varint(term).fixed(id).signed(startMillis);
@@ -59,16 +61,17 @@ public final class Commands {
 
     public static Command decode(Schema schema, byte[] bytes) {
         var in = new ByteReader(bytes);
-        return switch (in.below(10)) {
+        return switch (in.below(11)) {
             case 0 -> readSave(schema, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
-            case 2 -> new Command.Remember(Catalog.read(in));
+            case 2 -> new Command.Remember(SignedEntry.read(in));
             case 3 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
             case 4 -> new Command.Configure(SiteSettings.read(in));
             case 5 -> new Command.Expire(in.varint(), in.varint());
             case 7 -> new Command.Seal(in.varint(), in.varint(), in.varint());
             case 8 -> new Command.Expire(in.varint(), in.varint(), in.varint());
             case 9 -> new Command.NoteFleetNews(FleetNews.read(in));
+            case 10 -> new Command.Forget(in.list(in::fixed));
             default -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), true);
         };
     }

@@ -18,6 +18,7 @@ import skycube.site.SiteLog.Trouble;
 import skycube.wire.Catalog;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
+import skycube.wire.SignedEntry;
 
 /**
  * The replicated state: the same commands in the same order give the same positions, receipts and archive on every
@@ -25,7 +26,7 @@ import skycube.wire.SettingHistory;
  */
 public final class LogState {
     /** The version of the checkpoint into which {@link #write} writes. */
-    public static final int VERSION = 8;
+    public static final int VERSION = 9;
 
     public static final int OLDEST_VERSION = 4;
     private static final int FIRST_VERSION_WITH_MARKS = 5;
@@ -63,7 +64,8 @@ public final class LogState {
             }
             case Command.Seal(long before, long keepFrom, long neededFrom) -> seal(before, keepFrom, neededFrom);
             case Command.Expire(long asOf, long keepFrom, long neededFrom) -> expire(asOf, keepFrom, neededFrom);
-            case Command.Remember(List<Catalog.Entry> entries) -> catalog = catalog.with(entries);
+            case Command.Remember(List<SignedEntry> entries) -> catalog = catalog.with(entries);
+            case Command.Forget(List<Long> digests) -> catalog = catalog.without(digests);
             case Command.NoteFleetNews(FleetNews news) -> fleetNews = fleetNews.with(news);
             case Command.BeginEpoch epoch -> begin(epoch);
             case Command.Configure(SiteSettings changes) -> configure(settings.with(changes));
@@ -115,7 +117,7 @@ public final class LogState {
         out.varint(position).varint(sealedBefore);
         settingHistory.write(settings.write(out));
         producers.write(out);
-        Catalog.write(catalog.entries(), out);
+        SignedEntry.write(catalog.signedEntries(), out);
         history.write(out.varint(epochTerm));
         marks.write(out);
         fleetNews.write(out);
@@ -137,7 +139,7 @@ public final class LogState {
         } else {
             state.producers.read(in);
         }
-        state.catalog = Catalog.EMPTY.with(Catalog.read(in));
+        state.catalog = Catalog.EMPTY.with(SignedEntry.read(in));
         state.epochTerm = in.varint();
         state.history = LogHistory.read(in);
         if (version >= FIRST_VERSION_WITH_MARKS) {

@@ -1,0 +1,22 @@
+# One site node's key could destroy the cluster
+
+**How it showed.** With the key of any site node, one message of 42 bytes deleted every query and all future ones. A forged fleet with another
+schema stopped both hubs, also after new secrets. The independent check of security found both.
+
+**Cause.** Sites hand the catalog back to hubs, and a hub believed any entry.
+
+**Fix.** A hub signs each entry with the key of its own certificate, and takes news from a site only with a valid proof (`SiteEntryCheck`).
+- A site cannot sign a joined range of deleted ids, so it only drops ranges that lie within another. Hubs join them and sign the result.
+- A replayed entry is harmless, because merging never undoes a deletion or goes back a version.
+- A forged entry in a site's log hides genuine ones there, so the hub tells the site to drop it.
+- Hubs sign anew after an upgrade or new secrets, and sites replace their copies. For a site that was away, `init` keeps the former authorities' public
+  keys. A hub honours those for each site only until it has had that site's whole catalog.
+- Until then an unproved entry may be the only copy of a genuine one. It is neither believed nor dropped, and [an operator decides](../docs/operations.md#a-site-has-entries-without-a-proof).
+
+**Not chosen.** A MAC is far cheaper, but its key is gone with the secrets, so emptied hubs could check nothing after the cure. A key of its own would
+be a new file to hand out before an upgrade. One signature over the whole catalog does not fit a site's copy, which merges two hubs' pieces.
+
+**Cost.** The link's protocol is 16, the folders' format 6 and the checkpoint's 9. An entry gains 72 bytes, and a message of entries about 350 for the
+certificate. After an upgrade or new secrets the whole catalog crosses each link once in each direction.
+
+**Tests.** `StolenSiteKeyTest` over TLS, `CatalogProofsTest` in the simulator, and `ClusterIdTest` for the former authorities.

@@ -1,0 +1,50 @@
+package skycube.lab.sim.world;
+
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import skycube.cube.Digest;
+import skycube.hub.CatalogKeys;
+import skycube.wire.Catalog;
+import skycube.wire.Proof;
+import skycube.wire.SignedEntry;
+
+/**
+ * Stands in for a hub's keys. Its proofs are as long as real ones, but cheap, the same in every run, and no secret.
+ *
+ * @param former the earlier authorities that the hub knows
+ */
+public record SimulatedKeys(long authority, Set<Long> former) implements CatalogKeys {
+    /** Those with which a simulated cluster begins. */
+    public static final SimulatedKeys FIRST = new SimulatedKeys(1, Set.of());
+
+    private static final int CERTIFICATE_BYTES = 340;
+    private static final int SIGNATURE_BYTES = 71;
+
+    @Override
+    public SignedEntry sign(Catalog.Entry entry) {
+        return signedUnder(authority, entry);
+    }
+
+    public List<SignedEntry> signed(List<? extends Catalog.Entry> entries) {
+        return entries.stream().map(this::sign).toList();
+    }
+
+    @Override
+    public boolean verifies(SignedEntry signed) {
+        long claimed = signed.proof().authority();
+        return (claimed == authority || former.contains(claimed))
+                && signed.equals(signedUnder(claimed, signed.entry()));
+    }
+
+    private static SignedEntry signedUnder(long authority, Catalog.Entry entry) {
+        byte[] signature = noise(Digest.of(SignedEntry.contentOf(entry)) + authority, SIGNATURE_BYTES);
+        return new SignedEntry(entry, new Proof(authority, noise(authority, CERTIFICATE_BYTES), signature));
+    }
+
+    private static byte[] noise(long seed, int length) {
+        var bytes = new byte[length];
+        new SplittableRandom(seed).nextBytes(bytes);
+        return bytes;
+    }
+}

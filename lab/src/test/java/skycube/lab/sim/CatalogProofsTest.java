@@ -1,0 +1,310 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.ByteWriter;
+import skycube.hub.CatalogKeys;
+import skycube.hub.Hub;
+import skycube.hub.Store;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedKeys;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.SimulatedSite;
+import skycube.wire.Catalog;
+import skycube.wire.Definition;
+import skycube.wire.DeletedIds;
+import skycube.wire.Fleet;
+import skycube.wire.Proof;
+import skycube.wire.SignedEntry;
+
+/** A thief writes into the log of the site s0, and the cluster's secrets are replaced. */
+@Execution(CONCURRENT)
+class CatalogProofsTest {
+    private static final String COUNT = "SELECT count(*) AS n FROM requests";
+    private static final SimulatedKeys NEW = new SimulatedKeys(2, Set.of(SimulatedKeys.FIRST.authority()));
+    private static final SimulatedKeys NEW_WITHOUT_FORMER = new SimulatedKeys(2, Set.of());
+    private static final List<SignedEntry> ALL_IDS =
+            SignedEntry.unsigned(List.of(new DeletedIds(Long.MIN_VALUE, -1), new DeletedIds(0, Long.MAX_VALUE)));
+
+    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final Definition query =
+            ((Hub.Registered) hubs.put(EAST, "q", COUNT)).query().definition();
+
+    @Test
+    void aSiteCannotDeleteAQuery() {
+        forge(SignedEntry.unsigned(List.of(DeletedIds.of(query))));
+
+        assertThatAllGoOnWith("q");
+    }
+
+    @Test
+    void aSiteCannotDeleteFutureQueries() {
+        forge(ALL_IDS);
+
+        assertThat(hubs.put(WEST, "later", COUNT)).isInstanceOf(Hub.Registered.class);
+        assertThatAllGoOnWith("later", "q");
+    }
+
+    @Test
+    void neitherAnAlteredFleetNorOneOfAnotherClusterIsBelieved() {
+        Fleet genuine = hubs.hub(EAST).fleet();
+        Fleet withoutHubs = genuine.withHubs(List.of()).succeeding(genuine, 1_000);
+
+        forge(List.of(new SignedEntry(
+                withoutHubs, site(0).catalog().signedFleet().orElseThrow().proof())));
+        forge(new SimulatedKeys(9, Set.of()).signed(List.of(withoutHubs)));
+
+        assertThat(hubs.hub(EAST).fleet()).isEqualTo(genuine);
+        assertThatAllGoOnWith("q");
+    }
+
+    @Test
+    void theProofsOfTwoRangesDoNotCoverWhatLiesBetweenThem() {
+        List<SignedEntry> around = SimulatedKeys.FIRST.signed(List.of(
+                new DeletedIds(query.id() - 5, query.id() - 1), new DeletedIds(query.id() + 1, query.id() + 5)));
+        var across = new DeletedIds(query.id() - 5, query.id() + 5);
+
+        forge(around);
+        forge(around.stream().map(one -> new SignedEntry(across, one.proof())).toList());
+
+        assertThatAllGoOnWith("q");
+    }
+
+    @Test
+    void aHubThatLosesItsDiskJustAfterNewSecretsRegainsAllFromASiteThatWasAway() {
+        hubs.run(5);
+        List.of(0, 1, 2).forEach(hubs::stopSite);
+        restartBoth(NEW, false);
+        hubs.run(5);
+
+        restartBoth(NEW, true);
+        site(1).nodes().forEach(SimulatedNode::start);
+        hubs.run(30);
+
+        assertThat(names(EAST)).containsExactly("q");
+        assertThat(hubs.hub(EAST).fleet()).isEqualTo(site(2).catalog().fleet().orElseThrow());
+    }
+
+    @Test
+    void sitesGetNewProofsSoThatTheFormerSecretsAreNotNeededForLong() {
+        restartBoth(NEW_WITHOUT_FORMER, false);
+        hubs.run(30);
+
+        restartBoth(NEW_WITHOUT_FORMER, true);
+
+        assertThatAllGoOnWith("q");
+    }
+
+    @Test
+    void aHubsFormerKeyIsOfNoUseOnceTheSiteHasReportedUnderNewSecrets() {
+        restartBoth(NEW, false);
+        hubs.run(30);
+        restartBoth(NEW, false);
+
+        forge(SimulatedKeys.FIRST.signed(List.of(DeletedIds.of(query))));
+
+        assertThatAllGoOnWith("q");
+    }
+
+    @Test
+    void hubsThatCanProveNothingDoNotServeUntilAnOperatorTrustsASite() {
+        hubs.run(5);
+        Catalog kept = site(0).catalog();
+        restartBoth(NEW_WITHOUT_FORMER, true);
+        hubs.run(60);
+
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(hubs.machine(hub).waitingFor().orElse("")).contains("--trust-entries-of s0");
+            assertThat(hubs.machine(hub).fleet()).isEmpty();
+        }
+        assertThat(site(0).catalog().signedEntries()).isEqualTo(kept.signedEntries());
+
+        restartDeciding(EAST, "s1", true);
+        assertThatAllGoOnWith("q");
+    }
+
+    @Test
+    void aNewSiteDoesNotMakeHubsThatCanProveNothingFoundANewCluster() {
+        hubs.run(5);
+        restartBoth(NEW_WITHOUT_FORMER, true);
+        List<Long> all = site(2).catalog().signedEntries().stream()
+                .map(SignedEntry::digest)
+                .toList();
+        site(2).nodes().forEach(node -> node.forget(all));
+
+        hubs.run(60);
+
+        assertThat(hubs.machine(EAST).serving()).isEmpty();
+        assertThat(hubs.machine(EAST).fleet()).isEmpty();
+    }
+
+    @Test
+    void entriesForgedBeforeNewSecretsAreReportedAndDroppedWhenAnOperatorSaysSo() {
+        hubs.run(5);
+        restartBoth(NEW, false);
+        hubs.cut(EAST, "s0");
+        hubs.cut(WEST, "s0");
+        forge(ALL_IDS);
+        hubs.join("s0", "east", "west");
+        hubs.run(30);
+
+        assertThat(names(EAST)).containsExactly("q");
+        assertThat(hubs.status(EAST).unprovedCatalogs())
+                .singleElement()
+                .asString()
+                .contains("--drop-entries-of s0");
+
+        restartDeciding(EAST, "s0", false);
+        assertThatAllGoOnWith("q");
+    }
+
+    @Test
+    void aQueryThatOnlyOneSiteHasIsNotDroppedForWantOfAProof() {
+        hubs.run(5);
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.cut(WEST, "s0");
+        hubs.run(20);
+        assertThat(hubs.put(EAST, "rare", COUNT)).isInstanceOf(Hub.Registered.class);
+        restartBoth(NEW_WITHOUT_FORMER, false);
+        hubs.restartOn(EAST, new Disk());
+        hubs.join("east", "west", "s1", "s2");
+        hubs.reconnect(WEST);
+
+        assertThat(hubs.status(WEST).unprovedCatalogs())
+                .singleElement()
+                .asString()
+                .contains("the query rare");
+
+        restartDeciding(WEST, "s0", true);
+        assertThatAllGoOnWith("q", "rare");
+    }
+
+    @Test
+    void replayedEntriesBringNoDeletedQueryBack() {
+        hubs.run(5);
+        List<SignedEntry> recorded = site(0).catalog().signedEntries();
+        hubs.put(EAST, "other", COUNT);
+        hubs.<Hub.Deletion>call(EAST, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
+        hubs.run(5);
+        restartBoth(SimulatedKeys.FIRST, true);
+        List<Long> all = site(0).catalog().signedEntries().stream()
+                .map(SignedEntry::digest)
+                .toList();
+        site(0).nodes().forEach(node -> node.forget(all));
+
+        forge(recorded);
+
+        assertThatAllGoOnWith("other");
+    }
+
+    @Test
+    void foldersOfAReleaseWithoutProofsAreReadAndTheSitesCopiesAreSigned() {
+        goBackToReleaseWithoutProofs();
+
+        restartBoth(SimulatedKeys.FIRST, false);
+        hubs.run(20);
+        restartBoth(SimulatedKeys.FIRST, true);
+
+        assertThatAllGoOnWith("q");
+    }
+
+    @Test
+    void aSiteThatMissedTheUpgradeIsNotBelievedWithoutAProof() {
+        goBackToReleaseWithoutProofs();
+        hubs.cut(EAST, "s0");
+        hubs.cut(WEST, "s0");
+        restartBoth(SimulatedKeys.FIRST, false);
+
+        forge(ALL_IDS);
+        hubs.join("s0", "east", "west");
+        hubs.run(30);
+
+        assertThat(names(EAST)).isEqualTo(names(WEST)).containsExactly("q");
+    }
+
+    /** Hubs then store and send each entry bare. */
+    private void goBackToReleaseWithoutProofs() {
+        restartBoth(new NoKeys(), false);
+        hubs.run(20);
+        assertThat(site(1).catalog().signedEntries())
+                .allMatch(one -> one.proof().equals(Proof.NONE));
+        var bare = new ByteWriter();
+        query.write(bare);
+        byte[] key = new ByteWriter().oneByte('q').fixed(query.id()).toArray();
+        for (var hub : hubs.world().hubs()) {
+            assertThat(hub.disk().get(key)).startsWith(bare.toArray());
+            hub.disk().write(List.of(new Store.Put(key, bare.toArray())));
+            hub.disk().sync();
+        }
+    }
+
+    private record NoKeys() implements CatalogKeys {
+        @Override
+        public long authority() {
+            return Proof.NONE.authority();
+        }
+
+        @Override
+        public SignedEntry sign(Catalog.Entry entry) {
+            return new SignedEntry(entry, Proof.NONE);
+        }
+
+        @Override
+        public boolean verifies(SignedEntry signed) {
+            return true;
+        }
+    }
+
+    /** Every node has just those queries, and the newest windows become final with all sites. */
+    private void assertThatAllGoOnWith(String... queries) {
+        hubs.run(45);
+        int second = (int) (hubs.world().timeline().now() - TwoHubs.at(20)) / 5_000 * 5;
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(names(hub)).containsExactly(queries);
+            assertThat(hubs.status(hub).unprovedCatalogs()).isEmpty();
+            assertThat(hubs.answer(hub, queries[0], second).isFinal()).isTrue();
+        }
+        for (SimulatedSite site : hubs.world().sites()) {
+            assertThat(site.catalog().live()).map(Definition::name).containsExactlyInAnyOrder(queries);
+            assertThat(site.catalog().fleet()).contains(hubs.hub(EAST).fleet());
+        }
+    }
+
+    private void forge(List<SignedEntry> entries) {
+        site(0).nodes().forEach(node -> node.remember(entries));
+        hubs.run(10);
+    }
+
+    private void restartBoth(CatalogKeys keys, boolean loseDisks) {
+        hubs.world().hubs().forEach(hub -> hub.kill());
+        for (var hub : hubs.world().hubs()) {
+            hub.setKeys(keys);
+            if (loseDisks) {
+                hub.replaceDisk(new Disk());
+            }
+            hub.start();
+        }
+    }
+
+    private void restartDeciding(int hub, String site, boolean areGenuine) {
+        hubs.machine(hub).kill();
+        hubs.machine(hub).start(started -> started.decideOnUnprovedEntries(site, areGenuine));
+    }
+
+    private List<String> names(int hub) {
+        return hubs.hub(hub).queries().stream().map(Hub.Standing::name).toList();
+    }
+
+    private SimulatedSite site(int index) {
+        return hubs.world().sites().get(index);
+    }
+}
