@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.app.Clock;
@@ -18,6 +18,7 @@ import skycube.app.answers.AnswerPages;
 import skycube.app.http.HttpServer;
 import skycube.app.link.LinkListener;
 import skycube.app.link.LinkLoop;
+import skycube.app.security.HubKeys;
 import skycube.cube.CorruptException;
 import skycube.hub.Hub;
 import skycube.hub.Store;
@@ -32,7 +33,7 @@ record HubProcess(HttpServer http) {
     /** Coding takes a site as long, and its own links would not outlast that. */
     private static final long MAX_DECODING_MILLIS = 3_000;
 
-    static HubProcess start(Node node, WarmUp warmUp, Optional<String> lostHub)
+    static HubProcess start(Node node, WarmUp warmUp, Consumer<Hub> applyOptions)
             throws IOException, InterruptedException {
         var loop = new LinkLoop(cause -> {
             new StoreFolder(node.data().path()).noteIfDamage(cause);
@@ -41,7 +42,7 @@ record HubProcess(HttpServer http) {
         var reserve = DiskReserve.of(node.data().path());
         SpillCollector.start(node.data().path(), reserve::spareBytes);
         Hub hub = recover(node, loop, reserve);
-        lostHub.ifPresent(hub::declareLost);
+        applyOptions.accept(hub);
         warmUp.await();
         var addresses = node.topology().hub(node.name());
         new LinkListener(loop, node.listenOn(addresses.link()), node.linkTls(hub::fleet));
@@ -93,6 +94,7 @@ record HubProcess(HttpServer http) {
                 node.topology().layout(),
                 node.name(),
                 store,
+                new HubKeys(node.secrets(), node.name()),
                 node.dialer(loop),
                 new LearningCodec(LearningCodec.DEFAULT_MEMORY_BYTES, decodingLimit(runtime.maxMemory())),
                 workers,
