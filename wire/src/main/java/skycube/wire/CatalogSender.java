@@ -44,7 +44,10 @@ final class CatalogSender {
     private Catalog storedInFull = Catalog.EMPTY;
 
     private Catalog storedBesides = Catalog.EMPTY;
-    private @Nullable CatalogListing listing;
+    /** No less than what {@link #storedBesides} takes of the heap. */
+private long besidesBytes;
+
+private @Nullable CatalogListing listing;
     private boolean owesSummary;
     private boolean owesFleet;
     private boolean owesLastPiece;
@@ -72,6 +75,7 @@ final class CatalogSender {
     }
 
     void onPeerHas(List<SignedEntry> entries) {
+        besidesBytes += SignedEntry.heapBytesOf(entries);
         storedBesides = storedBesides.with(entries);
     }
 
@@ -90,7 +94,11 @@ final class CatalogSender {
         return storedInFull == catalog;
     }
 
-    boolean hasSentAll(Catalog catalog) {
+    long heapBytes() {
+return besidesBytes;
+}
+
+boolean hasSentAll(Catalog catalog) {
         return offered == catalog && unsent.isEmpty();
     }
 
@@ -179,7 +187,7 @@ final class CatalogSender {
     private void onPeerHasAll(Catalog whole) {
         storedInFull = whole;
         storedBesides = Catalog.EMPTY.with(storedBesides.signedEntries().stream()
-                .filter(one -> !whole.has(one.entry()))
-                .toList());
+                .filter(one -> !whole.has(one.entry())) .toList());
+besidesBytes = SignedEntry.heapBytesOf(storedBesides.signedEntries());
     }
 }

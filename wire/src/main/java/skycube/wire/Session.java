@@ -35,7 +35,8 @@ public final class Session {
     private boolean hasTheirCatalogArrived;
     private boolean hasTheirCatalog;
     private boolean hasSummarized;
-    private long storedMessages;
+    private long unstoredBytes;
+private long storedMessages;
     private long sentAt;
 
     /** The numbers of this end's newest {@link ChangesWanted}, and of the newest that the peer has answered. */
@@ -102,6 +103,11 @@ public final class Session {
         return unstored.stream().flatMap(piece -> piece.entries().stream()).toList();
     }
 
+    /** About what it holds of the entries that the peer has sent, or more. */
+    public long heapBytes() {
+        return Math.max(sender.heapBytes(), unstoredBytes);
+    }
+
     public long silentMillis(Now now) {
         return now.since(Math.max(openedAt, connection.heardAt()));
     }
@@ -132,7 +138,9 @@ public final class Session {
     public void confirm(Predicate<SignedEntry> isStored, Now now) {
         long before = storedMessages;
         for (; !unstored.isEmpty() && unstored.element().entries().stream().allMatch(isStored); storedMessages++) {
-            hasTheirCatalog |= unstored.remove().isLast();
+            Definitions piece = unstored.remove();
+unstoredBytes -= SignedEntry.heapBytesOf(piece.entries());
+hasTheirCatalog |= piece.isLast();
         }
         if (storedMessages > before) {
             send(new Stored(storedMessages), now);
@@ -197,6 +205,7 @@ public final class Session {
         }
         sender.onPeerHas(piece.entries());
         unstored.add(piece);
+unstoredBytes += SignedEntry.heapBytesOf(piece.entries());
         hasTheirCatalogArrived |= piece.isLast();
     }
 }

@@ -1,5 +1,10 @@
 package skycube.lab.sim;
 
+import skycube.wire.SignedEntry;
+import skycube.wire.Definition;
+import skycube.cube.Series;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -120,6 +125,24 @@ class FalseClaimsTest {
         hubs.run(320);
 
         assertThat(hubs.machine(EAST).waitingFor()).isEmpty();
+    }
+
+    @Test
+    void aSiteThatSendsEntriesWithoutEndIsHungUpOn() {
+        var hubs = new TwoHubs(liar, 1);
+        var greetings = new AtomicLong();
+        var ids = new AtomicLong();
+        Supplier<Message> piece = () -> new Message.Definitions(
+                SignedEntry.unsigned(List.of(new Definition(
+                        ids.incrementAndGet(), "q", "x".repeat(4_000_000), new Series(5_000, 5_000, 0), 5_000, false, "", 0, false))),
+                false);
+        liar.replaceMessages(message -> {
+            greetings.addAndGet(message instanceof Message.Hello ? 1 : 0);
+            return ids.get() > 0 ? List.of(message) : Stream.generate(piece).limit(30).toList();
+        });
+        hubs.run(20);
+
+        assertThat(greetings).hasPositiveValue();
     }
 
     private void shiftTime(long millis) {
