@@ -45,9 +45,9 @@ final class CatalogSender {
 
     private Catalog storedBesides = Catalog.EMPTY;
     /** No less than what {@link #storedBesides} takes of the heap. */
-private long besidesBytes;
+    private long besidesBytes;
 
-private @Nullable CatalogListing listing;
+    private @Nullable CatalogListing listing;
     private boolean owesSummary;
     private boolean owesFleet;
     private boolean owesLastPiece;
@@ -95,10 +95,10 @@ private @Nullable CatalogListing listing;
     }
 
     long heapBytes() {
-return besidesBytes;
-}
+        return besidesBytes;
+    }
 
-boolean hasSentAll(Catalog catalog) {
+    boolean hasSentAll(Catalog catalog) {
         return offered == catalog && unsent.isEmpty();
     }
 
@@ -187,7 +187,8 @@ boolean hasSentAll(Catalog catalog) {
     private void onPeerHasAll(Catalog whole) {
         storedInFull = whole;
         storedBesides = Catalog.EMPTY.with(storedBesides.signedEntries().stream()
-                .filter(one -> !whole.has(one.entry())) .toList());
-besidesBytes = SignedEntry.heapBytesOf(storedBesides.signedEntries());
+                .filter(one -> !whole.has(one.entry()))
+                .toList());
+        besidesBytes = SignedEntry.heapBytesOf(storedBesides.signedEntries());
     }
 }

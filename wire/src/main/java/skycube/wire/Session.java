@@ -36,7 +36,7 @@ public final class Session {
     private boolean hasTheirCatalog;
     private boolean hasSummarized;
     private long unstoredBytes;
-private long storedMessages;
+    private long storedMessages;
     private long sentAt;
 
     /** The numbers of this end's newest {@link ChangesWanted}, and of the newest that the peer has answered. */
@@ -139,8 +139,8 @@ private long storedMessages;
         long before = storedMessages;
         for (; !unstored.isEmpty() && unstored.element().entries().stream().allMatch(isStored); storedMessages++) {
             Definitions piece = unstored.remove();
-unstoredBytes -= SignedEntry.heapBytesOf(piece.entries());
-hasTheirCatalog |= piece.isLast();
+            unstoredBytes -= SignedEntry.heapBytesOf(piece.entries());
+            hasTheirCatalog |= piece.isLast();
         }
         if (storedMessages > before) {
             send(new Stored(storedMessages), now);
@@ -205,7 +205,7 @@ hasTheirCatalog |= piece.isLast();
         }
         sender.onPeerHas(piece.entries());
         unstored.add(piece);
-unstoredBytes += SignedEntry.heapBytesOf(piece.entries());
+        unstoredBytes += SignedEntry.heapBytesOf(piece.entries());
         hasTheirCatalogArrived |= piece.isLast();
     }
 }

@@ -19,7 +19,7 @@ import skycube.cube.ByteWriter;
  */
 public record SignedEntry(Catalog.Entry entry, Proof proof) {
     private static final int OBJECT_BYTES = 200;
-private static final int KINDS = 3;
+    private static final int KINDS = 3;
     private static final int NO_PROOF = 0;
     private static final int WHOLE_PROOF = 1;
     private static final int SAME_SIGNER = 2;
@@ -56,7 +56,9 @@ private static final int KINDS = 3;
 
     /** About the most that those entries take of the heap. A fleet is many small objects. */
     static long heapBytesOf(List<SignedEntry> entries) {
-        return entries.stream().mapToLong(one -> OBJECT_BYTES + (one.entry instanceof Fleet ? 8L : 1L) * one.bytes()).sum();
+        return entries.stream()
+                .mapToLong(one -> OBJECT_BYTES + (one.entry instanceof Fleet ? 8L : 1L) * one.bytes())
+                .sum();
     }
 
     public static ByteWriter write(List<SignedEntry> entries, ByteWriter out) {

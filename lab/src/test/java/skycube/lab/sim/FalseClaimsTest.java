@@ -1,10 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.wire.SignedEntry;
-import skycube.wire.Definition;
-import skycube.cube.Series;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -16,7 +11,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.parallel.Execution;
@@ -24,13 +21,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Schema;
+import skycube.cube.Series;
 import skycube.hub.fleet.ChangeOutcome;
 import skycube.wire.Chain;
+import skycube.wire.Definition;
 import skycube.wire.LogHistory;
 import skycube.wire.Message;
 import skycube.wire.Message.Facts;
 import skycube.wire.Message.Progress;
 import skycube.wire.SchemaFormat;
+import skycube.wire.SignedEntry;
 
 /** One site lies about the time, its log or its catalog. */
 @Execution(CONCURRENT)
@@ -134,11 +134,21 @@ class FalseClaimsTest {
         var ids = new AtomicLong();
         Supplier<Message> piece = () -> new Message.Definitions(
                 SignedEntry.unsigned(List.of(new Definition(
-                        ids.incrementAndGet(), "q", "x".repeat(4_000_000), new Series(5_000, 5_000, 0), 5_000, false, "", 0, false))),
+                        ids.incrementAndGet(),
+                        "q",
+                        "x".repeat(4_000_000),
+                        new Series(5_000, 5_000, 0),
+                        5_000,
+                        false,
+                        "",
+                        0,
+                        false))),
                 false);
         liar.replaceMessages(message -> {
             greetings.addAndGet(message instanceof Message.Hello ? 1 : 0);
-            return ids.get() > 0 ? List.of(message) : Stream.generate(piece).limit(30).toList();
+            return ids.get() > 0
+                    ? List.of(message)
+                    : Stream.generate(piece).limit(30).toList();
         });
         hubs.run(20);
 

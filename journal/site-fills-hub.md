@@ -1,0 +1,24 @@
+# One site could fill a hub's heap and disk
+
+**How it showed.** By a review of every message that a site can send. A few kB unpacked to 256 MB. A frame of 4 MB decoded to 1 GB, and one block could
+name any number of windows. Waiting frames, windows, views, names, splits and catalog entries had no limit, and 16 links could hold 160 MB each.
+Costly messages queued in front of all other sites', and empty frames were relayed without any budget.
+
+**Cause.** Every budget of the hub asked sites to withhold, and relied on their doing so.
+
+**Fix.** Each step now has a limit of its own, far above what a sound site needs.
+
+| step | limit |
+| --- | --- |
+| `NodeLinks` | a node's links hold 64 MB together, and five new ones may come a second |
+| `FairQueue` | peers share the loop's time equally |
+| `Messages.decodeFromSite`, `Links` | 4 MB for a piece of the catalog, 96 MB for all, 64 kB for anything else but frames |
+| `SiteLine` | 32 MB of waiting frames, a new chain a second, 100 relayed frames a second |
+| `DecodingLimit`, `FrameLimit` | a quarter of the heap and 3 s of CPU to decode a frame, half of the heap to apply it |
+| `Shelf`, `SiteQuota` | boards leave a full heap at once. A site is refused when its windows would soon stop the hub |
+
+**Left.** Within those limits a thief can load a hub as a flood does, and make answers late. A hub cannot tell the two apart.
+
+**Cost.** Not measured. A sound site that takes three quarters of a hub's room on disk is now refused, where the hub would soon have paused.
+
+**Tests.** `OversizedInputTest`, `SiteLineTest`, `SiteQuotaTest`, and the newest of `FalseReportsTest`, `FalseClaimsTest`, `LinkLoopTest` and `LinkSecurityTest`.
