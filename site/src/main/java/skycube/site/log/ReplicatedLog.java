@@ -353,6 +353,9 @@ public final class ReplicatedLog implements SiteLog {
         }
         Raft.Progress progress = progress();
         boolean isStuck = commits.poll(progress.committed(), progress.appended());
+        if (refuses() || peers.stream().flatMap(peer -> peer.status().stream()).anyMatch(Status::refuses)) {
+            sealer.onNodeRefusing(now);
+        }
         sealer.poll(term, replica.summary(), holdings(), savingPeers(isStuck), unsettledMillis, now);
         if (term.isPresent()
                 && fullDisks().refusal().isPresent()
@@ -438,6 +441,10 @@ public final class ReplicatedLog implements SiteLog {
                         .flatMap(peer -> peer.status().stream())
                         .filter(status -> !status.isDiskFull())
                         .count();
+    }
+
+    private boolean refuses() {
+        return health().role() == Role.NOT_SERVING;
     }
 
     private FullDisks fullDisks() {
@@ -576,7 +583,8 @@ public final class ReplicatedLog implements SiteLog {
                 isDiskFull,
                 copies.isCopy(),
                 store.keptFrom(),
-                standing);
+                standing,
+                refuses());
     }
 
     private List<PeerNode> reachablePeers() {

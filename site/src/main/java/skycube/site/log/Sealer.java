@@ -66,6 +66,12 @@ final class Sealer {
         }
     }
 
+    synchronized void onNodeRefusing(Now now) {
+        if (policy != null) {
+            policy.onNodeRefusing(now);
+        }
+    }
+
     private synchronized long due(
             OptionalLong leadingTerm, Replica.Summary state, int reachable, long unsettledMillis, Now now) {
         long sealedBefore = state.sealedBefore();

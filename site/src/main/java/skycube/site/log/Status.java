@@ -16,6 +16,7 @@ import skycube.site.log.raft.Mark;
  * @param leads whether it leads, in which case {@code applied} is all that earlier terms committed, or more
  * @param isOnCopy see {@link CopyDetector}
  * @param keptFrom records before this time have expired
+ * @param refuses whether it does not serve. It comes last, so that the release before, which lacks it, can run beside this one
  */
 record Status(
         long fieldsDigest,
@@ -29,7 +30,8 @@ record Status(
         boolean isDiskFull,
         boolean isOnCopy,
         long keptFrom,
-        Standing standing) {
+        Standing standing,
+        boolean refuses) {
     /** "SKYLOG", and the version of all that a site's nodes say to each other. */
     private static final long MAGIC_AND_VERSION = 0x534b_594c_4f47_0004L;
 
@@ -44,7 +46,7 @@ record Status(
         mark.write(out);
         applied.write(out);
         standing.write(out.flag(leads).flag(isDiskFull).flag(isOnCopy).varint(keptFrom));
-        return out.toArray();
+        return out.flag(refuses).toArray();
     }
 
     static Status decode(byte[] bytes) {
@@ -64,6 +66,7 @@ record Status(
                 in.flag(),
                 in.flag(),
                 in.varint(),
-                Standing.read(in));
+                Standing.read(in),
+                in.remaining() > 0 && in.flag());
     }
 }

@@ -32,6 +32,21 @@ class StalledDiskTest {
     }
 
     @Test
+    void aQuietProducerMaySpendSecondsOnANodeThatHasLongRefusedRecords() throws Exception {
+        try (var site = TestSite.onFaultyDisks(folder)) {
+            site.awaitAllServing();
+            NodeProcess hung = site.others(site.leader()).getFirst();
+            hung.setDisk("stall");
+            site.awaitHealth(hung, "NOT_SERVING this node has stepped aside because its disk does not answer");
+            Thread.sleep(30_000); // It outlasts the holds for a new leader, and for a node that has just failed.
+
+            long sealedBefore = Long.parseLong(site.leader().ask("sealed"));
+
+            assertThat(System.currentTimeMillis() - sealedBefore).isGreaterThan(11_000);
+        }
+    }
+
+    @Test
     void aLeaderWhoseSyncsTakeSecondsMakesNoRecordLate() throws Exception {
         try (var site = TestSite.onFaultyDisks(folder)) {
             site.startLoad();

@@ -17,7 +17,7 @@ import skycube.cube.Span;
  * <ul>
  *   <li>for 25 s after a quorum returns, which includes every change of leader;
  *   <li>for 15 s after a node becomes unreachable, from that moment on;
- *   <li>by 11 s for as long as that node is away, and 11 s beyond, since any producer may be waiting for it;
+ *   <li>by 11 s for as long as a node is away or does not serve, and 11 s beyond, since any producer may be waiting for it;
  *   <li>for a request that has reached a node but not yet the log, up to 15 s;
  *   <li>for a named producer that has not got past it yet, as {@link Progress} decides.
  * </ul>
@@ -52,6 +52,7 @@ public final class SealPolicy {
 
     private final Map<String, Progress> producers = new LinkedHashMap<>();
     private final List<Hold> holds = new ArrayList<>();
+    private final long termSince;
     private long latenessMillis;
     private long quorumSince;
     private long quorumSeenAt;
@@ -64,6 +65,7 @@ public final class SealPolicy {
         this.latenessMillis = latenessMillis;
         this.quorumSince = isNewSite ? Now.LONG_AGO : now.elapsed();
         this.quorumSeenAt = now.elapsed();
+        this.termSince = now.elapsed();
     }
 
     /** Whether a request of that age still holds the seal. */
@@ -85,6 +87,13 @@ public final class SealPolicy {
     /** Each request that reached any node longer ago than this is known to have its outcome. */
     public void onUnsettled(long ageMillis, Now now) {
         settledBefore = now.wall() - ageMillis;
+    }
+
+    /** A node is in reach but does not serve. That is no failure in a term's first seconds, in which all nodes catch up. */
+    public void onNodeRefusing(Now now) {
+        if (now.since(termSince) > BLIP_MILLIS) {
+            nodeAwayAt = now.elapsed();
+        }
     }
 
     /** A named producer's batch was committed. */
