@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
@@ -29,11 +30,11 @@ import skycube.sql.Row;
  * </pre>
  */
 final class Finals {
+    static final long HOUR_MILLIS = 3_600_000;
 
     private static final char TABLE = 'f';
     private static final int NOTE = -1;
     private static final int GIVEN_UP = -2;
-    private static final long HOUR_MILLIS = 3_600_000;
 
     private final Store store;
     private final FinalsExpiry expiry;
@@ -66,6 +67,10 @@ final class Finals {
     /** Notes that the query will never have that answer. A later query may fare better, as after a write-off. */
     void putGivenUp(long plan, Span window, long query) {
         expiry.write(hourOf(window), new Store.Put(givenUpKey(plan, window, query), new byte[0]));
+    }
+
+    void deleteGivenUp(long plan, Span window, long query) {
+        store.write(List.of(new Store.Delete(givenUpKey(plan, window, query))));
     }
 
     boolean isGivenUp(long plan, Span window, long query) {
@@ -159,9 +164,21 @@ final class Finals {
         expiry.hold(hourOf(window), plan, until);
     }
 
-    /** Deletes some of the answers whose windows ended more than that long before that time. */
-    void expire(long time, long retentionMillis) {
-        expiry.expire(Math.floorDiv(time - retentionMillis, HOUR_MILLIS), time);
+    /** The starts of the hours in which windows end whose answers are held. */
+    List<Long> heldHours() {
+        return expiry.heldHours().stream().map(hour -> hour * HOUR_MILLIS).toList();
+    }
+
+    /**
+     * Deletes some of the answers whose windows ended more than that long before that time.
+     *
+     * @param neededUntil from the end of an hour and a plan, how long its answers must be held by the present retention
+     */
+    void expire(long time, long retentionMillis, LongBinaryOperator neededUntil) {
+        expiry.expire(
+                Math.floorDiv(time - retentionMillis, HOUR_MILLIS),
+                time,
+                (hour, plan) -> neededUntil.applyAsLong((hour + 1) * HOUR_MILLIS, plan));
     }
 
     /** The keys of all answers whose windows end in that hour begin with this. */

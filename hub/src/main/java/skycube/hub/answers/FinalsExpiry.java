@@ -10,6 +10,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -73,13 +74,30 @@ final class FinalsExpiry {
         }
     }
 
-    /** Deletes some of the finals of earlier hours than that which are not held at that time. */
-    synchronized void expire(long firstKeptHour, long time) {
+    /** The hours that have finals and holds. */
+    synchronized List<Long> heldHours() {
+        return holdsByHourAndPlan.keySet().stream()
+                .filter(hour -> store.get(hourKey(hour)) != null)
+                .toList();
+    }
+
+    /**
+     * Deletes some of the finals of earlier hours than that which are not held at that time.
+     *
+     * @param neededUntil from an hour and a plan, the time to which a hold that has run out is renewed
+     */
+    synchronized void expire(long firstKeptHour, long time, LongBinaryOperator neededUntil) {
         var changes = new ArrayList<Store.Change>();
         for (int done = 0;
                 done < DELETIONS_AT_ONCE && !holdsByEnd.isEmpty() && holdsByEnd.first().until <= time;
                 done++) {
-            release(holdsByEnd.removeFirst(), firstKeptHour, changes);
+            Hold due = holdsByEnd.first();
+            long until = neededUntil.applyAsLong(due.hour, due.plan);
+            if (until > time) {
+                hold(due.hour, due.plan, until);
+            } else {
+                release(holdsByEnd.removeFirst(), firstKeptHour, changes);
+            }
         }
         for (int done = 0; done < DELETIONS_AT_ONCE && !hours.isEmpty() && hours.first() < firstKeptHour; done++) {
             long hour = hours.removeFirst();

@@ -3,8 +3,10 @@ package skycube.hub.answers;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,11 +15,13 @@ import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.Store;
 import skycube.hub.links.Links;
+import skycube.wire.Message;
 
 /**
  * Regains the other hub's final answers after a start on a disk that may be empty or old. It goes through each query's past
  * windows, newest first, and has the {@link Copier} ask for those that have no final here. It opens no question, so it needs
- * no site, and little memory.
+ * no site, and little memory. Windows that were past the retention when their query was added have a final only if somebody
+ * has read them, and may be billions. So of those it goes only through the hours that the other hub names.
  *
  * <pre>
  * 'R'     a recovery is under way. The value is empty if this hub is known to lack finals, and one byte if its disk only may be old
@@ -29,6 +33,8 @@ final class FinalsRecovery {
 
     /** Each is one read of the store, so they take some milliseconds of a turn together. */
     private static final int WINDOWS_AT_ONCE = 2_048;
+
+    private static final long ASK_AGAIN_MILLIS = 5_000;
 
     private record Wanted(Topic topic, Span window) {}
 
@@ -55,6 +61,10 @@ final class FinalsRecovery {
     private final Links links;
     private final Deque<Walk> walks = new ArrayDeque<>();
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
+    /** The queries that wait for the other hub to name those hours, each with the time before which such windows end. */
+    private final Map<Query, Long> olderThanRetention = new LinkedHashMap<>();
+
+    private long hoursAskedAt = Now.LONG_AGO;
 
     private boolean isUnderWay;
     private boolean isKnownToLack;
@@ -75,7 +85,7 @@ final class FinalsRecovery {
         }
     }
 
-    /** The disk has turned out to be empty or old. */
+    /** The disk has turned out to be empty or old, or the other hub may now have finals that it has denied. */
     void startOver() {
         isUnderWay = true;
         hasBegun = false;
@@ -100,6 +110,18 @@ final class FinalsRecovery {
         unanswered.remove(new Wanted(outcome.topic(), outcome.window()));
     }
 
+    void onHeldHours(List<Long> starts) {
+        olderThanRetention.forEach((query, endedBefore) -> {
+            for (long start : starts.reversed()) {
+                long last = Math.min(start + Finals.HOUR_MILLIS, endedBefore) - 1;
+                if (start <= last && query.firstWindow().end() <= last) {
+                    walks.add(new Walk(query, query.windows().endingAfter(start - 1), last));
+                }
+            }
+        });
+        olderThanRetention.clear();
+    }
+
     /** Returns true once, when nothing is left to ask for. */
     boolean poll(Collection<Query> queries, long time, Now now) {
         if (!isUnderWay) {
@@ -111,7 +133,8 @@ final class FinalsRecovery {
         }
         askAgain(now);
         walk(now);
-        if (links.peer().name().isEmpty() || (walks.isEmpty() && unanswered.isEmpty())) {
+        if (links.peer().name().isEmpty()
+                || (walks.isEmpty() && unanswered.isEmpty() && olderThanRetention.isEmpty())) {
             finish();
             return true;
         }
@@ -123,14 +146,17 @@ final class FinalsRecovery {
 
     private void begin(Collection<Query> queries, long time) {
         hasBegun = true;
-        walks.clear();
-        unanswered.clear();
+        clear();
         for (Query query : queries) {
             if (!query.definition().isLookBack()) {
                 // A hub that hears no site has no seal, but the other hub tells it how far finals have expired.
-                Series kept = query.keptWindows(Math.max(
+                long sealed = Math.max(
                         links.time().sealed(),
-                        links.time().expiredBy() + query.topic().finalsMillis()));
+                        links.time().expiredBy() + query.topic().finalsMillis());
+                Series kept = query.keptWindows(sealed);
+                if (query.keepsAllAt(sealed) && query.windows().first() < kept.first()) {
+                    olderThanRetention.put(query, kept.first() + kept.length());
+                }
                 // Unless an earlier try was cut short, the disk's own note of how far the query is final holds.
                 walks.add(new Walk(query, isKnownToLack ? kept : kept.startingFrom(query.finalBeforeAtStart()), time));
             }
@@ -138,6 +164,10 @@ final class FinalsRecovery {
     }
 
     private void askAgain(Now now) {
+        if (!olderThanRetention.isEmpty() && links.peer().isUp() && now.since(hoursAskedAt) >= ASK_AGAIN_MILLIS) {
+            hoursAskedAt = now.elapsed();
+            links.peer().send(new Message.HeldHoursWanted(), now);
+        }
         unanswered.removeIf(wanted -> !copier.isCopying(wanted.topic, wanted.window)
                 && (wanted.topic.queries().isEmpty() || isFinal(wanted)));
         unanswered.forEach(wanted -> copier.begin(wanted.topic, wanted.window, Copier.Urgency.BULK, now));
@@ -183,7 +213,12 @@ final class FinalsRecovery {
         store.sync();
         isUnderWay = false;
         isKnownToLack = false;
+        clear();
+    }
+
+    private void clear() {
         walks.clear();
         unanswered.clear();
+        olderThanRetention.clear();
     }
 }

@@ -17,14 +17,17 @@ import skycube.wire.Session;
  *
  * <pre>
  * 'G'     the time up to which this disk may lack finals that were given
+ * 'G' 'o' the same of the other hub's disk, as last heard while this one lacked any
  * </pre>
  */
 final class ForgottenFinals {
     private static final byte[] KEY = {'G'};
+    private static final byte[] OTHER_HUBS_KEY = {'G', 'o'};
 
     private final Store store;
     private final Peer peer;
     private long upTo;
+    private long otherHubsUpTo;
     private long fleetVersion;
 
     private @Nullable ForgottenUpTo heard;
@@ -34,7 +37,8 @@ final class ForgottenFinals {
     ForgottenFinals(Store store, Peer peer) {
         this.store = store;
         this.peer = peer;
-        upTo = store.get(KEY) instanceof byte[] stored ? new ByteReader(stored).signed() : Long.MIN_VALUE;
+        upTo = load(KEY);
+        otherHubsUpTo = load(OTHER_HUBS_KEY);
     }
 
     void onFleet(long version) {
@@ -49,6 +53,20 @@ final class ForgottenFinals {
     /** This hub now has every final that the other has. */
     void onRecovered() {
         peersUpTo().ifPresent(theirs -> save(Math.min(upTo, theirs)));
+    }
+
+    /**
+     * Whether this hub still lacks finals, and the other's word has changed since the last call. That hub may have run on a
+     * wrong folder, and now be back on its own, with the finals that it has denied.
+     */
+    boolean hasOtherHubChangedDisks() {
+        long theirs = peersUpTo().orElse(otherHubsUpTo);
+        if (upTo == Long.MIN_VALUE || theirs == otherHubsUpTo) {
+            return false;
+        }
+        otherHubsUpTo = theirs;
+        put(OTHER_HUBS_KEY, theirs);
+        return true;
     }
 
     void onPeersWord(ForgottenUpTo word) {
@@ -90,6 +108,14 @@ final class ForgottenFinals {
 
     private void save(long time) {
         upTo = time;
-        store.write(List.of(new Store.Put(KEY, new ByteWriter().signed(time).toArray())));
+        put(KEY, time);
+    }
+
+    private long load(byte[] key) {
+        return store.get(key) instanceof byte[] stored ? new ByteReader(stored).signed() : Long.MIN_VALUE;
+    }
+
+    private void put(byte[] key, long time) {
+        store.write(List.of(new Store.Put(key, new ByteWriter().signed(time).toArray())));
     }
 }

@@ -112,6 +112,10 @@ final class Query {
         return definition.windows();
     }
 
+    Span firstWindow() {
+        return windows().window(windows().first());
+    }
+
     Showcase showcase() {
         return showcase;
     }
@@ -137,8 +141,12 @@ final class Query {
 
     /** The windows that a hub opens without being asked, and whose answers have not expired at that time. */
     Series keptWindows(long time) {
-        boolean areAllHeld = definition.createdAt() + topic.finalsMillis() > time;
-        return windows().endingAfter((areAllHeld ? definition.createdAt() : time) - topic.finalsMillis());
+        return windows().endingAfter((keepsAllAt(time) ? definition.createdAt() : time) - topic.finalsMillis());
+    }
+
+    /** Whether none of its answers has expired at that time, however old its window is. */
+    boolean keepsAllAt(long time) {
+        return definition.createdAt() + topic.finalsMillis() > time;
     }
 
     boolean hasUnopened(Span window) {

@@ -58,6 +58,10 @@ final class Topics {
         return queries.values();
     }
 
+    Optional<Topic> ofPlan(long fingerprint) {
+        return Optional.ofNullable(byPlan.get(fingerprint));
+    }
+
     List<Topic> ofView(long view) {
         return byView.getOrDefault(view, List.of());
     }

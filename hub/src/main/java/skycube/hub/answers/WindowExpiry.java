@@ -4,13 +4,15 @@ import java.util.List;
 import java.util.Optional;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.hub.links.Links;
 
 /**
  * The one place where a hub decides that a window has expired. A window that is open does so only if it can never be final:
  * a site that counts in it, or did in a lost final, no longer has it, and neither has the other hub. Any other window expires by its age, measured by
- * the sites' seals. Both verdicts are stored, so neither a restart nor a longer retention undoes them.
+ * the sites' seals. Both verdicts are stored, so neither a restart nor a longer retention undoes them. Only a whole final
+ * answer from the other hub does.
  */
 final class WindowExpiry {
     private static final Hub.Expired GONE = new Hub.Expired("the sites no longer keep that window's records");
@@ -63,7 +65,38 @@ final class WindowExpiry {
         topics.all().forEach(topic -> giveUp(unrecoverable(topic, time, now), tooOld(topic)));
         // A window that is still owed has had no final to delete, and a longer retention may yet save it.
         links.time().noteExpiry(Math.min(sealed() - finalsMillis, firstOwedEnd() - 1));
-        finals.expire(sealed(), finalsMillis);
+        // Only what is noted as expired may go, or a longer retention would have it made again.
+        finals.expire(Math.min(sealed(), links.time().expiredBy() + finalsMillis), finalsMillis, this::neededUntil);
+    }
+
+    /**
+     * The other hub has supplied a final answer after all. It takes the place of a verdict only if it has all the window's
+     * records, since it may otherwise be a later query's, and differ from one that was shown.
+     */
+    void onCopied(Topic topic, Span window) {
+        for (Query query : topic.queries()) {
+            if (query.hasGivenUp(window)
+                    && topic.finalAnswer(window, finals)
+                            .filter(WindowExpiry::hasAllRecords)
+                            .isPresent()) {
+                finals.deleteGivenUp(
+                        topic.plan().fingerprint(), window, query.definition().id());
+            }
+        }
+    }
+
+    private static boolean hasAllRecords(Answer answer) {
+        return answer.writtenOff().isEmpty() && answer.sites().stream().noneMatch(Answer.Coverage::dataLoss);
+    }
+
+    /** When the last of that plan's queries with a window that ends before that time lets its first window expire. */
+    private long neededUntil(long endedBefore, long plan) {
+        return topics.ofPlan(plan).stream()
+                .flatMap(topic -> topic.queries().stream())
+                .filter(query -> query.firstWindow().end() < endedBefore)
+                .mapToLong(query -> query.expiresAt(query.firstWindow()))
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /**

@@ -2,11 +2,13 @@ package skycube.hub.answers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongBinaryOperator;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Span;
 import skycube.hub.MemoryStore;
 
 final class FinalsTest {
+    private static final LongBinaryOperator NOT_RENEWED = (_, _) -> 0;
     private static final long PLAN = 7;
     private static final long DAY = 86_400_000;
     private static final Span WINDOW = new Span(0, 60_000);
@@ -30,12 +32,12 @@ final class FinalsTest {
         var finals = new Finals(store);
         finals.putLastingHeading(PLAN, WINDOW, new byte[] {1});
 
-        new Finals(store).expire(100 * DAY, 30 * DAY);
+        new Finals(store).expire(100 * DAY, 30 * DAY, NOT_RENEWED);
         assertThat(store.size()).isZero();
 
         finals = new Finals(store);
         finals.putLastingHeading(PLAN, WINDOW, new byte[] {1});
-        finals.expire(100 * DAY, 30 * DAY);
+        finals.expire(100 * DAY, 30 * DAY, NOT_RENEWED);
         assertThat(store.size()).isZero();
     }
 
@@ -49,12 +51,12 @@ final class FinalsTest {
         }
         var finals = new Finals(store);
 
-        finals.expire(100 * DAY, 30 * DAY);
+        finals.expire(100 * DAY, 30 * DAY, NOT_RENEWED);
         assertThat(finals.has(1, WINDOW)).isTrue();
-        finals.expire(101 * DAY, 30 * DAY);
+        finals.expire(101 * DAY, 30 * DAY, NOT_RENEWED);
         assertThat(finals.has(1, WINDOW)).isFalse();
         assertThat(finals.has(2, WINDOW)).isTrue();
-        finals.expire(102 * DAY, 30 * DAY);
+        finals.expire(102 * DAY, 30 * DAY, NOT_RENEWED);
         assertThat(store.size()).isZero();
     }
 
@@ -64,7 +66,7 @@ final class FinalsTest {
         finals.hold(PLAN, WINDOW, DAY);
         finals.putLastingHeading(PLAN, WINDOW, new byte[] {1});
 
-        finals.expire(30 * DAY, 30 * DAY);
+        finals.expire(30 * DAY, 30 * DAY, NOT_RENEWED);
 
         assertThat(finals.has(PLAN, WINDOW)).isTrue();
     }

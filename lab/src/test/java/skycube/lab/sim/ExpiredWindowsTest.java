@@ -59,7 +59,7 @@ class ExpiredWindowsTest {
 
     @Test
     void aWindowThatWasGivenUpSaysNothingOfAnOlderOneThatIsMadeWhenItIsRead() {
-        keepFinalsFor(Duration.ofMinutes(5));
+        hubs.keepFinalsFor(Duration.ofMinutes(5));
         forgetful.expireAfter(BRIEF);
         hubs.run(1_000);
         var request = new Hub.Request(
@@ -84,7 +84,7 @@ class ExpiredWindowsTest {
 
     @Test
     void aWindowThatIsPastTheRetentionOfFinalsStaysSoAfterARestart() {
-        keepFinalsFor(Duration.ofSeconds(30));
+        hubs.keepFinalsFor(Duration.ofSeconds(30));
         put("q", MINUTE);
         hubs.run(150);
         assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
@@ -97,14 +97,14 @@ class ExpiredWindowsTest {
 
     @Test
     void aLongerRetentionDoesNotMakeADeletedFinalAgainEvenAtAnEmptiedHub() {
-        keepFinalsFor(Duration.ofSeconds(30));
+        hubs.keepFinalsFor(Duration.ofSeconds(30));
         put("q", MINUTE);
         hubs.run(150);
-        setAllClocksOff(120 * MINUTE);
+        hubs.setAllClocksOff(120 * MINUTE);
         hubs.run(60);
         assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
 
-        keepFinalsFor(Duration.ofDays(1));
+        hubs.keepFinalsFor(Duration.ofDays(1));
         assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
 
         east.kill();
@@ -118,12 +118,12 @@ class ExpiredWindowsTest {
 
     @Test
     void aLongerRetentionSavesAWindowThatHasBeenOpenForLongerThanTheOldOne() {
-        keepFinalsFor(Duration.ofSeconds(30));
+        hubs.keepFinalsFor(Duration.ofSeconds(30));
         put("q", MINUTE);
         forgetful.nodes().forEach(SimulatedNode::kill);
         hubs.run(800);
 
-        keepFinalsFor(Duration.ofDays(1));
+        hubs.keepFinalsFor(Duration.ofDays(1));
         forgetful.nodes().forEach(SimulatedNode::start);
         hubs.run(60);
 
@@ -174,19 +174,6 @@ class ExpiredWindowsTest {
         assertThat(followedAfter)
                 .isNotEmpty()
                 .noneMatch(answer -> answer.window().start() == START);
-    }
-
-    private void keepFinalsFor(Duration retention) {
-        east.keepFinalsFor(retention);
-        restartEast();
-        assertThat(hubs.hub(WEST).fleet().finalsMillis()).isEqualTo(retention.toMillis());
-    }
-
-    private void setAllClocksOff(long millis) {
-        hubs.world().hubs().forEach(hub -> hub.machine().setClockOff(millis));
-        hubs.world()
-                .sites()
-                .forEach(site -> site.nodes().forEach(node -> node.machine().setClockOff(millis)));
     }
 
     private void restartEastAlone() {

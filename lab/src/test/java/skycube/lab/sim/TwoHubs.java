@@ -1,5 +1,8 @@
 package skycube.lab.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -84,6 +87,21 @@ final class TwoHubs {
                 .setFile(Topologies.withHubs(
                         machine(hub).file(), List.of(machine(hub).name())));
         machine(hub).start();
+    }
+
+    /** Restarts east with that retention in its topology, and sees the other hub take it. */
+    void keepFinalsFor(Duration retention) {
+        machine(EAST).keepFinalsFor(retention);
+        machine(EAST).kill();
+        machine(EAST).start();
+        run(20);
+        assertThat(hub(WEST).fleet().finalsMillis()).isEqualTo(retention.toMillis());
+    }
+
+    void setAllClocksOff(long millis) {
+        world.hubs().forEach(hub -> hub.machine().setClockOff(millis));
+        world.sites()
+                .forEach(site -> site.nodes().forEach(node -> node.machine().setClockOff(millis)));
     }
 
     void stopSite(int site) {

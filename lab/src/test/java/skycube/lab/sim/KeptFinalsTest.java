@@ -1,0 +1,133 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+
+/** A final must be kept for as long as it is promised, since it cannot be made again once one of its sites is written off. */
+@Execution(CONCURRENT)
+class KeptFinalsTest {
+    private static final String COUNT = "SELECT count(*) AS n FROM requests";
+    private static final int WINDOW_SECONDS = 60;
+    private static final int HOUR = 3_600;
+
+    private final TwoHubs hubs = new TwoHubs(new Seams() {
+        /** Records would be late once a test has put the clocks forward. */
+        @Override
+        public boolean isIdle(String site, long time) {
+            return time > at(130);
+        }
+    });
+
+    @Test
+    void aLongerRetentionAlsoHoldsForWindowsFromBeforeTheirQueryWasAdded() {
+        hubs.keepFinalsFor(Duration.ofHours(4));
+        leapTo(3 * HOUR);
+        Answer first = putAndAwaitFinal("q", COUNT);
+        writeOffS1();
+        hubs.keepFinalsFor(Duration.ofHours(6));
+
+        leapTo(7 * HOUR + 600);
+
+        assertBothHubsStillGive(first);
+    }
+
+    @Test
+    void hubsThatAreEmptiedInTurnKeepFinalsOfWindowsThatAreOlderThanTheRetention() {
+        hubs.keepFinalsFor(Duration.ofHours(1));
+        leapTo(3 * HOUR);
+        Answer first = putAndAwaitFinal("q", COUNT);
+        writeOffS1();
+
+        for (int hub : List.of(EAST, WEST)) {
+            hubs.restartOn(hub, new Disk());
+            hubs.run(30);
+            assertThat(hubs.status(hub).isCopyingFinals()).isFalse();
+        }
+
+        assertBothHubsStillGive(first);
+    }
+
+    @Test
+    void aFinalIsNotMadeAgainBecauseAnotherQueryStillOwesAnOlderWindow() {
+        hubs.keepFinalsFor(Duration.ofHours(1));
+        hubs.stopSite(2);
+        put("waiting", COUNT, 0);
+        Answer first = putAndAwaitFinal("q", COUNT + " WHERE site <> 's2'");
+        writeOffS1();
+        leapTo(3 * HOUR);
+
+        hubs.keepFinalsFor(Duration.ofHours(6));
+
+        assertBothHubsStillGive(first);
+    }
+
+    @Test
+    void aHubCopiesAgainWhenTheOtherIsBackOnItsOwnDiskAfterAWhileOnAnEmptyOne() {
+        Answer first = putAndAwaitFinal("q", COUNT);
+        writeOffS1();
+        Disk own = hubs.machine(WEST).copyOfDisk();
+        hubs.restartOn(WEST, new Disk());
+        hubs.restartOn(EAST, new Disk());
+        hubs.run(60);
+        assertThat(hubs.read(EAST, "q", WINDOW_SECONDS)).isInstanceOf(Hub.Expired.class);
+
+        hubs.restartOn(WEST, own);
+        hubs.run(30);
+
+        assertBothHubsStillGive(first);
+    }
+
+    private Answer putAndAwaitFinal(String name, String sql) {
+        put(name, sql, WINDOW_SECONDS);
+        hubs.runUntil(2 * WINDOW_SECONDS);
+        List.of(EAST, WEST).forEach(hub -> hubs.read(hub, name, WINDOW_SECONDS));
+        hubs.run(30);
+        Answer answer = hubs.answer(EAST, name, WINDOW_SECONDS);
+        assertThat(answer.isFinal()).isTrue();
+        return answer;
+    }
+
+    private void put(String name, String sql, int since) {
+        long millis = 1_000L * WINDOW_SECONDS;
+        var request = new Hub.Request(name, sql, millis, millis, 5_000, false, OptionalLong.of(at(since)), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+        hubs.run(2);
+    }
+
+    private void writeOffS1() {
+        hubs.stopSite(1);
+        hubs.run(20);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(0), now));
+        hubs.run(20);
+    }
+
+    private void assertBothHubsStillGive(Answer first) {
+        for (int hub : List.of(EAST, WEST)) {
+            hubs.read(hub, "q", WINDOW_SECONDS);
+            hubs.run(20);
+            assertThat(hubs.read(hub, "q", WINDOW_SECONDS))
+                    .isInstanceOfSatisfying(
+                            Hub.Found.class,
+                            found -> assertThat(found.answer().sites()).isEqualTo(first.sites()));
+        }
+    }
+
+    private void leapTo(int second) {
+        hubs.runUntil(140);
+        hubs.setAllClocksOff(at(second) - hubs.world().timeline().now());
+        hubs.run(90);
+    }
+}
