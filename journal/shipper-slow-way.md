@@ -7,5 +7,6 @@
 **Fix.** A node gets twice as long as its last attempt took: at least 5 s, and at most a second more for every 4 kB of the batch.
 
 **Cost.** If a node hangs twice in a row on a large batch, the shipper may take over 10 s to try the next, and lines may then be booked late.
+That [did happen](shipper-waits-at-paused-node.md), and the fix has been replaced.
 
 **Test.** `SiteClientTest`.

@@ -18,7 +18,11 @@ final class Courier {
     private static final long MAX_ASKED_MILLIS = 60_000;
 
     interface Destination {
+        /** It may leave the request under way, and return its reply at a later call. */
         Reply post(ShipperCheckpoint batch) throws InterruptedException;
+
+        /** Ends what is still under way. It is called before another batch is posted. */
+        default void abandon() {}
     }
 
     interface Sleeper {
@@ -95,6 +99,7 @@ final class Courier {
             node = (node + 1) % nodes.size();
             reply = nodes.get(node).post(batch);
         }
+        nodes.forEach(Destination::abandon);
         if (reply.status() == 421 && reply.json().has("site")) {
             return Optional.of(new OtherSite(reply.json().path("site").asText(), failures == 0));
         }

@@ -7,27 +7,40 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Failure;
 import skycube.app.security.Tls;
 
-/** Posts batches to one node of a site over HTTP. */
+/**
+ * Posts batches to one node of a site over HTTP. A paused node cannot be told from a slow way. So a call returns in time for
+ * the next node to be tried, but leaves one request under way, or a batch that needs longer would be cut off for ever.
+ */
 final class SiteClient implements Courier.Destination {
     /** With the courier's longest pause, under the 10 s in which a producer must try another node to stay punctual. */
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    /** A way that is slower than this is taken to be broken. */
-    private static final int MIN_BYTES_PER_MILLI = 4;
+    /** A slower request is taken to be broken. It may share its way with three others. */
+    private static final int MIN_BYTES_PER_MILLI = 1;
+
+    private record Answered(Courier.Reply reply, long tookMillis) {}
+
+    private record Attempt(Future<?> request, CompletableFuture<Answered> outcome, long startNanos) {}
 
     private final HttpClient http;
     private final URI url;
     private final String token;
     private final long usualTimeoutMillis;
-    /** It grows while this node is slow, or a batch that needs longer to travel would be cut off for ever. */
+    /** Twice what the last reply took, so that a way that is known to be slow does not carry each batch several times. */
     private long patienceMillis;
+
+    private @Nullable Attempt oldest;
 
     SiteClient(HttpClient http, URI url, String token, Duration timeout) {
         this.http = http;
@@ -49,6 +62,43 @@ final class SiteClient implements Courier.Destination {
 
     @Override
     public Courier.Reply post(ShipperCheckpoint batch) throws InterruptedException {
+        long longestMillis = usualTimeoutMillis + batch.body().length / MIN_BYTES_PER_MILLI;
+        if (oldest != null && !oldest.outcome.isDone() && millisSince(oldest.startNanos) > longestMillis) {
+            abandon();
+        }
+        // The oldest request may hang on a dead connection, so a new one goes beside it.
+        Attempt newest = oldest != null && oldest.outcome.isDone() ? oldest : send(batch);
+        oldest = Objects.requireNonNullElse(oldest, newest);
+        long timeoutMillis = Math.clamp(patienceMillis, usualTimeoutMillis, longestMillis);
+        patienceMillis = 0;
+        try {
+            Answered answered = oldest.outcome
+                    .applyToEither(newest.outcome, Function.identity())
+                    .get(timeoutMillis, TimeUnit.MILLISECONDS);
+            patienceMillis = 2 * answered.tookMillis;
+            abandon();
+            return answered.reply;
+        } catch (ExecutionException e) {
+            abandon();
+            return Courier.Reply.none(url + ": " + e.getCause());
+        } catch (TimeoutException _) {
+            return Courier.Reply.none(url + ": no reply in " + timeoutMillis + " ms");
+        } finally {
+            if (newest != oldest) {
+                newest.request.cancel(true);
+            }
+        }
+    }
+
+    @Override
+    public void abandon() {
+        if (oldest != null) {
+            oldest.request.cancel(true);
+            oldest = null;
+        }
+    }
+
+    private Attempt send(ShipperCheckpoint batch) {
         var request = HttpRequest.newBuilder(url)
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/x-ndjson")
@@ -57,23 +107,20 @@ final class SiteClient implements Courier.Destination {
                 .header("Skycube-Sequence", Long.toString(batch.sequence()))
                 .header("Skycube-Site", batch.site())
                 .POST(HttpRequest.BodyPublishers.ofByteArray(batch.body()));
-        long timeoutMillis = Math.clamp(
-                patienceMillis, usualTimeoutMillis, usualTimeoutMillis + batch.body().length / MIN_BYTES_PER_MILLI);
         long startNanos = System.nanoTime();
         var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
-        try {
-            HttpResponse<String> reply = pending.get(timeoutMillis, TimeUnit.MILLISECONDS);
-            String retryAfter = reply.headers().firstValue("Retry-After").orElse("");
-            long waitMillis = retryAfter.matches("\\d{1,6}") ? 1_000 * Long.parseLong(retryAfter) : 0;
-            return new Courier.Reply(reply.statusCode(), reply.body(), waitMillis);
-        } catch (ExecutionException e) {
-            return Courier.Reply.none(url + ": " + e.getCause());
-        } catch (TimeoutException _) {
-            pending.cancel(true);
-            return Courier.Reply.none(url + ": no reply in " + timeoutMillis + " ms");
-        } finally {
-            patienceMillis = 2 * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-        }
+        return new Attempt(
+                pending, pending.thenApply(reply -> new Answered(replyOf(reply), millisSince(startNanos))), startNanos);
+    }
+
+    private static Courier.Reply replyOf(HttpResponse<String> reply) {
+        String retryAfter = reply.headers().firstValue("Retry-After").orElse("");
+        long waitMillis = retryAfter.matches("\\d{1,6}") ? 1_000 * Long.parseLong(retryAfter) : 0;
+        return new Courier.Reply(reply.statusCode(), reply.body(), waitMillis);
+    }
+
+    private static long millisSince(long startNanos) {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
     private static URI recordsOf(URI node) {

@@ -3,48 +3,64 @@ package skycube.app.ship;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class SiteClientTest {
+    private static final ShipperCheckpoint BATCH = ShipperCheckpoint.ofOneBatch("ship-1", 1, "fra", new byte[200_000]);
+
+    private final HttpClient http = HttpClient.newHttpClient();
+    private final HttpServer server =
+            HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+
+    SiteClientTest() throws IOException {}
+
+    @AfterEach
+    void stop() {
+        server.stop(0);
+        http.shutdownNow();
+    }
+
     @Test
-    void aBatchThatNeedsLongerThanTheUsualTimeoutGetsThroughInTheEnd() throws Exception {
-        var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    void aBatchThatNeedsLongerThanTheUsualTimeoutGetsThroughInTheEnd() throws InterruptedException {
+        SiteClient client = clientOfNodeThatTakes(Duration.ofMillis(300));
+
+        int status = 0;
+        for (int attempts = 0; attempts < 300 && status == 0; attempts++) {
+            status = client.post(BATCH).status();
+        }
+
+        assertThat(status).isEqualTo(200);
+    }
+
+    @Test
+    void aPausedNodeGetsNoMoreThanTheUsualTimeoutHoweverOftenItIsTried() throws InterruptedException {
+        SiteClient client = clientOfNodeThatTakes(Duration.ofMinutes(1));
+
+        for (int attempts = 0; attempts < 5; attempts++) {
+            assertThat(client.post(BATCH).detail()).endsWith("no reply in 100 ms");
+        }
+    }
+
+    private SiteClient clientOfNodeThatTakes(Duration delay) {
         server.setExecutor(Thread::startVirtualThread);
         server.createContext("/", exchange -> {
             try (exchange) {
                 exchange.getRequestBody().readAllBytes();
-                Thread.sleep(300);
+                Thread.sleep(delay);
                 exchange.sendResponseHeaders(200, -1);
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             }
         });
         server.start();
-        try (var http = HttpClient.newHttpClient()) {
-            var url = new URI(
-                    "http",
-                    null,
-                    server.getAddress().getHostString(),
-                    server.getAddress().getPort(),
-                    "/",
-                    null,
-                    null);
-            var client = new SiteClient(http, url, "token", Duration.ofMillis(100));
-            var batch = ShipperCheckpoint.ofOneBatch("ship-1", 1, "fra", new byte[200_000]);
-
-            int status = 0;
-            for (int attempts = 0; attempts < 12 && status == 0; attempts++) {
-                status = client.post(batch).status();
-            }
-
-            assertThat(status).isEqualTo(200);
-        } finally {
-            server.stop(0);
-        }
+        var url = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/");
+        return new SiteClient(http, url, "token", Duration.ofMillis(100));
     }
 }
