@@ -1,7 +1,7 @@
 # An export of finals dropped their marks
 
 **How it showed.** `skycube export --query` printed the rows of a final with `written_off` or `data_loss` just like any other's.
-It was found by reading, beside a lead from the independent check of the clients.
+It was found by reading, and the independent check of the clients showed it on real processes.
 
 **Cause.** Only rows are exported, and the marks are beside them.
 

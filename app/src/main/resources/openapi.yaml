@@ -150,6 +150,7 @@ paths:
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/cursor"}
         - {$ref: "#/components/parameters/after"}
+        - {$ref: "#/components/parameters/id"}
       responses:
         "200": {$ref: "#/components/responses/Answer"}
         default: {$ref: "#/components/responses/Problem"}
@@ -161,6 +162,7 @@ paths:
         - {$ref: "#/components/parameters/name"}
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/after"}
+        - {$ref: "#/components/parameters/id"}
         - {name: from, in: query, description: Begin with every window from this start., schema: {type: integer}}
       responses:
         "200":
@@ -268,6 +270,7 @@ components:
     name: {name: name, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 100000, default: 1000}}
     cursor: {name: cursor, in: query, description: From the page before. It is for the same node. That of a final answer also works at the other hub or at another node of the same site., schema: {type: string}}
+    id: {name: id, in: query, description: The reply is 404 unless the name stands for the query with this id., schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
     after: {name: after, in: query, description: A revision that the answer must not regress from., schema: {type: string}}
 
   requestBodies:

@@ -63,12 +63,13 @@ function begin(name, sql, query) {
 /** After a break, each open window is first fetched `after` what was shown, in case the hub has lost its disk. */
 async function follow(mine, earliest) {
   const path = queryPath(mine.query.name);
+  const parameters = `id=${mine.query.id}&limit=${ROWS}`; // Without the id, a query that takes over the name would be shown as this one.
   const open = windowsOf(mine).filter(answer => !answer.final);
   for (const {window, revision} of open) {
-    keep(mine, await call('GET', `${path}/windows/${window.start}?limit=${ROWS}&after=${encodeURIComponent(revision)}`));
+    keep(mine, await call('GET', `${path}/windows/${window.start}?${parameters}&after=${encodeURIComponent(revision)}`));
   }
   const from = (open[0] ?? windowsOf(mine).at(-1))?.window.start ?? earliest;
-  await stream(`${path}/stream?limit=${ROWS}&from=${from}`, mine.ending.signal, answer => keep(mine, answer));
+  await stream(`${path}/stream?${parameters}&from=${from}`, mine.ending.signal, answer => keep(mine, answer));
 }
 
 function keep(mine, answer) {

@@ -74,6 +74,12 @@ final class Client {
         return "/v1/queries/" + encode(name);
     }
 
+    /** A path below that query's, to which more parameters can be added. It is 404 once the name stands for another query. */
+    static String pathIn(JsonNode query, String below) {
+        return queryPath(query.get("name").asText()) + below + "?id="
+                + query.get("id").asText();
+    }
+
     /** One client for each node, which will not turn to another. */
     List<Client> each() {
         return nodes.stream().map(this::only).toList();
@@ -94,10 +100,7 @@ final class Client {
 
     /** Deletes by id, because the request may be repeated at a hub where the name stands for another query. */
     void deleteQuery(JsonNode query) {
-        send(
-                "DELETE",
-                queryPath(query.get("name").asText()) + "?id=" + query.get("id").asText(),
-                null);
+        send("DELETE", pathIn(query, ""), null);
     }
 
     Reply send(String method, String path, @Nullable JsonNode body) {

@@ -115,7 +115,7 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
         for (long start = Math.max(query.get("from").asLong(), Math.ceilDiv(from, slide) * slide);
                 start + length <= to;
                 start += slide) {
-            whole &= window(hubs, Client.queryPath(name) + "/windows/" + start + "?limit=" + PAGE_ROWS, printer);
+            whole &= window(hubs, Client.pathIn(query, "/windows/" + start) + "&limit=" + PAGE_ROWS, printer);
         }
         return whole;
     }

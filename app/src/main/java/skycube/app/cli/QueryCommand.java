@@ -124,7 +124,7 @@ public final class QueryCommand implements Subcommand {
             terminal.print(query, QueryCommand::describe);
         } else {
             long start = at - at % Times.duration(query.get("slide").asText());
-            terminal.printAnswer(hubs.get(Client.queryPath(name) + "/windows/" + start + "?limit=" + limit));
+            terminal.printAnswer(hubs.get(Client.pathIn(query, "/windows/" + start) + "&limit=" + limit));
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import skycube.app.Failure;
 import skycube.app.http.Json;
 import skycube.app.topology.Times;
@@ -37,6 +38,9 @@ final class QueryWatch {
     /** By window, the revision last shown. */
     private final TreeMap<Long, String> open = new TreeMap<>();
 
+    /** The query that had the name when a hub was first reached. */
+    private @Nullable JsonNode query;
+
     private final TreeSet<Long> finals = new TreeSet<>();
     /** The oldest window whose final may yet have to be shown. A hub may not have shown that window at all. */
     private OptionalLong owedFrom = OptionalLong.empty();
@@ -54,8 +58,9 @@ final class QueryWatch {
         for (int turn = 0; ; turn++) {
             Client hub = hubs.get(turn % hubs.size());
             try {
-                if (catchUp(hub, reader)) {
-                    follow(hub, reader);
+                JsonNode followed = sameQueryAt(hub);
+                if (catchUp(hub, followed, reader)) {
+                    follow(hub, followed, reader);
                 }
                 return;
             } catch (Failure trouble) {
@@ -71,29 +76,37 @@ final class QueryWatch {
         }
     }
 
-    private boolean catchUp(Client hub, Predicate<JsonNode> reader) {
+    private JsonNode sameQueryAt(Client hub) {
+        JsonNode named = hub.get(path);
+        if (query != null && !query.get("id").equals(named.get("id"))) {
+            throw new Failure(Failure.REFUSED, "the name now stands for another query");
+        }
+        query = named;
+        return named;
+    }
+
+    private boolean catchUp(Client hub, JsonNode followed, Predicate<JsonNode> reader) {
         for (var window : new TreeMap<>(open).entrySet()) {
             try {
-                String after = Client.encode(window.getValue());
-                if (!offer(
-                        hub.get(path + "/windows/" + window.getKey() + "?limit=" + limit + "&after=" + after),
-                        reader)) {
+                String parameters = "&limit=" + limit + "&after=" + Client.encode(window.getValue());
+                if (!offer(hub.get(Client.pathIn(followed, "/windows/" + window.getKey()) + parameters), reader)) {
                     return false;
                 }
             } catch (Client.Refusal refusal) {
                 if (refusal.status != 404) {
                     throw refusal;
                 }
-                hub.get(path); // The query is there, so this hub's clock has not reached the window yet.
+                // Either this hub's clock has not reached the window yet, or the next try finds the query gone.
                 throw new Failure(Failure.UNAVAILABLE, String.valueOf(refusal.getMessage()));
             }
         }
         return true;
     }
 
-    private void follow(Client hub, Predicate<JsonNode> reader) {
-        String from = owedFrom.isPresent() ? "&from=" + skipShown(hub, owedFrom.getAsLong()) : "";
-        Client.Reply reply = hub.send("GET", path + "/stream?limit=" + limit + from, null, SILENCE_MILLIS);
+    private void follow(Client hub, JsonNode followed, Predicate<JsonNode> reader) {
+        String from = owedFrom.isPresent() ? "&from=" + skipShown(followed, owedFrom.getAsLong()) : "";
+        Client.Reply reply =
+                hub.send("GET", Client.pathIn(followed, "/stream") + "&limit=" + limit + from, null, SILENCE_MILLIS);
         if (owedFrom.isEmpty() && reply.headers().apply("Skycube-Unfinished-From") instanceof String start) {
             owedFrom = OptionalLong.of(Long.parseLong(start));
         }
@@ -114,8 +127,8 @@ final class QueryWatch {
     }
 
     /** The first window from that one on whose final has not been shown. */
-    private long skipShown(Client hub, long start) {
-        long slide = Times.duration(hub.get(path).get("slide").asText());
+    private long skipShown(JsonNode followed, long start) {
+        long slide = Times.duration(followed.get("slide").asText());
         long first = finals.size() < FINALS_REMEMBERED ? start : Math.max(start, finals.first());
         while (finals.contains(first)) {
             first += slide;

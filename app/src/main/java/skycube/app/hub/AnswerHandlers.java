@@ -57,13 +57,16 @@ final class AnswerHandlers {
         String name = call.segment("name");
         long start = Call.wholeNumber("the window's start", call.segment("start"));
         String after = call.parameter("after");
+        OptionalLong id = QueryHandlers.id(call);
         pages.reply(
                 call,
                 name,
                 () -> desk.peek(name, start)
-                        .filter(_ -> after == null)
-                        .orElseGet(() -> found(
-                                desk.await((hub, now) -> checking(after, () -> hub.answer(name, start, after, now))))),
+                        .filter(_ -> after == null && id.isEmpty())
+                        .orElseGet(() -> found(desk.await((hub, now) -> {
+                            QueryHandlers.requireId(hub, name, id);
+                            return checking(after, () -> hub.answer(name, start, after, now));
+                        }))),
                 this::answer);
     }
 
@@ -72,13 +75,18 @@ final class AnswerHandlers {
         int limit = AnswerPages.limit(call);
         OptionalLong from = call.number("from");
         String after = call.parameter("after");
+        OptionalLong id = QueryHandlers.id(call);
         enter(streams, "streams");
         var mailbox = new Mailbox(Clock::elapsed, () -> {
             slowReaders.increment();
             Thread.startVirtualThread(call::disconnect);
         });
         try {
-            if (!desk.ask((hub, now) -> checking(after, () -> hub.follow(name, from, after, mailbox, now)))) {
+            boolean isKnown = desk.ask((hub, now) -> {
+                QueryHandlers.requireId(hub, name, id);
+                return checking(after, () -> hub.follow(name, from, after, mailbox, now));
+            });
+            if (!isKnown) {
                 throw QueryHandlers.unknown(name);
             }
             new EventStream(call, name, limit, pages, mailbox).run(desk::requireRunning);

@@ -86,7 +86,7 @@ record QueryHandlers(Desk desk, Schema schema) {
         }
     }
 
-    private static OptionalLong id(Call call) {
+    static OptionalLong id(Call call) {
         String text = call.parameter("id");
         if (text != null && !text.matches("[0-9a-f]{16}")) {
             throw new Problem(400, "id: expected the 16 hexadecimal digits of a query's id, found \"" + text + "\"");
@@ -117,6 +117,13 @@ record QueryHandlers(Desk desk, Schema schema) {
 
     static Hub.Standing find(Hub hub, String name) {
         return hub.query(name).orElseThrow(() -> unknown(name));
+    }
+
+    /** With an id, a reader is never given the answers of another query that has taken the name. */
+    static void requireId(Hub hub, String name, OptionalLong id) {
+        if (id.isPresent() && find(hub, name).definition().id() != id.getAsLong()) {
+            throw new Problem(404, "the name \"" + name + "\" now stands for another query than the one with that id");
+        }
     }
 
     static Problem unknown(String name) {

@@ -38,7 +38,10 @@ class ExportCommandTest {
 
     private String remarksOn(String sites) throws IOException {
         var hub = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
-        serve(hub, "/v1/queries/q", "{\"window\": \"5s\", \"slide\": \"5s\", \"from\": 0}");
+        serve(
+                hub,
+                "/v1/queries/q",
+                "{\"name\": \"q\", \"id\": \"1\", \"window\": \"5s\", \"slide\": \"5s\", \"from\": 0}");
         serve(hub, "/v1/queries/q/windows/0", """
                 {"window": {"start": 0, "end": 5000}, "final": true, "rows": [{"n": 7}], %s}""".formatted(sites));
         hub.start();

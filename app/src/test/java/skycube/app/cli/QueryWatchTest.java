@@ -2,6 +2,7 @@ package skycube.app.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -23,6 +24,7 @@ class QueryWatchTest {
     private static final long NEWEST = 25_000;
 
     private int streams;
+    private boolean isReplacedAfterFirstStream;
 
     @Test
     void olderWindowsThatTheFirstHubNeverShowedAreNotSkipped() throws Exception {
@@ -34,9 +36,21 @@ class QueryWatchTest {
         assertThat(finalsShownAfter()).containsExactly(0L, 5_000L, 10_000L, 15_000L, 20_000L, NEWEST);
     }
 
+    @Test
+    void itDoesNotGoOnWithAnotherQueryThatHasTakenTheName() {
+        isReplacedAfterFirstStream = true;
+
+        assertThatThrownBy(() -> finalsShownAfter(0)).hasMessageContaining("another query");
+    }
+
+    private String definition() {
+        return """
+                {"name": "q", "id": "%d", "slide": "5s"}""".formatted(isReplacedAfterFirstStream ? streams : 0);
+    }
+
     private List<Long> finalsShownAfter(long... inFirstStream) throws Exception {
         var hub = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
-        hub.createContext("/v1/queries/q", call -> reply(call, "{\"slide\": \"5s\"}"));
+        hub.createContext("/v1/queries/q", call -> reply(call, definition()));
         hub.createContext("/v1/queries/q/stream", call -> stream(call, inFirstStream));
         hub.start();
         var shown = new ArrayList<Long>();

@@ -128,6 +128,18 @@ abstract class CommandChecks {
                 .isLessThanOrEqualTo(System.currentTimeMillis() + Stage.WINDOW_MILLIS);
     }
 
+    @Test
+    void aReaderWhoNamesAnIdGetsNoAnswersOfAnotherQuery() throws Exception {
+        String path = "/v1/queries/" + Stage.QUERY;
+        String id = run("query", "show", Stage.QUERY, "--json").json().get("id").asText();
+
+        for (String below : List.of("/windows/" + stage.settled, "/stream")) {
+            assertThat(head("east", path + below + "?id=" + id + " HTTP/1.1")).contains(" 200 ");
+            assertThat(head("east", path + below + "?id=00000000000000ab HTTP/1.1"))
+                    .contains(" 404 ");
+        }
+    }
+
     private String headOfExport(String version) throws IOException {
         return head("s0-1", "/v1/records?from=%d&to=%d %s".formatted(stage.settled, stage.settled + 5_000, version));
     }
