@@ -54,9 +54,16 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
         }
     }
 
-    /** It is 503 without delay unless the hub serves. */
+    /** It is 503 unless the hub serves. This does not wait for the loop. */
     void requireServing() {
-        awaitOnce(0, (_, _) -> CompletableFuture.completedFuture(true));
+        requireRunning();
+        requireCaughtUp();
+    }
+
+    private void requireCaughtUp() {
+        hub.waitingFor().ifPresent(what -> {
+            throw new Problem(503, "this hub is catching up: " + what);
+        });
     }
 
     private <T> T awaitOnce(long expectedMillis, Question<CompletableFuture<T>> question) {
@@ -69,12 +76,6 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
     Optional<Answer> peek(String name, long start) {
         requireRunning();
         return hub.peek(name, start, Clock.now());
-    }
-
-    /** The one question that a hub answers while it is catching up. */
-    Hub.Status status() {
-        requireRunning();
-        return join(loop.submit(hub::status), PATIENCE_MILLIS);
     }
 
     /** Why the hub's thread stands still, if it does. This does not wait for that thread. */
@@ -96,9 +97,7 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
     private <T> CompletableFuture<T> put(Question<CompletableFuture<T>> question, Now now) {
         try {
             hub.noticePause(now);
-            hub.waitingFor().ifPresent(what -> {
-                throw new Problem(503, "this hub is catching up: " + what);
-            });
+            requireCaughtUp();
             return question.put(hub, now);
         } catch (Problem | SqlException refusal) {
             return CompletableFuture.failedFuture(refusal);

@@ -1,5 +1,6 @@
 package skycube.app.hub;
 
+import java.util.Optional;
 import java.util.Locale;
 import skycube.app.http.Metrics;
 import skycube.cube.Span;
@@ -12,14 +13,15 @@ final class HubMetrics {
 
     private HubMetrics() {}
 
-    static void report(Desk desk, Metrics metrics) {
+    static void report(Desk desk, HubMonitor monitor, Metrics metrics) {
         boolean isPaused = desk.reserve().shortage().isPresent();
         metrics.flag("skycube_hub_disk_full", "Whether the hub is paused until its disk has room.", isPaused);
-        if (desk.standstill().isPresent()) {
+        Optional<Hub.Status> reading = desk.standstill().isPresent() ? Optional.empty() : monitor.statusIfRead();
+        if (reading.isEmpty()) {
             metrics.flag("skycube_hub_serving", SERVING, false);
             return;
         }
-        Hub.Status status = desk.status();
+        Hub.Status status = reading.get();
         metrics.flag("skycube_hub_serving", SERVING, status.waitingFor().isEmpty());
         if (status.peer().isPresent()) {
             metrics.flag("skycube_hub_peer_reachable", "Whether the other hub is in reach.", status.peerReachable());
@@ -41,9 +43,7 @@ final class HubMetrics {
         metrics.gauge("skycube_views", "Distinct views that the standing queries need.", status.views());
         status.sites().stream().filter(site -> !site.isRetired()).forEach(site -> report(site, metrics));
         status.sites().forEach(site -> reportDoubt(site, metrics));
-        if (status.waitingFor().isEmpty()) {
-            desk.ask((hub, _) -> hub.queries()).forEach(query -> report(query, metrics));
-        }
+        monitor.queries().forEach(query -> report(query, metrics));
     }
 
     private static void report(Hub.SiteStatus site, Metrics metrics) {

@@ -13,7 +13,8 @@ final class HubRoutes {
     static Routes of(Node node, Desk desk, AnswerPages pages) {
         var queries = new QueryHandlers(desk, node.topology().schema());
         var answers = new AnswerHandlers(desk, node.topology().schema(), pages);
-        var sites = new SiteHandlers(desk, node);
+        var monitor = HubMonitor.start(desk);
+ var sites = new SiteHandlers(desk, monitor, node);
         var routes = new Routes();
         Console.addTo(routes);
 
@@ -24,7 +25,7 @@ final class HubRoutes {
                 .metrics(node, metrics -> {
                     desk.loop().report(metrics);
                     answers.report(metrics);
-                    HubMetrics.report(desk, metrics);
+                    HubMetrics.report(desk, monitor, metrics);
                 })
                 .add("GET", "/v1/queries", OPERATOR, queries::list)
                 .add("PUT", "/v1/queries/{name}", OPERATOR, queries::put)

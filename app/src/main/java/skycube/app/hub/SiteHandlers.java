@@ -23,9 +23,9 @@ import skycube.hub.fleet.ChangeOutcome;
 import skycube.wire.FleetSite;
 
 /** What the hub knows of the sites, and what an operator can do about a site that has lost data. */
-record SiteHandlers(Desk desk, Node node) {
+record SiteHandlers(Desk desk, HubMonitor monitor, Node node) {
     void status(Call call) throws IOException {
-        Hub.Status status = desk.status();
+        Hub.Status status = monitor.status();
         Schema schema = node.topology().schema();
         ObjectNode reply = Json.object()
                 .put("hub", node.name())

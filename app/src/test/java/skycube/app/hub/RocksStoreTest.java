@@ -292,7 +292,7 @@ class RocksStoreTest {
             checksWhileFull.acquire(2);
 
             assertThat(keys(store)).isEmpty();
-            assertThatThrownBy(new Desk(null, null, reserve)::status).hasMessageContaining("is full");
+            assertThatThrownBy(new Desk(null, null, reserve)::requireServing).hasMessageContaining("is full");
 
             free.set(150);
             write.join();

@@ -41,15 +41,39 @@ class StalledHubTest {
                 Thread.sleep(500);
                 loop.start(hub);
                 assertThat(waiting.get().body()).contains("catching up");
-                stopForGood(loop);
+                stopForGood(loop, () -> {});
+            }
+        }
+    }
+
+    @Test
+    void itsHealthMetricsAndStatusDoNotWaitForALongTurnOfItsThread(@TempDir Path folder) throws Exception {
+        var cluster = SmallCluster.in(folder, false);
+        Node node = cluster.open("east");
+        var reserve = new DiskReserve(folder, 0, () -> 0);
+        var loop = new LinkLoop();
+        var pages = AnswerPages.start(cluster.topology().schema(), 256 << 20, folder.resolve("cursors"));
+        try (var store = RocksStore.open(new StoreFolder(node.data().path()), reserve)) {
+            var hub = new Hub(HubProcess.parts(node, loop, store), Clock.now());
+            loop.start(hub);
+            try (var _ = node.serve(HubRoutes.of(node, new Desk(loop, hub, reserve), pages))) {
+                Web web = Web.of(cluster, "east");
+                web.get("/v1/status");
+                // This turn never ends, and the hub does not come to count as stalled.
+                stopForGood(loop, () -> hub.noticePause(new Now(Clock.elapsed() + 600_000, 0)));
+
+                assertThat(web.get("/health").body()).contains("catching up");
+                assertThat(web.get("/metrics").body()).contains("skycube_queries 0");
+                assertThat(web.get("/v1/status").body()).contains("waiting_for");
             }
         }
     }
 
     /** Returns once the loop can no longer touch the store, which is about to be closed. */
-    private static void stopForGood(LinkLoop loop) {
+    private static void stopForGood(LinkLoop loop, Runnable lastWork) {
         var stopped = new CompletableFuture<Void>();
         var _ = loop.submit(_ -> {
+            lastWork.run();
             stopped.complete(null);
             return new CompletableFuture<>().join();
         });

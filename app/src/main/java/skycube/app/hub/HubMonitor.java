@@ -1,0 +1,90 @@
+package skycube.app.hub;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import skycube.app.http.Problem;
+import skycube.cube.Now;
+import skycube.hub.Hub;
+
+/**
+ * Gives {@code /metrics} and {@code /v1/status} the hub's state in time. Only the hub's thread may read that, and in a flood
+ * one of its turns can take seconds. A request that the thread does not get to soon is given the last reading instead.
+ */
+final class HubMonitor {
+    /** A scrape takes two readings, and is promised within a second. */
+    private static final long WAIT_MILLIS = 250;
+
+    /** The status is read this often even if nobody asks, so that the last reading is never much older than a turn. */
+    private static final Duration READING_GAP = Duration.ofSeconds(2);
+
+    private final class Reading<T> {
+        private final Function<Now, T> source;
+        private CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
+        private volatile @Nullable T last;
+
+        Reading(Function<Now, T> source) {
+            this.source = source;
+        }
+
+        Optional<T> newest() {
+            renew().copy().completeOnTimeout(null, WAIT_MILLIS, TimeUnit.MILLISECONDS).join();
+            return Optional.ofNullable(last);
+        }
+
+        synchronized CompletableFuture<?> renew() {
+            if (underWay.isDone()) {
+                underWay = desk.loop().submit(now -> last = source.apply(now));
+            }
+            return underWay;
+        }
+    }
+
+    private final Desk desk;
+    private final Reading<Hub.Status> status;
+    private final Reading<List<Hub.Standing>> queries;
+
+    private HubMonitor(Desk desk) {
+        this.desk = desk;
+        Hub hub = desk.hub();
+        status = new Reading<>(hub::status);
+        queries = new Reading<>(_ -> hub.waitingFor().isEmpty() ? hub.queries() : List.of());
+    }
+
+    static HubMonitor start(Desk desk) {
+        var monitor = new HubMonitor(desk);
+        Thread.ofVirtual().name("hub-monitor").start(monitor::keepReading);
+        return monitor;
+    }
+
+    /** The one question that a hub answers while it is catching up. */
+    Hub.Status status() {
+        desk.requireRunning();
+        return statusIfRead().orElseThrow(() -> new Problem(503, "this hub is starting; ask again, or ask the other hub"));
+    }
+
+    /** Empty until the hub's thread has had its first turn. */
+    Optional<Hub.Status> statusIfRead() {
+        return status.newest();
+    }
+
+    /** Empty while the hub does not serve. */
+    List<Hub.Standing> queries() {
+        return queries.newest().orElse(List.of());
+    }
+
+    private void keepReading() {
+        try {
+            while (true) {
+                var _ = status.renew();
+                Thread.sleep(READING_GAP);
+            }
+        } catch (InterruptedException _) {
+            // Requests still take their own readings.
+        }
+    }
+}
