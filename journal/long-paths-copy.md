@@ -8,8 +8,10 @@ regained that answer, and each try broke the hubs' link. The independent check o
 **Fix.** A part now ends at 512 KB of text ([long-paths-final.md](long-paths-final.md)), so the copy needs no change. A hub
 that is assembling an answer takes no copy of it, since an earlier version may have cut that into other parts.
 
-**What remains.** A final that an earlier version stored keeps its parts. If one is over the link's limit, it is not copied.
+A final that an earlier version stored keeps its parts, and at first could still not be copied if one was over the link's limit.
+`FinalPieces` now cuts any part into messages of 1 MB. The pieces of one part cross in a row, so a hub joins one part at a time.
 
-**Cost.** Long rows take more round trips to copy. Not measured.
+**Cost.** Long rows take more round trips to copy. Not measured. The pieces changed the link protocol.
 
-**Test.** `AssemblerTest.longKeysAreMergedAndStoredInPiecesOfBoundedSize` checks the size of every part.
+**Tests.** `AssemblerTest.longKeysAreMergedAndStoredInPiecesOfBoundedSize` checks the size of every part, and `LargeFinalPartTest`
+copies one of over 32 MB.

@@ -1,5 +1,6 @@
 package skycube.hub.answers;
 
+import java.util.Optional;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -67,6 +68,8 @@ final class Copier {
 
     private final Deque<Long> replyTimes = new ArrayDeque<>();
     private final Deque<FinalWanted> wanted = new ArrayDeque<>();
+    private final Deque<FinalPart> unsent = new ArrayDeque<>();
+    private final FinalPieces pieces = new FinalPieces();
     private final LogThrottle refusals = new LogThrottle();
 
     private long fleetVersion;
@@ -116,32 +119,36 @@ final class Copier {
         }
     }
 
-    void onPart(FinalPart part, Now now) {
-        Copy copy = copies.get(new Key(part.plan(), part.window()));
-        if (copy == null || copy.part != part.part()) {
-            return;
+    void onPart(FinalPart piece, Now now) {
+        Optional<byte[]> whole = pieces.join(piece);
+        Copy copy = copies.get(new Key(piece.plan(), piece.window()));
+        if (copy != null && copy.part == piece.part()) {
+            noteReply(copy, now);
+            whole.ifPresent(bytes -> onWholePart(copy, bytes, now));
         }
-        noteReply(copy, now);
-        if (finals.has(part.plan(), part.window())) {
+    }
+
+    private void onWholePart(Copy copy, byte[] bytes, Now now) {
+        if (finals.has(copy.key.plan, copy.key.window)) {
             copies.remove(copy.key); // This hub has made it meanwhile, and a final answer is never written over.
             return;
         }
-        if (part.bytes().length > 0 && isBeingAssembled(copy)) {
+        if (bytes.length > 0 && isBeingAssembled(copy)) {
             return;
         }
-        boolean isHeading = copy.part == 0 && part.bytes().length > 0;
-        if (isHeading && Finals.fleetVersionOf(part.bytes()) > fleetVersion) {
+        boolean isHeading = copy.part == 0 && bytes.length > 0;
+        if (isHeading && Finals.fleetVersionOf(bytes) > fleetVersion) {
             return; // The copy times out, and is tried again when this hub has that version too.
         }
-        if (part.bytes().length == 0 || (isHeading && !fitsFleet(copy, part.bytes(), now))) {
+        if (bytes.length == 0 || (isHeading && !fitsFleet(copy, bytes, now))) {
             copy.heading = new byte[0];
             end(copy);
             return;
         }
         if (isHeading) {
-            copy.heading = part.bytes();
+            copy.heading = bytes;
         } else {
-            finals.putPart(part.plan(), part.window(), copy.part, part.bytes());
+            finals.putPart(copy.key.plan, copy.key.window, copy.part, bytes);
         }
         if (copy.part++ < Finals.partsAfter(copy.heading)) {
             ask(copy, now);
@@ -158,13 +165,23 @@ final class Copier {
                         || copy.topic.queries().isEmpty()
                         || (copy.part > 0 && isBeingAssembled(copy)));
         replyTimes.removeIf(time -> now.since(time) > RATE_MILLIS);
-        while (!wanted.isEmpty() && peer.hasSpareRoom()) {
-            FinalWanted request = wanted.remove();
-            byte[] bytes = Objects.requireNonNullElse(
-                    finals.part(request.plan(), request.window(), request.part()), new byte[0]);
-            peer.offer(new FinalPart(request.plan(), request.window(), request.part(), bytes), bytes.length, now);
-        }
+        serveRequests(now);
         return outcomes;
+    }
+
+    private void serveRequests(Now now) {
+        if (!peer.isUp()) {
+            unsent.clear();
+        }
+        while (!(unsent.isEmpty() && wanted.isEmpty()) && peer.hasSpareRoom()) {
+            if (unsent.isEmpty()) {
+                FinalWanted request = wanted.remove();
+                byte[] part = finals.part(request.plan(), request.window(), request.part());
+                unsent.addAll(FinalPieces.split(request, Objects.requireNonNullElse(part, new byte[0])));
+            }
+            FinalPart piece = unsent.remove();
+            peer.offer(piece, piece.bytes().length, now);
+        }
     }
 
     /** The headings are written last, and synced together before anything can read them. */
