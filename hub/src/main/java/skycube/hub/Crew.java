@@ -81,6 +81,11 @@ public final class Crew {
      * disk is not that window's trouble, and still stops the hub. So does a store that finds itself damaged.
      */
     public <R> Optional<R> attempt(Span window, Supplier<R> work) {
+        return attempt(window, work, _ -> {});
+    }
+
+    /** The same, for a caller that wants to know the failure too. */
+    public <R> Optional<R> attempt(Span window, Supplier<R> work, Consumer<RuntimeException> onFailure) {
         try {
             return Optional.of(work.get());
         } catch (RuntimeException failure) {
@@ -88,6 +93,7 @@ public final class Crew {
                 throw failure;
             }
             report(window, failure);
+            onFailure.accept(failure);
             return Optional.empty();
         }
     }

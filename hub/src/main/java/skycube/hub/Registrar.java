@@ -237,7 +237,8 @@ final class Registrar {
                 definition,
                 plan.map(found -> found.view().canonical()).orElse(""),
                 Math.max(0, answers.usersOf(view).size() - 1),
-                bytes);
+                bytes,
+                answers.suspensionOf(definition));
     }
 
     /** Adds a definition that has the next id, or says why there is no room for it. */

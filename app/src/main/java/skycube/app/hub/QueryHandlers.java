@@ -1,5 +1,6 @@
 package skycube.app.hub;
 
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -172,6 +173,8 @@ record QueryHandlers(Desk desk, Schema schema) {
                 .put("created_at", definition.createdAt())
                 .put("view", query.view())
                 .put("shared_with", query.sharerCount())
-                .putPOJO("bytes_per_minute", query.bytesPerMinute());
+                .putPOJO("bytes_per_minute", query.bytesPerMinute())
+                .put("state", query.suspension().map(why -> "suspended: " + why.reason()).orElse("running"))
+                .putPOJO("lacking_windows", query.suspension().map(Hub.Suspension::lackingWindows).orElse(List.of()));
     }
 }

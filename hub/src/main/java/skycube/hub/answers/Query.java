@@ -1,5 +1,7 @@
 package skycube.hub.answers;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -122,11 +124,38 @@ final class Query {
 
     /** The start of the oldest window that may not be final. */
     long neededFrom() {
-        long unopened = coming == null || old.first() < recentFrom ? old.first() : coming.first();
-        return topic.questions().keySet().stream()
-                .filter(windows()::has)
+        return oldestUnfinished(_ -> true);
+    }
+
+    /** The start of the oldest window for which the sites must keep what they have. */
+    long keptAtSitesFrom() {
+        return oldestUnfinished(question -> question.suspension().isEmpty());
+    }
+
+    /** Present while any of its windows is suspended. */
+    Optional<Hub.Suspension> suspension() {
+        List<Question> suspended = questions()
+                .filter(question -> question.suspension().isPresent())
+                .limit(Hub.Suspension.MOST_WINDOWS)
+                .toList();
+        return suspended.stream()
                 .findFirst()
-                .map(window -> Math.min(window.start(), unopened))
+                .flatMap(Question::suspension)
+                .map(cause -> new Hub.Suspension(
+                        "this hub fails to evaluate it, which is a bug: " + cause,
+                        suspended.stream().map(question -> question.window().start()).toList()));
+    }
+
+    private Stream<Question> questions() {
+        return topic.questions().values().stream().filter(question -> windows().has(question.window()));
+    }
+
+    private long oldestUnfinished(Predicate<Question> counts) {
+        long unopened = coming == null || old.first() < recentFrom ? old.first() : coming.first();
+        return questions()
+                .filter(counts)
+                .findFirst()
+                .map(question -> Math.min(question.window().start(), unopened))
                 .orElse(unopened);
     }
 
@@ -234,9 +263,7 @@ final class Query {
         follower.onBegin(neededFrom());
         if (from.isEmpty()) {
             newestFinal(time).ifPresent(answer -> subscription.show(Shown.ofFinal(answer)));
-            topic.questions().values().stream()
-                    .filter(question -> windows().has(question.window()))
-                    .forEach(question -> greet(subscription, question));
+            questions().forEach(question -> greet(subscription, question));
         }
     }
 

@@ -36,9 +36,11 @@ final class Question {
     private static final int DENIALS = 2;
 
     private static final long FORGET_MILLIS = 30_000;
-    private static final long RETRY_MILLIS = 2_500;
     /** A reader waits this long for an answer that is kept back, which covers the sites' next reports or a copy. */
     private static final long READER_WAIT_MILLIS = 5_000;
+
+    private static final Hub.NotYet EVALUATION_FAILED =
+            new Hub.NotYet("this hub failed to evaluate that window, as its log tells; ask the other hub");
 
     /** An ask, and when it was first wanted and last sent. */
     static final class Want {
@@ -58,6 +60,10 @@ final class Question {
     private final Span window;
     private final List<Reader> readers = new ArrayList<>();
     private final Map<String, List<Source>> lacks = new TreeMap<>();
+    private final FailureStreak evaluationFailures = new FailureStreak();
+    /** They are counted apart, since each new merge follows an evaluation that has succeeded. */
+    private final FailureStreak mergeFailures = new FailureStreak();
+
     private Map<String, Want> wants = Map.of();
     private Haste haste = Haste.NONE;
     private @Nullable Shown shown;
@@ -76,6 +82,9 @@ final class Question {
     private long sharpensUntil = Now.LONG_AGO;
     private long awaitedAt = Now.LONG_AGO;
     private long copyAt = Now.LONG_AGO;
+    /** When the pause after a failed merge ends, for as long as it lasts. */
+    private long mergesFrom = Now.LONG_AGO;
+
     private long workMillis;
     private long evaluatedAt = Now.LONG_AGO;
     private int copies;
@@ -279,9 +288,31 @@ final class Question {
     /** The window stays open. It is evaluated again after a pause, and the other hub may supply its final answer. */
     void onEvaluationFailed(Now now) {
         onEvaluationDiscarded();
-        restsUntil = now.elapsed() + RETRY_MILLIS;
+        restsUntil = now.elapsed() + evaluationFailures.onFailure(now);
         tricklesUntil = restsUntil;
-        close(new Hub.NotYet("this hub failed to evaluate that window, as its log tells; ask the other hub"));
+        close(EVALUATION_FAILED);
+    }
+
+    /** Its open answer can still be read. The merge is tried again after a pause. */
+    void onMergeFailed(Now now) {
+        mergesFrom = now.elapsed() + mergeFailures.onFailure(now);
+    }
+
+    boolean mayMerge() {
+        return mergesFrom == Now.LONG_AGO;
+    }
+
+    FailureStreak evaluationFailures() {
+        return evaluationFailures;
+    }
+
+    FailureStreak mergeFailures() {
+        return mergeFailures;
+    }
+
+    /** The failure that has long kept it from becoming final, if there is one. The sites then keep nothing for it. */
+    Optional<String> suspension() {
+        return evaluationFailures.lastingCause().or(mergeFailures::lastingCause);
     }
 
     /** There is no answer that readers may have before the final one, for that reason. */
@@ -315,6 +346,10 @@ final class Question {
     }
 
     void poll(Now now) {
+        if (!mayMerge() && now.elapsed() >= mergesFrom) {
+            mergesFrom = Now.LONG_AGO;
+            touch();
+        }
         if (objection != null && hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {
             close(new Hub.NotYet(objection));
         }
@@ -331,6 +366,9 @@ final class Question {
 
     /** A followed answer is kept fresh, so a reader need not wait for a new one. */
     CompletableFuture<Hub.Lookup> read(@Nullable Revision after, Now now) {
+        if (evaluationFailures.lastingCause().isPresent()) {
+            return CompletableFuture.completedFuture(EVALUATION_FAILED);
+        }
         var reader = new Reader(after, now.elapsed(), new CompletableFuture<>());
         boolean fresh = current().isPresent() || topic.isFollowed(window);
         if (shown != null && (current().isPresent() || (fresh && shown.follows(after)))) {
@@ -440,6 +478,7 @@ final class Question {
         copyBeganAfterExpiry = false;
         lostAtPeer = false;
         wants = Map.of();
+        mergeFailures.end();
         askPeerAnew();
     }
 
@@ -467,6 +506,7 @@ final class Question {
     }
 
     private void rest(long workMillis, Now now) {
+        evaluationFailures.end();
         evaluating = false;
         this.workMillis = workMillis;
         evaluatedAt = now.elapsed();

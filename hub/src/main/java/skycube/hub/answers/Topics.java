@@ -74,6 +74,12 @@ final class Topics {
         return Optional.ofNullable(queries.get(definition.id()));
     }
 
+    Optional<Hub.Suspension> suspensionOf(Definition definition) {
+        return unfit.contains(definition.id())
+                ? Optional.of(new Hub.Suspension("this hub cannot compile it, as its log tells", List.of()))
+                : query(definition).flatMap(Query::suspension);
+    }
+
     void onFleet(Fleet next) {
         fleet = next;
         byView.clear();
@@ -123,12 +129,12 @@ final class Topics {
                 .anyMatch(query -> query.windows().length() == length);
     }
 
-    /** For each site, the start of the oldest window that has the site in it and is not final, or that time if it is earlier. */
+    /** For each site, the start of the oldest window that has the site in it and is neither final nor suspended, or that time if it is earlier. */
     Map<String, Long> neededBySite(long time) {
         var needed = new HashMap<String, Long>();
         fleet.sites().forEach(site -> needed.put(site.name(), time));
         for (Query query : queries.values()) {
-            Span oldest = query.windows().window(query.neededFrom());
+            Span oldest = query.windows().window(query.keptAtSitesFrom());
             for (FleetSite site : fleet.sites()) {
                 if (oldest.start() < needed.getOrDefault(site.name(), time)
                         && query.topic().counts(site, oldest)) {

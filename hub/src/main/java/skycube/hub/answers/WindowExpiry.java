@@ -68,13 +68,14 @@ final class WindowExpiry {
 
     /**
      * A hub that lost its disk can get a stopped site's windows only from the other hub. One that expires there first would
-     * stay open for ever, and keep every other site from deleting its records.
+     * stay open for ever, and keep every other site from deleting its records. Suspended windows would pile up too.
      */
     private List<Question> unrecoverable(Topic topic, long time, Now now) {
         return topic.questions().values().stream()
                 .takeWhile(question -> question.window().end() <= sealed() - topic.finalsMillis())
                 .filter(question ->
-                        hasStoppedSite(question, time, now) && topic.isTooOldToRecover(question.window(), sealed()))
+                        question.suspension().isPresent() ? topic.hasExpired(question.window(), sealed())
+                        : hasStoppedSite(question, time, now) && topic.isTooOldToRecover(question.window(), sealed()))
                 .toList();
     }
 

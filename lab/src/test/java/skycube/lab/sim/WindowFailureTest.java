@@ -1,5 +1,6 @@
 package skycube.lab.sim;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -77,7 +78,6 @@ class WindowFailureTest {
     }
 
     @Test
-    @KnownBug(value = "a window that no hub can evaluate is never suspended", failsWith = "kept from")
     void aWindowThatNoHubCanEvaluateKeepsNoRecordsFromExpiring() {
         begin(WindowFailureTest::withWideHistogram);
         hubs.machine(WEST).kill();
@@ -86,6 +86,42 @@ class WindowFailureTest {
         assertThat(hubs.status(EAST).sites().getFirst().keeping().neededFrom())
                 .as("kept from")
                 .isGreaterThan(spoilt.start());
+    }
+
+    @Test
+    void aQueryWhoseEvaluationGoesOnFailingIsSuspendedWithTheReasonAndIsTriedAgainLessOften() {
+        begin(WindowFailureTest::withWideHistogram);
+        hubs.machine(WEST).kill();
+        hubs.run(30);
+        assertThat(suspension()).isEmpty();
+
+        hubs.run(200);
+        failures.clear();
+        hubs.run(300);
+
+        assertThat(failures).hasSizeBetween(1, 3);
+        assertThat(suspension().orElseThrow().reason()).contains("Exception");
+        assertThat(suspension().orElseThrow().lackingWindows()).containsExactly(spoilt.start());
+        assertThat(read(EAST, spoilt.start())).isInstanceOf(Hub.NotYet.class);
+        assertThat(((Hub.Found) read(EAST, spoilt.end())).answer().isFinal()).isTrue();
+    }
+
+    @Test
+    void aSuspensionEndsOnceTheOtherHubHasSuppliedTheWindow() {
+        begin(WindowFailureTest::withWideHistogram);
+        hubs.machine(WEST).kill();
+        hubs.run(100);
+        assertThat(suspension()).isPresent();
+
+        hubs.machine(WEST).start();
+        hubs.run(100);
+
+        assertThat(suspension()).isEmpty();
+        assertSameFinals(spoilt.start());
+    }
+
+    private Optional<Hub.Suspension> suspension() {
+        return hubs.hub(EAST).query("p90").orElseThrow().suspension();
     }
 
     @Test
