@@ -81,6 +81,9 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
                         Arrays.stream(leaders).limit(shown + shown / 5 + 2L),
                         Arrays.stream(candidates).limit(mostWatchedCandidates))
                 .distinct()
+                // Under a low threshold any name of a flood may qualify, and they are too many to be named to the
+                // sites.
+                .filter(row -> plan.limit().isPresent() || counts[row] > 1)
                 .limit(MOST_WATCHED)
                 .toArray();
         Blur blur = plan.limit().isEmpty()
