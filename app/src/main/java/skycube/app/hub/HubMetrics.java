@@ -1,7 +1,7 @@
 package skycube.app.hub;
 
-import java.util.Optional;
 import java.util.Locale;
+import java.util.Optional;
 import skycube.app.http.Metrics;
 import skycube.cube.Span;
 import skycube.hub.Answer;

@@ -32,7 +32,9 @@ final class HubMonitor {
         }
 
         Optional<T> newest() {
-            renew().copy().completeOnTimeout(null, WAIT_MILLIS, TimeUnit.MILLISECONDS).join();
+            renew().copy()
+                    .completeOnTimeout(null, WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
             return Optional.ofNullable(last);
         }
 
@@ -64,7 +66,8 @@ final class HubMonitor {
     /** The one question that a hub answers while it is catching up. */
     Hub.Status status() {
         desk.requireRunning();
-        return statusIfRead().orElseThrow(() -> new Problem(503, "this hub is starting; ask again, or ask the other hub"));
+        return statusIfRead()
+                .orElseThrow(() -> new Problem(503, "this hub is starting; ask again, or ask the other hub"));
     }
 
     /** Empty until the hub's thread has had its first turn. */

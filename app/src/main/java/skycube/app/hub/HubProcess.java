@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,19 +81,23 @@ record HubProcess(HttpServer http) {
 
     static Hub.Parts parts(Node node, LinkLoop loop, Store store) {
         var runtime = Runtime.getRuntime();
-        var workers = Executors.newFixedThreadPool(
-                Math.clamp(runtime.availableProcessors() - 1, 2, 15),
-                Thread.ofPlatform().name("answers-", 0).daemon().factory());
         return new Hub.Parts(
                 node.topology().layout(),
                 node.name(),
                 store,
                 node.dialer(loop),
                 FrameCodec.STANDARD,
-                workers,
+                threadsNamed("answers-"),
                 new SplittableRandom(new SecureRandom().nextLong()),
                 runtime.maxMemory() / 4,
                 Hub.Capacity.USUAL.within(runtime.maxMemory()),
-                node.topology().retention().finalsMillis());
+                node.topology().retention().finalsMillis(),
+                threadsNamed("decoder-"));
+    }
+
+    private static Executor threadsNamed(String prefix) {
+        return Executors.newFixedThreadPool(
+                Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 2, 15),
+                Thread.ofPlatform().name(prefix, 0).daemon().factory());
     }
 }

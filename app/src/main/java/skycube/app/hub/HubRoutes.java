@@ -14,7 +14,7 @@ final class HubRoutes {
         var queries = new QueryHandlers(desk, node.topology().schema());
         var answers = new AnswerHandlers(desk, node.topology().schema(), pages);
         var monitor = HubMonitor.start(desk);
- var sites = new SiteHandlers(desk, monitor, node);
+        var sites = new SiteHandlers(desk, monitor, node);
         var routes = new Routes();
         Console.addTo(routes);
 

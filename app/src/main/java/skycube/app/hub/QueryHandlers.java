@@ -1,11 +1,11 @@
 package skycube.app.hub;
 
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.app.http.Call;
@@ -174,7 +174,13 @@ record QueryHandlers(Desk desk, Schema schema) {
                 .put("view", query.view())
                 .put("shared_with", query.sharerCount())
                 .putPOJO("bytes_per_minute", query.bytesPerMinute())
-                .put("state", query.suspension().map(why -> "suspended: " + why.reason()).orElse("running"))
-                .putPOJO("lacking_windows", query.suspension().map(Hub.Suspension::lackingWindows).orElse(List.of()));
+                .put(
+                        "state",
+                        query.suspension()
+                                .map(why -> "suspended: " + why.reason())
+                                .orElse("running"))
+                .putPOJO(
+                        "lacking_windows",
+                        query.suspension().map(Hub.Suspension::lackingWindows).orElse(List.of()));
     }
 }

@@ -15,6 +15,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,9 @@ public final class SiteLine {
         }
     }
 
+    /** It is of no use once that frame has left the inbox with its chain. */
+    private record Decoding(Waiting of, CompletableFuture<Frame> frame) {}
+
     /** Why the site's newest chain is not followed. */
     private record Refusal(Chain chain, String reason, Optional<KnownLog.Fork> fork) {}
 
@@ -82,6 +88,7 @@ public final class SiteLine {
     private long received;
 
     private long applied;
+    private @Nullable Decoding decoding;
     private @Nullable Waiting unacknowledged;
     private OrderBook orders = new OrderBook();
     private Progress progress = new Progress(0, false, Long.MIN_VALUE, 0, 0, 0);
@@ -379,12 +386,36 @@ public final class SiteLine {
         return inbox.element().facts.frame().length;
     }
 
-    /** Decodes the next frame. Different sites' lines may do so at the same time. */
-    Optional<Ledger.Arrival> decode(Now now) {
+    /** The decoding of the next frame, which the first call begins. */
+    CompletableFuture<Frame> decoding(Executor decoders) {
+        Waiting next = inbox.element();
+        if (decoding == null || decoding.of != next) {
+            FrameCodec.Decoder ofChain = requireNonNull(decoder);
+            decoding = new Decoding(
+                    next, CompletableFuture.supplyAsync(() -> ofChain.decode(next.facts.frame()), decoders));
+        }
+        return decoding.frame;
+    }
+
+    private Frame decodedFrame() {
+        CompletableFuture<Frame> frame = requireNonNull(decoding).frame;
+        decoding = null;
+        try {
+            return frame.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw e.getCause() instanceof RuntimeException failure ? failure : e;
+        }
+    }
+
+    /** Takes the next frame, once its {@link #decoding} is done. Different sites' lines may do so at the same time. */
+    Optional<Ledger.Arrival> takeDecoded(Now now) {
         Waiting next = inbox.remove();
         Facts facts = next.facts;
         try {
-            Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()));
+            Frame frame = Vetting.check(decodedFrame());
             account(frame, facts.frame().length, now);
             leastLag = Math.min(leastLag, now.elapsed() - facts.progress().clock());
             cutAt = facts.progress().position() == progress.position()

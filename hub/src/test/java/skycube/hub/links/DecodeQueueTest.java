@@ -1,0 +1,72 @@
+package skycube.hub.links;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Now;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.wire.Chain;
+import skycube.wire.Fleet;
+import skycube.wire.FrameCodec;
+import skycube.wire.Layout;
+import skycube.wire.Message.Facts;
+import skycube.wire.Message.Progress;
+import skycube.wire.Message.Role;
+
+final class DecodeQueueTest {
+    private static final Now NOW = new Now(0, 0);
+
+    private final List<Runnable> tasks = new ArrayList<>();
+    private final DecodeQueue queue = new DecodeQueue(tasks::add);
+
+    @Test
+    void aFrameThatIsSlowToDecodeHoldsUpNeitherTheHubNorAnotherSitesFrame() {
+        SiteLine slow = lineWithFrame("fra");
+        SiteLine quick = lineWithFrame("gru");
+        assertThat(queue.takeDecoded()).isEmpty();
+
+        tasks.getLast().run();
+        assertThat(queue.takeDecoded()).containsExactly(quick);
+
+        tasks.getFirst().run();
+        assertThat(queue.takeDecoded()).containsExactly(slow);
+        assertThat(tasks).hasSize(2);
+    }
+
+    @Test
+    void aFrameOfAChainThatHasEndedMeanwhileDoesNotPassForTheNewChainsFirst() {
+        SiteLine line = lineWithFrame("fra");
+        assertThat(queue.takeDecoded()).isEmpty();
+        sendFirstFrame(line, new Chain(2, 0));
+
+        tasks.getFirst().run();
+        assertThat(queue.takeDecoded()).isEmpty();
+
+        tasks.getLast().run();
+        assertThat(queue.takeDecoded()).containsExactly(line);
+    }
+
+    private SiteLine lineWithFrame(String site) {
+        var layout =
+                new Layout(Schema.CDN, List.of("east"), List.of(new Layout.Site(new Place(site, "europe"), "east")));
+        var line = new SiteLine(
+                Fleet.draft(layout, 1).site(site).orElseThrow(), PeerLog.NONE, FrameCodec.STANDARD, 0, NOW);
+        sendFirstFrame(line, new Chain(1, 0));
+        return line;
+    }
+
+    private void sendFirstFrame(SiteLine line, Chain chain) {
+        byte[] frame = FrameCodec.STANDARD.encoder().finish();
+        line.onFacts(
+                new Facts(chain, 0, Role.LEAD, new Progress(0, true, 0, 0, 0, 0), Optional.empty(), frame),
+                false,
+                0,
+                0,
+                NOW);
+        queue.addIfItHasFrames(line);
+    }
+}
