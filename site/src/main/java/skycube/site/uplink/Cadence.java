@@ -19,6 +19,9 @@ final class Cadence {
     /** A pressed link has a queue as well, and the two together should stay under 10 s. */
     private static final long PRESSED_MILLIS = 6_250;
 
+    /** The usual refresh. A view that wants a shorter one would take all the uplink's time in a flood. */
+    private static final long COSTLY_MILLIS = 5_000;
+
     /** A report that had to wait this long for room on the link is as sure a sign as a leftover, and an earlier one. */
     private static final long HELD_UP_MILLIS = 3_000;
 
@@ -58,12 +61,16 @@ final class Cadence {
         return intervalMillis > refreshMillis;
     }
 
-    /** @param pressed whether the link has not even carried what the report before this one left over */
-    void onReport(boolean pressed, Now now) {
+    /**
+     * @param pressed whether the link has not even carried what the report before this one left over
+     * @param isCostly whether the report must go through so many withheld groups that other views wait for it
+     */
+    void onReport(boolean pressed, boolean isCostly, Now now) {
         boolean heldUp = dueAt != Now.LONG_AGO && now.since(dueAt) > Math.max(refreshMillis, HELD_UP_MILLIS);
         intervalMillis = pressed || heldUp
                 ? Math.clamp(2 * intervalMillis, refreshMillis, Math.max(refreshMillis, PRESSED_MILLIS))
                 : refreshMillis;
+        intervalMillis = Math.max(intervalMillis, isCostly ? COSTLY_MILLIS : 0);
         long sincePhase = Math.floorMod(now.wall() - PHASE_MILLIS + JITTER_MILLIS, intervalMillis) - JITTER_MILLIS;
         dueAt = now.elapsed() + intervalMillis - sincePhase;
         reportedAt = now.elapsed();

@@ -146,8 +146,8 @@ final class Channel {
         continuous = increments != null;
     }
 
-    void poll(boolean mayLoad, Consumer<Span> onGone, Now now) {
-        hasNewSeries |= windows.poll(mayLoad, onGone, now);
+    void poll(Windows.Room room, Consumer<Span> onGone, Now now) {
+        hasNewSeries |= windows.poll(room, onGone, now);
     }
 
     /** Whether a series has loaded and must be announced, before any other top-up. */
@@ -164,7 +164,12 @@ final class Channel {
     }
 
     void refresh(Cube.Cut cut, long maxBytes, Draft draft, Now now) {
-        cadence.onReport(windows.all().stream().anyMatch(outbox -> outbox.isPressed() && !outbox.isSealed()), now);
+        List<Outbox> open =
+                windows.all().stream().filter(outbox -> !outbox.isSealed()).toList();
+        cadence.onReport(
+                open.stream().anyMatch(Outbox::isPressed),
+                open.stream().mapToLong(Outbox::withheldGroups).sum() > Outbox.MANY_GROUPS,
+                now);
         windows.unfollowIfSealHasLeapt(cut.sealedBefore());
         int maxCells = refreshPrice.cellsWithin(maxBytes);
         List<Block> blocks = handOutIncrements(maxCells);

@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,6 +52,20 @@ final class Windows {
     /** Each new try at an open window whose files are at another node makes all open windows start over. */
     private static final long PENDING_RETRY_MILLIS = 30_000;
 
+    /**
+     * A window that ended less than this long ago may have batches that no answer covers yet, although the site was in reach:
+     * it ended between two chains, or was left out. Older ones are an outage's.
+     */
+    private static final long RECENT_MILLIS = 120_000;
+
+    /** Which of the past windows that hubs have asked for there is memory to load. */
+    enum Room {
+        FOR_ANY,
+        /** For the recent ones whose seal the hubs lack, since the 15 s run for those. */
+        FOR_UNCOVERED,
+        FOR_NONE
+    }
+
     private static final class Followed {
         final Series demanded;
         /** The demanded windows, less the first ones if the cube can no longer give those. */
@@ -83,6 +99,9 @@ final class Windows {
     private final SortedMap<Span, Outbox> outboxes = new TreeMap<>();
     private final SortedMap<Span, CompletableFuture<Partial>> loads = new TreeMap<>();
     private final SortedMap<Span, List<Ask>> waiting = new TreeMap<>();
+    /** Those of the waiting windows that are recent, and whose seal the hubs lack. They are loaded first. */
+    private final SortedSet<Span> uncovered = new TreeSet<>();
+
     private final List<Splitting> splittings = new ArrayList<>();
     private final Thinning thinning = new Thinning();
     private int pastLoadsAtOnce = PAST_LOADS_AT_ONCE;
@@ -226,6 +245,7 @@ final class Windows {
     void close() {
         followed.clear();
         waiting.clear();
+        uncovered.clear();
         List.copyOf(outboxes.values()).forEach(this::forget);
     }
 
@@ -320,16 +340,18 @@ final class Windows {
             if (!asks.contains(ask)) {
                 asks.add(ask);
             }
+            if (ask.restart() && window.end() > sealedBefore - RECENT_MILLIS) {
+                uncovered.add(window);
+            }
         }
     }
 
     /**
      * Takes in what the cube has finished, and gives it more.
      *
-     * @param mayLoad whether there is memory for more past windows
      * @return whether a series became ready
      */
-    boolean poll(boolean mayLoad, Consumer<Span> onGone, Now now) {
+    boolean poll(Room room, Consumer<Span> onGone, Now now) {
         for (Span window : loads.isEmpty() ? List.<Span>of() : List.copyOf(loads.keySet())) {
             finishLoad(window, onGone, now);
         }
@@ -338,8 +360,8 @@ final class Windows {
             unfollow();
         }
         splittings.removeIf(one -> finishSplitting(one, onGone));
-        while (mayLoad && !waiting.isEmpty() && loads.size() < pastLoadsAtOnce) {
-            Span window = waiting.firstKey();
+        while (mayLoadAnother(room)) {
+            Span window = uncovered.isEmpty() ? waiting.firstKey() : uncovered.removeFirst();
             Outbox outbox = load(window);
             outbox.countLate(cube.late(window));
             outbox.seal(cube.sealPosition(window.end()));
@@ -363,6 +385,14 @@ final class Windows {
                         && outbox.usedAt() < since
                         && outbox.memoryBytes() > largerThanBytes
                         && splittings.stream().noneMatch(one -> one.outbox() == outbox));
+    }
+
+    private boolean mayLoadAnother(Room room) {
+        return switch (room) {
+            case FOR_ANY -> !waiting.isEmpty() && loads.size() < pastLoadsAtOnce;
+            case FOR_UNCOVERED -> !uncovered.isEmpty() && loads.size() < pastLoadsAtOnce;
+            case FOR_NONE -> false;
+        };
     }
 
     private void finishLoad(Span window, Consumer<Span> onGone, Now now) {

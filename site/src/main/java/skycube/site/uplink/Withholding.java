@@ -100,14 +100,19 @@ final class Withholding {
         return taken;
     }
 
-    /** Null if nothing is withheld. */
+    /**
+     * Null if nothing is withheld.
+     *
+     * @param mayBeLoose whether caps from before the last groups were taken out will do
+     */
     @Nullable
-    Withheld bounds(boolean pressed, boolean isLongBacklog) {
+    Withheld bounds(boolean pressed, boolean mayBeLoose) {
         if (groups == 0) {
             return null;
         }
-        // Caps that a hub's sieve waits for must be tight; those of a long backlog need only be true.
-        if (survey == null || !isLongBacklog || !survey.serves(groups)) {
+        // Caps that a hub's sieve waits for must be tight; those of a long backlog, or of a reply by name, need only be
+        // true.
+        if (survey == null || !mayBeLoose || !survey.serves(groups)) {
             survey = new Survey(shape, cells(), groups, coarsener);
         }
         return survey.bounds(pressed);

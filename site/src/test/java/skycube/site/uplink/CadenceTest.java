@@ -59,6 +59,18 @@ final class CadenceTest {
         cadence.onSteer(new Steer(1, length, List.of(), false, List.of(), List.of(), awaited), at(millis));
     }
 
+    @Test
+    void aViewThatWithholdsAFloodIsRefreshedEveryFiveSecondsInsteadOfEverySecondAndSaysSo() {
+        cadence.refreshEvery(1_000);
+
+        cadence.onReport(false, true, at(0));
+        assertThat(firstDueFrom(0)).isEqualTo(5_000);
+        assertThat(cadence.isSlowed()).isTrue();
+
+        cadence.onReport(false, false, at(5_000));
+        assertThat(firstDueFrom(5_000)).isEqualTo(6_000);
+    }
+
     private long firstDueFrom(long start) {
         return LongStream.iterate(start, millis -> millis + 100)
                 .filter(millis -> cadence.isDue(at(millis)))
@@ -69,7 +81,7 @@ final class CadenceTest {
     private static Cadence reportedAtZero() {
         var cadence = new Cadence();
         cadence.refreshEvery(5_000);
-        cadence.onReport(false, at(0));
+        cadence.onReport(false, false, at(0));
         return cadence;
     }
 

@@ -64,8 +64,8 @@ final class ChannelTest {
     private long groupsSent(Channel channel, Span window) {
         var ask = new Ask(VIEW.id(), window, false, List.of(Sieve.OPEN), List.of(), List.of());
         channel.windows().onAsk(ask, 0, SECOND.end(), NOW);
-        channel.poll(true, _ -> {}, NOW); // Begins to load it.
-        channel.poll(true, _ -> {}, NOW);
+        channel.poll(Windows.Room.FOR_ANY, _ -> {}, NOW); // Begins to load it.
+        channel.poll(Windows.Room.FOR_ANY, _ -> {}, NOW);
         Outbox outbox = List.copyOf(channel.windows().all()).getLast();
         long groups = 0;
         while (channel.backlogBytes(outbox) > 0) {

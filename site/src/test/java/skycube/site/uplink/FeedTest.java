@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Demand;
@@ -29,8 +30,11 @@ import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.LogHistory;
 import skycube.wire.Message.Ask;
+import skycube.wire.Message.Full;
 import skycube.wire.Message.Orders;
+import skycube.wire.Message.Outlook;
 import skycube.wire.Message.Steer;
+import skycube.wire.Report;
 import skycube.wire.Sieve;
 
 final class FeedTest {
@@ -40,7 +44,9 @@ final class FeedTest {
     private static final Now NOW = new Now(0, 0);
 
     private final Feed feed = feedOfFlood();
+    private final FrameCodec.Decoder decoder = FrameCodec.STANDARD.decoder();
     private long frames;
+    private long framesRead;
 
     @BeforeEach
     void getTheTailGoing() {
@@ -85,6 +91,43 @@ final class FeedTest {
         assertThat(cramped.backlogBytes()).isPositive().isLessThan(withOne.backlogBytes() * 3 / 2);
     }
 
+    @Test
+    void aRecentWindowThatTheHubsLackIsReportedAlthoughOlderTailsHaveTakenAllMemory() {
+        var recent = new Span(600_000, 660_000);
+        Feed crowded = feedOf(List.of(WINDOW, recent), OutboxBudget.UNLIMITED, 0);
+        askForAll(crowded, List.of(WINDOW), false);
+        askForAll(crowded, List.of(recent), true);
+
+        assertThat(statusesIn(crowded, 3)).map(Report.Status::window).contains(recent);
+    }
+
+    @Test
+    void aLargeWindowWhoseTailTheHubsHaveYetToAskForIsKeptWhileNoOtherNeedsItsRoom() {
+        Feed crowded = feedOf(List.of(WINDOW), OutboxBudget.UNLIMITED, 0);
+        var head = new Ask(VIEW.id(), WINDOW, true, List.of(), List.of(), List.of());
+        var fullWindow =
+                new Outlook(false, 0, false, Long.MAX_VALUE, Long.MAX_VALUE, List.of(new Full(VIEW.id(), WINDOW)));
+        crowded.onOrders(new Orders(Chain.NONE, 0, List.of(), List.of(head)), NOW);
+        crowded.poll(_ -> {}, NOW);
+        crowded.poll(_ -> {}, NOW);
+        crowded.heed(List.of(fullWindow), NOW);
+        assertThat(statusesIn(crowded, 1)).singleElement().matches(Report.Status::fresh);
+
+        crowded.poll(_ -> {}, new Now(10_000, 0));
+        askForAll(crowded, List.of(WINDOW), false);
+
+        assertThat(statusesIn(crowded, 1)).singleElement().matches(status -> !status.fresh());
+    }
+
+    private List<Report.Status> statusesIn(Feed source, int nextFrames) {
+        return Stream.generate(() ->
+                        source.build(framesRead++, 250_000, Long.MAX_VALUE, NOW).orElseThrow())
+                .limit(nextFrames)
+                .flatMap(built -> decoder.decode(built.frame()).reports().stream())
+                .flatMap(report -> report.statuses().stream())
+                .toList();
+    }
+
     private void steer(boolean awaited) {
         var steer = new Steer(VIEW.id(), WINDOW.length(), List.of(), false, List.of(), List.of(), awaited);
         feed.onOrders(new Orders(Chain.NONE, frames, List.of(steer), List.of()), NOW);
@@ -102,6 +145,12 @@ final class FeedTest {
     }
 
     private static Feed feedOfFloods(List<Span> windows, OutboxBudget budget) {
+        Feed feed = feedOf(windows, budget, Long.MAX_VALUE);
+        askForAll(feed, windows, false);
+        return feed;
+    }
+
+    private static Feed feedOf(List<Span> windows, OutboxBudget budget, long memoryBytes) {
         var random = new SplittableRandom(1);
         Partial flood = Partial.empty(VIEW.shape());
         for (int name = 0; name < 100_000; name++) {
@@ -123,17 +172,20 @@ final class FeedTest {
                 FrameCodec.STANDARD,
                 new LinkBudget(),
                 random,
-                Long.MAX_VALUE,
+                memoryBytes,
                 budget));
         var demand = new Demand(VIEW, new Series(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
         feed.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
+        return feed;
+    }
+
+    private static void askForAll(Feed feed, List<Span> windows, boolean restart) {
         List<Ask> asks = windows.stream()
-                .map(window -> new Ask(VIEW.id(), window, false, List.of(Sieve.OPEN), List.of(), List.of()))
+                .map(window -> new Ask(VIEW.id(), window, restart, List.of(Sieve.OPEN), List.of(), List.of()))
                 .toList();
         feed.onOrders(new Orders(Chain.NONE, 0, List.of(), asks), NOW);
         feed.poll(_ -> {}, NOW); // Begins to load it.
         feed.poll(_ -> {}, NOW);
-        return feed;
     }
 
     private static Key keyOf(long noise) {

@@ -48,7 +48,7 @@ class WindowsTest {
 
         windows.follow(SEALED);
         runTasks();
-        windows.poll(true, gone::add, new Now(0, 0));
+        windows.poll(Windows.Room.FOR_ANY, gone::add, new Now(0, 0));
 
         assertThat(windows.readySeries()).containsExactly(new Series(60 * MINUTE, MINUTE, KEPT_FROM), minutes);
         assertThat(windows.lacksSeries(SEALED)).isFalse();
@@ -67,10 +67,10 @@ class WindowsTest {
         windows.demand(List.of(demand(hours)));
         windows.follow(SEALED);
         runTasks();
-        windows.poll(true, _ -> fail("the other node may have its totals"), new Now(0, 0));
+        windows.poll(Windows.Room.FOR_ANY, _ -> fail("the other node may have its totals"), new Now(0, 0));
         assertThat(windows.containing(SEALED)).isEmpty();
 
-        windows.poll(true, _ -> {}, new Now(MINUTE, 0));
+        windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(MINUTE, 0));
         windows.follow(SEALED);
 
         assertThat(windows.containing(SEALED)).map(Outbox::window).containsExactly(hours.window(START));
@@ -82,7 +82,7 @@ class WindowsTest {
         var windows = new Windows(cubeWithExpiredRecords(), VIEW, Schema.CDN);
         windows.demand(List.of(new Demand(1, VIEW, sliding, SEALED + MINUTE, 5_000, true, 0, true)));
         windows.follow(SEALED);
-        windows.poll(true, _ -> {}, new Now(0, 0));
+        windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(0, 0));
 
         records.seal(2, SEALED + 2 * MINUTE, new Horizon(START, KEPT_FROM, 0, 0, 0));
         windows.follow(SEALED + 2 * MINUTE);
@@ -90,7 +90,7 @@ class WindowsTest {
         assertThat(windows.readySeries()).containsExactly(sliding);
 
         windows.follow(SEALED + 2 * MINUTE);
-        windows.poll(true, _ -> {}, new Now(0, 0));
+        windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(0, 0));
         assertThat(windows.readySeries()).isEmpty();
         assertThat(windows.lacksSeries(SEALED + 2 * MINUTE)).isFalse();
     }
@@ -104,16 +104,16 @@ class WindowsTest {
         var gone = new ArrayList<Span>();
         var now = new Now(0, 0);
         windows.onAsk(new Ask(view.id(), window, true, List.of(), List.of(), List.of()), 0, SEALED, now);
-        windows.poll(true, gone::add, now);
+        windows.poll(Windows.Room.FOR_ANY, gone::add, now);
         runTasks();
-        windows.poll(true, gone::add, now);
+        windows.poll(Windows.Room.FOR_ANY, gone::add, now);
         assertThat(gone).isEmpty();
 
         records.seal(2, SEALED + MINUTE, new Horizon(START, KEPT_FROM + MINUTE, 0, 0, 0));
         var range = new Range(0, new Name(new byte[0]), 0, 9);
         windows.onAsk(new Ask(view.id(), window, false, List.of(), List.of(), List.of(range)), 1, SEALED, now);
         runTasks();
-        windows.poll(true, gone::add, now);
+        windows.poll(Windows.Room.FOR_ANY, gone::add, now);
 
         assertThat(gone).containsExactly(window);
     }
