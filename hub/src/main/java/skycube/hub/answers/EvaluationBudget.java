@@ -22,6 +22,12 @@ final class EvaluationBudget {
     /** An evaluation that takes no more than this fraction of the room never waits. */
     private static final int SMALL_DIVISOR = 1_024;
 
+    /** A merge on disk holds a few lots of groups and a piece of every run, which is up to a quarter of this. */
+    private static final long HEAP_BYTES_PER_MERGE = 250_000_000;
+
+    private static final int MOST_MERGES = 6;
+
+    private final int mergesAtOnce;
     private final long workBytes;
     private final long keptBytes;
     private final Map<Question, Long> inWork = new HashMap<>();
@@ -30,6 +36,11 @@ final class EvaluationBudget {
     EvaluationBudget(Hub.Capacity capacity) {
         workBytes = capacity.heapBytes() / 6;
         keptBytes = capacity.heapBytes() / 4;
+        mergesAtOnce = Math.clamp(capacity.heapBytes() / HEAP_BYTES_PER_MERGE, 1, MOST_MERGES);
+    }
+
+    int mergesAtOnce() {
+        return mergesAtOnce;
     }
 
     /** About the most that an evaluation of that question holds. */

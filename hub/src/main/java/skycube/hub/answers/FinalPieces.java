@@ -29,7 +29,8 @@ final class FinalPieces {
                         request.part(),
                         piece * PIECE_BYTES,
                         piece == count - 1,
-                        Arrays.copyOfRange(bytes, piece * PIECE_BYTES, Math.min(bytes.length, (piece + 1) * PIECE_BYTES))))
+                        Arrays.copyOfRange(
+                                bytes, piece * PIECE_BYTES, Math.min(bytes.length, (piece + 1) * PIECE_BYTES))))
                 .toList();
     }
 

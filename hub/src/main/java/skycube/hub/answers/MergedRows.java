@@ -43,12 +43,15 @@ final class MergedRows implements FinalRows {
     private final ExternalSort sort;
     private @Nullable GroupReader sorted;
 
-    /** @param board for a plan with percentiles, that of the {@link ExactValues} */
-    MergedRows(Topic topic, Ledger ledger, Board board, List<Witness> witnesses) {
+    /**
+     * @param board for a plan with percentiles, that of the {@link ExactValues}
+     * @param sortSpace a number that no other merge under way has
+     */
+    MergedRows(Topic topic, Ledger ledger, Board board, List<Witness> witnesses, int sortSpace) {
         plan = topic.plan();
         groupsByLocation = topic.groupsByLocation();
         slots = PercentileReader.slotsOf(plan);
-        sort = ledger.sortOf(board, slots);
+        sort = ledger.sortOf(board, sortSpace, slots);
         for (List<Witness> panel : Evidence.panels(plan, witnesses)) {
             GroupReader groups = ledger.sorted(board, panel);
             unsorted.add(new Panel(

@@ -1,7 +1,5 @@
 package skycube.hub.answers;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -9,7 +7,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Series;
@@ -143,7 +143,9 @@ final class Query {
                 .flatMap(Question::suspension)
                 .map(cause -> new Hub.Suspension(
                         "this hub fails to evaluate it, which is a bug: " + cause,
-                        suspended.stream().map(question -> question.window().start()).toList()));
+                        suspended.stream()
+                                .map(question -> question.window().start())
+                                .toList()));
     }
 
     private Stream<Question> questions() {

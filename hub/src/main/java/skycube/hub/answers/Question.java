@@ -87,6 +87,7 @@ final class Question {
 
     private long workMillis;
     private long evaluatedAt = Now.LONG_AGO;
+    private long groupsToMerge;
     private int copies;
     private int denials;
     /** Whether the other hub could have made it final under an earlier version of the fleet. */
@@ -298,8 +299,17 @@ final class Question {
         mergesFrom = now.elapsed() + mergeFailures.onFailure(now);
     }
 
-    boolean mayMerge() {
-        return mergesFrom == Now.LONG_AGO;
+    boolean isMergePaused() {
+        return mergesFrom != Now.LONG_AGO;
+    }
+
+    /** About how many groups must be merged on disk for its final answer; 0 if it needs no merge. */
+    long groupsToMerge() {
+        return groupsToMerge;
+    }
+
+    void setGroupsToMerge(long groups) {
+        groupsToMerge = groups;
     }
 
     FailureStreak evaluationFailures() {
@@ -346,7 +356,7 @@ final class Question {
     }
 
     void poll(Now now) {
-        if (!mayMerge() && now.elapsed() >= mergesFrom) {
+        if (isMergePaused() && now.elapsed() >= mergesFrom) {
             mergesFrom = Now.LONG_AGO;
             touch();
         }

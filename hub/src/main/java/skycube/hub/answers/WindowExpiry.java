@@ -73,8 +73,8 @@ final class WindowExpiry {
     private List<Question> unrecoverable(Topic topic, long time, Now now) {
         return topic.questions().values().stream()
                 .takeWhile(question -> question.window().end() <= sealed() - topic.finalsMillis())
-                .filter(question ->
-                        question.suspension().isPresent() ? topic.hasExpired(question.window(), sealed())
+                .filter(question -> question.suspension().isPresent()
+                        ? topic.hasExpired(question.window(), sealed())
                         : hasStoppedSite(question, time, now) && topic.isTooOldToRecover(question.window(), sealed()))
                 .toList();
     }

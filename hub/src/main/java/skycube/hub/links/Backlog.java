@@ -26,8 +26,9 @@ public final class Backlog {
      *
      * @param windows counted once for each plan
      * @param unsent those of which it has yet to say anything complete
+     * @param mergeMillis what the hub needs to merge the site's largest windows on disk, once all has come
      */
-    public record Debt(int windows, Set<BoardId> unsent) {}
+    public record Debt(int windows, Set<BoardId> unsent, long mergeMillis) {}
 
     /** The windows of one view that were sealed already when they were first reported. */
     private static final class Past {
@@ -104,7 +105,7 @@ public final class Backlog {
         long forBytes = Math.round(1_000 * bytes(debt) / Math.max(1, bytesPerSecond));
         long forWindows =
                 now.since(runLastAt) < MEMORY_MILLIS ? debt.unsent.size() * now.since(runBeganAt) / runWindows : 0;
-        return Math.max(forBytes, forWindows) + (debt.windows > 0 ? LAST_ROUNDS_MILLIS : 0);
+        return Math.max(forBytes, forWindows) + (debt.windows > 0 ? LAST_ROUNDS_MILLIS : 0) + debt.mergeMillis;
     }
 
     private void extendRun(Now now) {

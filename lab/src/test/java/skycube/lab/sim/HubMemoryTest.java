@@ -10,6 +10,7 @@ import static skycube.lab.sim.judge.Question.Order.DESC;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -108,6 +109,32 @@ class HubMemoryTest {
         assertThat(merged.rows().page(0, 10))
                 .isNotEmpty()
                 .isEqualTo(evaluated.rows().page(0, 10));
+    }
+
+    @Test
+    void theTimeToFinalCountsAMergeThatIsStillUnderWay() {
+        Executor neverDone = _ -> {};
+        var hubs = new TwoHubs(hubs(parts -> Tampering.replace(
+                Tampering.replace(parts, Hub.Capacity.class, new Hub.Capacity(6_000_000, 2_000_000, 600)),
+                Executor.class,
+                neverDone)));
+        var request = new Hub.Request(
+                "q",
+                "SELECT domain, count(*) FROM requests GROUP BY domain",
+                60_000,
+                60_000,
+                5_000,
+                false,
+                OptionalLong.of(Timeline.EPOCH),
+                "test");
+        hubs.call(TwoHubs.EAST, (hub, now) -> hub.register(request, now));
+
+        hubs.runUntil(95);
+
+        assertThat(hubs.status(TwoHubs.EAST).sites()).allSatisfy(site -> {
+            assertThat(site.windowsOwed()).isZero();
+            assertThat(site.millisToFinal()).isPositive();
+        });
     }
 
     private static Hub.Lookup read(TwoHubs hubs, int at) {

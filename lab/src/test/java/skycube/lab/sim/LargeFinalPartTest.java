@@ -56,7 +56,8 @@ class LargeFinalPartTest implements Seams {
                 Store.class,
                 parts.store(),
                 "get",
-                (arguments, get) -> parts.name().equals("east") && isKeyOfPart((byte[]) arguments[0]) ? part : get.get());
+                (arguments, get) ->
+                        parts.name().equals("east") && isKeyOfPart((byte[]) arguments[0]) ? part : get.get());
         return Tampering.replace(parts, Store.class, store);
     }
 

@@ -1,6 +1,5 @@
 package skycube.lab.sim;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skycube.lab.sim.TwoHubs.EAST;
@@ -12,6 +11,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
@@ -27,7 +27,6 @@ import skycube.hub.ledger.Board;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.sql.Row;
-import skycube.testing.KnownBug;
 import skycube.wire.Report;
 
 /** One hub gets totals of one window that pass its checks, and that it then fails on. */

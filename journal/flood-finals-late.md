@@ -1,0 +1,23 @@
+# A flood at every site left windows open for over seven minutes
+
+**How it showed.** Ten sites of 50,000 records a second, 400 queries, and 2 million new keys a minute at each for two minutes, on
+26 overloaded cores. No node died and no answer was wrong, but 292 answers were not final 420 s after the traffic had ended. With
+two sites on six cores it was 64. The independent check found both. A hub used 2.5 cores while the machine had idle ones.
+
+**Causes.** Each was a wait, or work that was done again and again.
+- The hub's thread decoded a few frames side by side and waited for the slowest, up to a second. It evaluated nothing meanwhile,
+  and decoded nothing while it evaluated.
+- Every report that went into a tail had the window's answers evaluated again, although a tail changes none.
+- Merges ran one at a time. After each, all that waited were evaluated again, only to find out which came next.
+- A site refreshed a flooded view every second if a query asked for that, with a pass over a million groups each time. It made
+  another pass for each reply by name.
+- A site forgot a full window 3 s after its seal, although the hub asks for its tail only after 10 s, and then loaded it again.
+
+**Fix.** `DecodeQueue` decodes in the background, and a turn applies what is ready. Tails are news only when they end. Up to six
+merges run at once, one for each 250 MB of heap, the smallest first. A view that withholds over 200,000 groups is refreshed every
+5 s, and says `time`. A sealed window is forgotten early only if another needs its room. `ms_to_final` now counts the merges.
+
+**Cost.** A hub has more threads, up to 2.4 MB of frames decoded ahead, and up to six sorts on its disk.
+
+**Tests.** `DecodeQueueTest`; in `AssemblerTest`, `aReportThatOnlyLengthensATail…` and `twoPlansOfOneBoard…`;
+`CadenceTest.aViewThatWithholdsAFlood…`; `FeedTest.aLargeWindowWhoseTail…`; `HubMemoryTest.theTimeToFinalCountsAMerge…`.
