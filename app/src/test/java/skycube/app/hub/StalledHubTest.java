@@ -41,7 +41,7 @@ class StalledHubTest {
                 Thread.sleep(500);
                 loop.start(hub);
                 assertThat(waiting.get().body()).contains("catching up");
-                stopForGood(loop, () -> {});
+                stopForGood(loop);
             }
         }
     }
@@ -70,6 +70,10 @@ class StalledHubTest {
     }
 
     /** Returns once the loop can no longer touch the store, which is about to be closed. */
+    static void stopForGood(LinkLoop loop) {
+        stopForGood(loop, () -> {});
+    }
+
     private static void stopForGood(LinkLoop loop, Runnable lastWork) {
         var stopped = new CompletableFuture<Void>();
         var _ = loop.submit(_ -> {
