@@ -2,9 +2,6 @@ package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
-import static skycube.lab.sim.Fault.Kind.FLOOD;
-import static skycube.lab.sim.Fault.Kind.KILL_HUB;
-import static skycube.lab.sim.Fault.Kind.SQUEEZE;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 
@@ -15,8 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
 import skycube.hub.Hub;
-import skycube.lab.sim.judge.Question;
-import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
@@ -25,8 +20,6 @@ import skycube.testing.KnownBug;
 @Execution(CONCURRENT)
 class OpenBugsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
-    private static final StandingQuery TOP =
-            StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
 
     @Test
     @KnownBug(value = "a hub on an empty disk does not know which deletions it lacks", failsWith = "the query")
@@ -99,35 +92,6 @@ class OpenBugsTest {
         assertThat(hubs.world().sites().getFirst().nodes().getFirst().catalog().withoutFleet())
                 .as("entries")
                 .hasSizeLessThan(5);
-    }
-
-    @Test
-    @KnownBug(value = "queries with HAVING are late in a flood when a hub is lost", failsWith = "ANSWERS_ARE_FRESH")
-    void thresholdsOverAFloodOnThinLinksStayFreshThroughTheLossOfAHub() {
-        StandingQuery[] queries = IntStream.range(0, 8)
-                .mapToObj(
-                        n -> StandingQuery.of(Question.by("domain", Value.HITS).havingAtLeast(1 + n % 2), 5 + 5 * n))
-                .toArray(StandingQuery[]::new);
-        var scenario =
-                Scenario.calm(new Load(30, 5_000, 1.1, false, 170), queries).with(KILL_HUB, 0, 30, 10, 0);
-
-        Recording.of(floodedOnThinLinks(scenario, 20, 1_000));
-    }
-
-    @Test
-    @KnownBug(value = "a top list is wide after a hub's restart in a flood", failsWith = "BOUNDS_ARE_OF_USE")
-    void aTopListOverAFloodOnThinLinksStaysNarrowThroughAHubsRestart() {
-        var scenario = Scenario.calm(new Load(30, 5_000, 1.1, false, 400), TOP).with(KILL_HUB, 0, 80, 8, 0);
-
-        Recording.of(floodedOnThinLinks(scenario, 65, 600));
-    }
-
-    private static Scenario floodedOnThinLinks(Scenario calm, int fromSecond, int keysPerSecond) {
-        Scenario scenario = calm;
-        for (int site = 0; site < calm.sites(); site++) {
-            scenario = scenario.with(FLOOD, site, fromSecond, 35, keysPerSecond).with(SQUEEZE, site, fromSecond, 35, 0);
-        }
-        return scenario;
     }
 
     private static Hub.Deletion deleteByName(TwoHubs hubs) {

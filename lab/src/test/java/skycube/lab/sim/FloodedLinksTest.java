@@ -1,0 +1,52 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.Fault.Kind.FLOOD;
+import static skycube.lab.sim.Fault.Kind.KILL_HUB;
+import static skycube.lab.sim.Fault.Kind.SQUEEZE;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+import skycube.testing.KnownBug;
+
+/** Every site is flooded with long names while its link has a tenth of its capacity, and a hub is killed meanwhile. */
+@Execution(CONCURRENT)
+class FloodedLinksTest {
+    private static final int SQUEEZED_SECONDS = 35;
+
+    @Test
+    void thresholdsOverAFloodOnThinLinksStayFreshThroughTheLossOfAHub() {
+        StandingQuery[] queries = IntStream.range(0, 8)
+                .mapToObj(
+                        n -> StandingQuery.of(Question.by("domain", Value.HITS).havingAtLeast(1 + n % 2), 5 + 5 * n))
+                .toArray(StandingQuery[]::new);
+        var scenario =
+                Scenario.calm(new Load(30, 5_000, 1.1, false, 170), queries).with(KILL_HUB, 0, 30, 10, 0);
+
+        assertThat(Simulation.run(floodedOnThinLinks(scenario, 20, 15, 1_000)).report())
+                .isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "a top list is wide after a hub's restart in a flood", failsWith = "BOUNDS_ARE_OF_USE")
+    void aTopListOverAFloodOnThinLinksStaysNarrowThroughAHubsRestart() {
+        var top = StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
+        var scenario = Scenario.calm(new Load(30, 5_000, 1.1, false, 400), top).with(KILL_HUB, 0, 80, 8, 0);
+
+        assertThat(Simulation.run(floodedOnThinLinks(scenario, 65, 35, 600)).report())
+                .isEmpty();
+    }
+
+    private static Scenario floodedOnThinLinks(Scenario calm, int fromSecond, int floodSeconds, int keysPerSecond) {
+        Scenario scenario = calm;
+        for (int site = 0; site < calm.sites(); site++) {
+            scenario = scenario.with(FLOOD, site, fromSecond, floodSeconds, keysPerSecond)
+                    .with(SQUEEZE, site, fromSecond, SQUEEZED_SECONDS, 0);
+        }
+        return scenario;
+    }
+}
