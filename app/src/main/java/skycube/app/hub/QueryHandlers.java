@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.app.http.Call;
@@ -179,6 +180,14 @@ record QueryHandlers(Desk desk, Schema schema) {
                 .put("created_at", definition.createdAt())
                 .put("view", query.view())
                 .put("shared_with", query.sharerCount())
-                .putPOJO("bytes_per_minute", query.bytesPerMinute());
+                .putPOJO("bytes_per_minute", query.bytesPerMinute())
+                .put(
+                        "state",
+                        query.suspension()
+                                .map(why -> "suspended: " + why.reason())
+                                .orElse("running"))
+                .putPOJO(
+                        "lacking_windows",
+                        query.suspension().map(Hub.Suspension::lackingWindows).orElse(List.of()));
     }
 }
