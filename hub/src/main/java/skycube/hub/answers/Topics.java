@@ -60,6 +60,10 @@ final class Topics implements KnownViews {
         return queries.values();
     }
 
+    Optional<Topic> ofPlan(long fingerprint) {
+        return Optional.ofNullable(byPlan.get(fingerprint));
+    }
+
     List<Topic> ofView(long view) {
         return byView.getOrDefault(view, List.of());
     }
@@ -84,6 +88,12 @@ final class Topics implements KnownViews {
 
     Optional<Query> query(Definition definition) {
         return Optional.ofNullable(queries.get(definition.id()));
+    }
+
+    Optional<Hub.Suspension> suspensionOf(Definition definition) {
+        return unfit.contains(definition.id())
+                ? Optional.of(new Hub.Suspension("this hub cannot compile it, as its log tells", List.of()))
+                : query(definition).flatMap(Query::suspension);
     }
 
     void onFleet(Fleet next) {
@@ -135,12 +145,12 @@ final class Topics implements KnownViews {
                 .anyMatch(query -> query.windows().length() == length);
     }
 
-    /** For each site, the start of the oldest window that has the site in it and is not final, or that time if it is earlier. */
+    /** For each site, the start of the oldest window that has the site in it and is neither final nor suspended, or that time if it is earlier. */
     Map<String, Long> neededBySite(long time) {
         var needed = new HashMap<String, Long>();
         fleet.sites().forEach(site -> needed.put(site.name(), time));
         for (Query query : queries.values()) {
-            Span oldest = query.windows().window(query.neededFrom());
+            Span oldest = query.windows().window(query.keptAtSitesFrom());
             for (FleetSite site : fleet.sites()) {
                 if (oldest.start() < needed.getOrDefault(site.name(), time)
                         && query.topic().counts(site, oldest)) {
