@@ -1,5 +1,6 @@
 package skycube.hub.links;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -75,7 +76,7 @@ public final class SiteLine {
     }
 
     /** It is of no use once that frame has left the inbox with its chain. */
-    private record Decoding(Waiting of, CompletableFuture<Frame> frame) {}
+    private record Decoding(Waiting of, AtomicReference<byte[]> bytes, CompletableFuture<Frame> frame) {}
 
     /** Why the site's newest chain is not followed. */
     private record Refusal(Chain chain, String reason, Optional<KnownLog.Fork> fork) {}
@@ -414,15 +415,24 @@ public final class SiteLine {
         return inbox.element().facts.frame().length;
     }
 
-    /** The decoding of the next frame, which the first call begins. */
+    /** The decoding of the next frame. It waits for that of an abandoned chain, so that a site has only one under way. */
     CompletableFuture<Frame> decoding(Executor decoders) {
         Waiting next = inbox.element();
         if (decoding == null || decoding.of != next) {
             FrameCodec.Decoder ofChain = requireNonNull(decoder);
-            decoding = new Decoding(
-                    next, CompletableFuture.supplyAsync(() -> ofChain.decode(next.facts.frame()), decoders));
+            var bytes = new AtomicReference<>(next.facts.frame());
+            decoding = new Decoding(next, bytes, abandonDecoding().thenApplyAsync(_ -> ofChain.decode(requireNonNull(bytes.get())), decoders));
         }
         return decoding.frame;
+    }
+
+    /** One that has not begun fails at once for want of its bytes. The result completes when it has ended. */
+    private CompletableFuture<?> abandonDecoding() {
+        if (decoding == null) {
+            return CompletableFuture.completedFuture(true);
+        }
+        decoding.bytes.set(new byte[0]);
+        return decoding.frame.handle((_, _) -> true);
     }
 
     private Frame decodedFrame() {

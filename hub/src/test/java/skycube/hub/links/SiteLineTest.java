@@ -1,5 +1,6 @@
 package skycube.hub.links;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
@@ -39,7 +40,21 @@ class SiteLineTest {
     }
 
     @Test
-    void neitherAHugeFrameNorEndlessProbesAreRelayed() {
+    void newChainsDoNotPutSeveralFramesOfOneSiteInWorkAtOnce() {
+        var tasks = new ArrayList<Runnable>();
+        for (int chain = 0; chain < 10; chain++) {
+            line.onFacts(facts(chain, 0, new byte[10]), false, 0, 0, NOW);
+            var _ = line.decoding(tasks::add);
+        }
+        assertThat(tasks).hasSize(1);
+
+        while (!tasks.isEmpty()) {
+            tasks.removeFirst().run();
+        }
+        assertThat(line.decoding(tasks::add)).isDone();
+    }
+
+    @Test void neitherAHugeFrameNorEndlessProbesAreRelayed() {
         assertThat(line.mayRelay(facts(0, 1, new byte[5 << 20]), NOW)).isFalse();
         assertThat(IntStream.range(0, 100_000)
                         .filter(_ -> line.mayRelay(facts(0, 1, new byte[0]), NOW))
