@@ -29,6 +29,11 @@ public record Answer(
         List<String> rollupColumns,
         List<Row> rollups) {
 
+    public Answer withMissing(List<String> names) {
+        return new Answer(
+                window, revision, isFinal, exact, sites, names, writtenOff, columns, rows, unlisted, rollupColumns, rollups);
+    }
+
     public enum Degradation {
         TIME,
         DIMENSIONS,

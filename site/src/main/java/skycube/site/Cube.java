@@ -31,6 +31,9 @@ public interface Cube {
 
     Cut cut();
 
+    /** The newest position that the log has told. On a busy node a cut is behind it. */
+    long logPosition();
+
     /** Stops collecting increments until the next cut, in which every view is then as if new. */
     void stopCutting();
 

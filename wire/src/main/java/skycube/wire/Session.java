@@ -28,12 +28,14 @@ public final class Session {
     private final Deque<List<Catalog.Entry>> unstored = new ArrayDeque<>();
 
     private final CatalogSender sender;
+    private final PeerElapsedTime peersTime = new PeerElapsedTime();
 
     private @Nullable Hello greeting;
     private @Nullable CatalogSummary unanswered;
     private boolean hasTheirCatalog;
     private long storedMessages;
     private long sentAt;
+    private long toldTimeAt = Now.LONG_AGO;
 
     /** The numbers of this end's newest {@link ChangesWanted}, and of the newest that the peer has answered. */
     private long ownRequest;
@@ -112,6 +114,7 @@ public final class Session {
         switch (message) {
             case Hello hello -> onHello(hello);
             case Pulse() -> {}
+            case Message.ElapsedTime(long millis) -> peersTime.onReading(millis, connection.heardAt());
             case CatalogSummary summary -> unanswered = summary;
             case CatalogListing listing -> sender.onListing(listing);
             case Definitions piece -> onPiece(piece);
@@ -152,6 +155,19 @@ public final class Session {
             send(CatalogDiff.list(greetedWith, unanswered), now);
             unanswered = null;
         }
+    }
+
+    /** Tells the peer this end's elapsed time, unless it has lately been told. */
+    public void tellElapsedTime(Now now) {
+        if (now.since(toldTimeAt) >= PeerElapsedTime.READING_GAP_MILLIS) {
+            toldTimeAt = now.elapsed();
+            send(new Message.ElapsedTime(now.elapsed()), now);
+        }
+    }
+
+    /** See {@link PeerElapsedTime}. */
+    long toPeersTime(long elapsed) {
+        return peersTime.translate(elapsed);
     }
 
     public void keepAlive(long everyMillis, Now now) {

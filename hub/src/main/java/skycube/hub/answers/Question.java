@@ -315,6 +315,7 @@ final class Question {
     }
 
     void poll(Now now) {
+        nameOverdueSites(now);
         if (objection != null && hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {
             close(new Hub.NotYet(objection));
         }
@@ -331,6 +332,7 @@ final class Question {
 
     /** A followed answer is kept fresh, so a reader need not wait for a new one. */
     CompletableFuture<Hub.Lookup> read(@Nullable Revision after, Now now) {
+        nameOverdueSites(now);
         var reader = new Reader(after, now.elapsed(), new CompletableFuture<>());
         boolean fresh = current().isPresent() || topic.isFollowed(window);
         if (shown != null && (current().isPresent() || (fresh && shown.follows(after)))) {
@@ -474,8 +476,21 @@ final class Question {
         tricklesUntil = now.elapsed() + Math.clamp(TRICKLE_FACTOR * workMillis, LEAST_GAP_MILLIS, FORGET_MILLIS / 2);
     }
 
+    /** An answer that has grown too old makes way for the one that is held, or else says so. */
+    private void nameOverdueSites(Now now) {
+        if (shown == null || !shown.freshness().hasEnded(now)) {
+            return;
+        }
+        if (held != null) {
+            release(now);
+        } else {
+            shown = shown.asOf(now);
+            topic.publish(shown);
+        }
+    }
+
     private void release(Now now) {
-        Shown result = requireNonNull(held);
+        Shown result = requireNonNull(held).asOf(now);
         shown = result;
         shownBytes = heldBytes;
         held = null;

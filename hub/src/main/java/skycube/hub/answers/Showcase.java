@@ -13,19 +13,19 @@ import skycube.hub.Answer;
 final class Showcase {
     private static final long KEEP_MILLIS = 30_000;
 
-    private record Item(Answer answer, long shownAt) {}
+    private record Item(Answer answer, Freshness freshness, long shownAt) {}
 
     private final Map<Long, Item> byStart = new ConcurrentHashMap<>();
     private long now;
 
-    /** The newest answer for the window, or else nothing. Any thread may ask. */
-    Optional<Answer> get(long start) {
-        return Optional.ofNullable(byStart.get(start)).map(Item::answer);
+    /** The newest answer for the window, unless it has grown too old. Any thread may ask. */
+    Optional<Answer> get(long start, Now time) {
+        return Optional.ofNullable(byStart.get(start)).filter(item -> !item.freshness.hasEnded(time)).map(Item::answer);
     }
 
     /** Must come before anyone else is shown the answer, or a reader could go back from it. */
-    void put(Answer answer) {
-        byStart.put(answer.window().start(), new Item(answer, now));
+    void put(Shown shown) {
+        byStart.put(shown.answer().window().start(), new Item(shown.answer(), shown.freshness(), now));
     }
 
     void remove(long start) {

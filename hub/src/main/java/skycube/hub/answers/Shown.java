@@ -1,7 +1,9 @@
 package skycube.hub.answers;
 
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.Answer;
@@ -14,9 +16,9 @@ import skycube.sql.Rows;
  * @param rowsExact whether every listed row is exact, in a query with LIMIT or HAVING
  * @param staleSince from when on it may lack some reachable site's batches, by this hub's elapsed time
  */
-record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSince) {
+record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSince, Freshness freshness) {
     static Shown ofFinal(Answer answer) {
-        return new Shown(answer, Revision.ofFinal(answer.window()), true, Now.LONG_AGO);
+        return new Shown(answer, Revision.ofFinal(answer.window()), true, Now.LONG_AGO, Freshness.UNLIMITED);
     }
 
     /** What keeping it costs, beside the keys, which it shares with its board. */
@@ -27,7 +29,19 @@ record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSinc
     }
 
     Shown remembering(Shown earlier) {
-        return new Shown(answer, revision.remembering(earlier.revision), rowsExact, staleSince);
+        return new Shown(answer, revision.remembering(earlier.revision), rowsExact, staleSince, freshness);
+    }
+
+    /** The same answer, with the sites that are overdue by then named as missing. */
+    Shown asOf(Now now) {
+        if (!freshness.hasEnded(now)) {
+            return this;
+        }
+        List<String> overdue = freshness.overdueSites(now);
+        List<String> missing = Stream.concat(answer.missing().stream(), overdue.stream())
+                .sorted()
+                .toList();
+        return new Shown(answer.withMissing(missing), revision, rowsExact, staleSince, freshness.without(overdue));
     }
 
     Revision owedOf(Revision after) {

@@ -70,9 +70,9 @@ final class Bookmarks {
      * Returns the earliest start of a window whose coverage has grown or that is left out from now on, or the greatest long if there is none. A site
      * without traffic stays at its position, and its coverage grows only in time.
      *
-     * @param latest the site's position at {@code cutAt}
+     * @param cutAt when the site is last known to have been at the report's position
      */
-    long advance(Chain chain, Report report, long latest, long cutAt) {
+    long advance(Chain chain, Report report, long cutAt) {
         long grownFrom = marks.stream()
                 .filter(mark -> isReported(mark)
                         && mark.chain.equals(chain)
@@ -87,7 +87,7 @@ final class Bookmarks {
                     .orElse(null);
             Series open = old == null ? series : old.open;
             boolean grows =
-                    old == null || old.position < report.position() || (old.position == latest && old.cutAt < cutAt);
+                    old == null || old.position < report.position() || old.cutAt < cutAt;
             if (grows) {
                 grownFrom = Math.min(grownFrom, open.first());
             }

@@ -8,7 +8,7 @@ import skycube.wire.Report.Withheld;
 /**
  * One site's part in one window's answer.
  *
- * @param cutAt when an open window had just these records, by this hub's elapsed time
+ * @param cutAt an open window had no other records at this time, by this hub's elapsed time
  * @param sheet null if the site has no records there
  */
 public record Witness(

@@ -39,6 +39,7 @@ import skycube.wire.Message.Lost;
 import skycube.wire.Message.Origin;
 import skycube.wire.Message.Progress;
 import skycube.wire.Message.Role;
+import skycube.wire.PositionTimes;
 import skycube.wire.Report;
 import skycube.wire.SchemaFormat;
 
@@ -57,6 +58,11 @@ public final class SiteLine {
         /** The frame was built at this time, or earlier by as long as it took to cross. */
         long builtBy() {
             return since - 1_000L * facts.waitedSeconds();
+        }
+
+        /** It was built no earlier than this. One that overtook the hub's time on a new connection has met no queue. */
+        long builtSince() {
+            return facts.builtSince() <= Now.LONG_AGO ? builtBy() : Math.min(facts.builtSince(), builtBy());
         }
     }
 
@@ -84,11 +90,13 @@ public final class SiteLine {
     private long applied;
     private @Nullable Waiting unacknowledged;
     private OrderBook orders = new OrderBook();
-    private Progress progress = new Progress(0, false, Long.MIN_VALUE, 0, 0, 0);
-    /** The least by which a frame's arrival has trailed the site's clock: the two clocks' difference, and no queue. */
-    private long leastLag = Long.MAX_VALUE;
+    private Progress progress = new Progress(0, 0, Long.MIN_VALUE, 0, 0, 0);
+    /** Those of the present chain's cuts. */
+    private PositionTimes cutTimes = new PositionTimes();
+    /** The time of the newest cut or, if that is later, that of {@link #expectReports}. The greatest long before that. */
+    private long currentAt = Long.MAX_VALUE;
 
-    private long cutAt = Now.LONG_AGO;
+    private long backlogBefore = Long.MIN_VALUE;
     private boolean relayed;
     private boolean leads;
     private long heardAt;
@@ -99,10 +107,11 @@ public final class SiteLine {
     private long returnedAt = Now.LONG_AGO;
     private long appliedAt = Now.LONG_AGO;
     private long progressBuiltBy = Now.LONG_AGO;
+    private long progressBuiltSince = Now.LONG_AGO;
     /** When the hub started, or last woke from a pause. */
     private long wokeAt;
-    /** The site's position in the first frame that it has built since {@link #wokeAt}, or the greatest long. */
-    private long positionAtWaking = Long.MAX_VALUE;
+
+    private boolean hasFreshNews;
 
     private long behindAt = Now.LONG_AGO;
     private long chainBeganAt;
@@ -205,15 +214,17 @@ public final class SiteLine {
 
     /** Whether a frame has come that the site built after the hub started or last woke. Those that it kept come first. */
     public boolean hasFreshNews() {
-        return positionAtWaking != Long.MAX_VALUE;
+        return hasFreshNews;
     }
 
-    /**
-     * Whether a report up to that position may lack batches that the site saved while the hub did not run. Until the site is
-     * heard again, its silence tells how old its reports are.
-     */
-    public boolean isOutdated(long through) {
-        return hasBeenHeard && heardAt >= wokeAt && through < positionAtWaking;
+    /** How much older than {@link #progressAge} the progress can be, for the time that its frame took to cross. */
+    long progressDoubtMillis() {
+        return progressBuiltBy - progressBuiltSince;
+    }
+
+    /** Whether the site had sealed that window when it came back from an outage, or from a link that was starved. */
+    public boolean isBacklog(Span window) {
+        return window.end() <= backlogBefore;
     }
 
     public long silentMillis(Now now) {
@@ -335,7 +346,7 @@ public final class SiteLine {
         }
         relayed = isRelayed;
         hasBeenHeard = true;
-        returnedAt = isReachable(now) ? returnedAt : now.elapsed();
+        returnedAt = isReachable(now) || !isLate(now) ? returnedAt : now.elapsed();
         heardAt = now.elapsed();
         if (age != 0 && facts.number() == 0 && facts.progress().position() >= knownPosition) {
             if (!chain.equals(Chain.NONE) && facts.chain().term() != chain.term()) {
@@ -368,7 +379,18 @@ public final class SiteLine {
 
     void onHubResumed(Now now) {
         wokeAt = now.elapsed();
-        positionAtWaking = Long.MAX_VALUE;
+        hasFreshNews = false;
+        currentAt = Long.MAX_VALUE;
+    }
+
+    /** The hub has caught up, so from now on it is not the reason if the site's reports are late. */
+    void expectReports(Now now) {
+        currentAt = Math.min(currentAt, now.elapsed());
+    }
+
+    /** Whether the site has been out of reach, or as far behind, for a reason other than the hub's own absence. */
+    private boolean isLate(Now now) {
+        return currentAt <= now.elapsed() - UNREACHABLE_MILLIS;
     }
 
     boolean hasFrames() {
@@ -386,20 +408,7 @@ public final class SiteLine {
         try {
             Frame frame = Vetting.check(requireNonNull(decoder).decode(facts.frame()));
             account(frame, facts.frame().length, now);
-            leastLag = Math.min(leastLag, now.elapsed() - facts.progress().clock());
-            cutAt = facts.progress().position() == progress.position()
-                            && !facts.progress().isJustCut()
-                    ? cutAt
-                    : facts.progress().clock() + leastLag;
-            timeBeforeLastFrame = progress.sealedBefore() == Long.MIN_VALUE
-                    ? Long.MAX_VALUE
-                    : Math.max(progress.sealedBefore(), progress.clock()) + next.builtBy() - progressBuiltBy;
-            progress = facts.progress();
-            progressBuiltBy = next.builtBy();
-            if (progressBuiltBy >= wokeAt - FRESH_MILLIS) {
-                // A site's position falls when it has lost records.
-                positionAtWaking = Math.min(positionAtWaking, progress.position());
-            }
+            noteProgress(next, now);
             backlog.onFrame(progress, facts.frame().length, now);
             appliedAt = now.elapsed();
             behindAt = progress.backlogKilobytes() > 0 ? appliedAt : behindAt;
@@ -407,7 +416,7 @@ public final class SiteLine {
             refusal = null;
             unacknowledged = next;
             return Optional.of(new Ledger.Arrival(
-                    site.name(), chain, facts.number(), progress, facts.origin().map(Origin::log), cutAt, frame));
+                    site.name(), chain, facts.number(), progress, facts.origin().map(Origin::log), cutTimes::lastAt, frame));
         } catch (RuntimeException e) {
             LOG.warn(
                     "Frame {} of {} from {} is damaged, so the site must start over: {}",
@@ -420,6 +429,20 @@ public final class SiteLine {
             replies.add(new Lost(chain));
             return Optional.empty();
         }
+    }
+
+    private void noteProgress(Waiting frame, Now now) {
+        timeBeforeLastFrame = progress.sealedBefore() == Long.MIN_VALUE
+                ? Long.MAX_VALUE
+                : Math.max(progress.sealedBefore(), progress.clock()) + frame.builtBy() - progressBuiltBy;
+        progress = frame.facts.progress();
+        progressBuiltBy = frame.builtBy();
+        progressBuiltSince = frame.builtSince();
+        hasFreshNews |= progressBuiltBy >= wokeAt - FRESH_MILLIS;
+        backlogBefore = isLate(now) ? progress.sealedBefore() : backlogBefore;
+        long cutAt = progressBuiltSince - progress.cutAgeMillis();
+        cutTimes.note(progress.position(), cutAt);
+        currentAt = Math.max(currentAt, cutAt);
     }
 
     /** Call it when the frame that was decoded is on disk, and before the next. Any other replies are about later ones. */
@@ -449,7 +472,7 @@ public final class SiteLine {
         inbox.clear();
         received = 0;
         applied = 0;
-        leastLag = Long.MAX_VALUE;
+        cutTimes = new PositionTimes();
         orders = new OrderBook();
     }
 

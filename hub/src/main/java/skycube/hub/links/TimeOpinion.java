@@ -8,8 +8,9 @@ import skycube.wire.FleetSite;
  * is the surer, but it may be held. Its leader's clock is one clock.
  *
  * @param earlier the time by the frame before the last
+ * @param doubt the last frame may have taken this long to cross, so the site's times can be later by as much
  */
-record TimeOpinion(long sealed, long clock, long earlier) {
+record TimeOpinion(long sealed, long clock, long earlier, long doubt) {
     /** Two clocks that differ by no more than this agree. */
     static final long TOLERANCE_MILLIS = 5_000;
 
@@ -24,7 +25,8 @@ record TimeOpinion(long sealed, long clock, long earlier) {
         return new TimeOpinion(
                 line.progress().sealedBefore() + line.progressAge(now),
                 line.progress().clock() + line.progressAge(now),
-                line.earlierOpinionOfTime(now));
+                line.earlierOpinionOfTime(now),
+ line.progressDoubtMillis());
     }
 
     /** A leap ahead counts only once a second frame repeats it. */
@@ -35,7 +37,7 @@ record TimeOpinion(long sealed, long clock, long earlier) {
 
     /** A leader whose clock does not fit its own site's seal cannot outvote a clock that does. */
     boolean bearsOut(long time) {
-        return Math.abs(time - clock) <= TOLERANCE_MILLIS
+        return (time >= clock - TOLERANCE_MILLIS && time <= clock + doubt + TOLERANCE_MILLIS)
                 || (time >= sealed && time <= sealed + USUAL_SEAL_LAG_MILLIS)
                 || (fitsSeal(time) && !fitsSeal(clock));
     }

@@ -78,10 +78,10 @@ final class BoardBudgetTest {
                 .map(window -> new Report.Status(window, true, Report.Status.OPEN, 0, null, List.of()))
                 .toList();
         var report = new Report(view, SHAPE, 1, List.of(), false, List.of(new Report.Block(windows, totals)), statuses);
-        var progress = new Message.Progress(1, true, 0, 0, 0, 0);
+        var progress = new Message.Progress(1, 0, 0, 0, 0, 0);
         ledger.commit(
                 List.of(new Ledger.Arrival(
-                        "fra", new Chain(1, 0), 0, progress, Optional.empty(), 0, new Frame(List.of(report)))),
+                        "fra", new Chain(1, 0), 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)))),
                 _ -> 1);
     }
 }

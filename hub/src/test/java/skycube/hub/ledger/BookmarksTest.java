@@ -16,8 +16,8 @@ final class BookmarksTest {
 
     @Test
     void aWindowThatANewChainLeavesOutIsNoFresherForIt() {
-        marks.advance(new Chain(1, 0), report(0, 107), 107, 9_000);
-        marks.advance(new Chain(2, 0), report(10_000, 130), 130, 16_000);
+        marks.advance(new Chain(1, 0), report(0, 107), 9_000);
+        marks.advance(new Chain(2, 0), report(10_000, 130), 16_000);
 
         assertThat(marks.cutAt(new Span(0, 10_000))).isEqualTo(9_000);
         assertThat(marks.cutAt(new Span(10_000, 20_000))).isEqualTo(16_000);
@@ -26,10 +26,10 @@ final class BookmarksTest {
     @Test
     void aReportAtAnUnchangedPositionIsFresherOnlyIfTheSiteIsStillThere() {
         var chain = new Chain(1, 0);
-        marks.advance(chain, report(0, 107), 107, 1_000);
+        marks.advance(chain, report(0, 107), 1_000);
 
-        assertThat(marks.advance(chain, report(0, 107), 107, 6_000)).isZero();
-        assertThat(marks.advance(chain, report(0, 107), 130, 9_000)).isEqualTo(Long.MAX_VALUE);
+        assertThat(marks.advance(chain, report(0, 107), 6_000)).isZero();
+        assertThat(marks.advance(chain, report(0, 107), 6_000)).isEqualTo(Long.MAX_VALUE);
         assertThat(marks.cutAt(new Span(0, 10_000))).isEqualTo(6_000);
     }
 

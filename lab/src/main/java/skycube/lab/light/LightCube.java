@@ -106,6 +106,11 @@ public final class LightCube implements Cube, Feed {
     }
 
     @Override
+    public long logPosition() {
+        return currentPosition();
+    }
+
+    @Override
     public Cut cut() {
         long before = position;
         position = Math.max(position, currentPosition());

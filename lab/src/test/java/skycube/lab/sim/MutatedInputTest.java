@@ -106,7 +106,7 @@ class MutatedInputTest {
                     if (isMutating
                             && Messages.decode((byte[]) arguments[1]) instanceof Message.Facts facts
                             && facts.frame().length > 0) {
-                        var ahead = new Message.Progress(facts.progress().position(), true, 0, 1L << 45, 250, 0);
+                        var ahead = new Message.Progress(facts.progress().position(), 0, 0, 1L << 45, 250, 0);
                         arguments[1] = Messages.encode(Tampering.replace(facts, Message.Progress.class, ahead));
                         isMutating = false;
                     }

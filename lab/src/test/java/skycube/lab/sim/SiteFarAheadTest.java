@@ -36,7 +36,7 @@ class SiteFarAheadTest {
                 if (Messages.decode((byte[]) arguments[1]) instanceof Message.Facts facts && aheadMillis > 0) {
                     Message.Progress was = facts.progress();
                     var ahead = new Message.Progress(
-                            was.position(), true, was.sealedBefore() + aheadMillis, now().wall() + aheadMillis, 250, 0);
+                            was.position(), 0, was.sealedBefore() + aheadMillis, now().wall() + aheadMillis, 250, 0);
                     arguments[1] = Messages.encode(Tampering.replace(facts, Message.Progress.class, ahead));
                 }
                 return deliver.get();

@@ -256,6 +256,7 @@ final class Delivery {
                         built.progress(),
                         originIn(number),
                         waitedSeconds,
+                        frame.builtAt,
                         built.frame()),
                 now);
         served.forEach(one -> one.sent++);

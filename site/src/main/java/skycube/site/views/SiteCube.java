@@ -88,6 +88,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private final Look.Desk desk;
     private final AtomicLong feedSerials = new AtomicLong();
     private volatile BooleanSupplier knowsAllQueries = () -> false;
+    private volatile long logPosition;
     private volatile KeptViews kept = KeptViews.NONE;
     private volatile Optional<PaneSource> leader = Optional.empty();
 
@@ -119,6 +120,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
 
     @Override
     public void onReset(long position, long sealedBefore) {
+        logPosition = position;
         panes.noteReturn(sealedBefore);
         var open = new TreeMap<Long, HeldSlice>();
         for (long slice : parts.records.get().slices(new Span(sealedBefore, Aggregator.ALL_TIME.end()))) {
@@ -143,12 +145,19 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
 
     @Override
     public void onBatch(Booked batch) {
+        logPosition = batch.position();
         inbox.put(() -> live.add(batch), 256 + batch.batch().memoryBytes());
     }
 
     @Override
     public void onSeal(long position, long sealedBefore) {
+        logPosition = position;
         inbox.post(() -> live.seal(position, sealedBefore));
+    }
+
+    @Override
+    public long logPosition() {
+        return logPosition;
     }
 
     /** Not knowing the views' windows, it is ready for any. {@link #keepFor} costs less. */

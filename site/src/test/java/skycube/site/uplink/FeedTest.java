@@ -124,7 +124,7 @@ final class FeedTest {
                 new LinkBudget(),
                 random,
                 Long.MAX_VALUE,
-                budget));
+                budget), NOW);
         var demand = new Demand(VIEW, new Series(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
         feed.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
         List<Ask> asks = windows.stream()

@@ -87,7 +87,7 @@ final class HubLineTest implements Connection {
                             CHAIN,
                             number + 1,
                             Message.Role.LEAD,
-                            new Message.Progress(0, true, 0, 0, 0, 0),
+                            new Message.Progress(0, 0, 0, 0, 0, 0),
                             Optional.of(ORIGIN),
                             new byte[10]),
                     now());
@@ -177,7 +177,7 @@ final class HubLineTest implements Connection {
                 CHAIN,
                 number,
                 Message.Role.LEAD,
-                new Message.Progress(0, true, 0, 0, 0, 0),
+                new Message.Progress(0, 0, 0, 0, 0, 0),
                 Optional.of(ORIGIN),
                 new byte[100_000]);
     }

@@ -34,6 +34,11 @@ record SealedCube(Map<Span, Partial> windows) implements Cube {
     }
 
     @Override
+    public long logPosition() {
+        return 0;
+    }
+
+    @Override
     public Cut cut() {
         return new Cut(0, windows.keySet().stream().mapToLong(Span::end).max().orElseThrow(), Map.of());
     }

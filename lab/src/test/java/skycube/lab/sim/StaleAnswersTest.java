@@ -1,0 +1,149 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Machine;
+import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.Timeline;
+import skycube.site.Cube;
+import skycube.site.uplink.Uplink;
+
+/** Whatever delays the batches of s0, an answer at west has all that are 15 s old, or names that site as missing. */
+@Execution(CONCURRENT)
+class StaleAnswersTest implements Seams {
+    private static final long LIMIT_MILLIS = 15_000;
+    private static final int WINDOW_START = 20;
+
+    private boolean areCubesStuck;
+    private final TwoHubs hubs = new TwoHubs(this);
+    private final Timeline timeline = hubs.world().timeline();
+    private final Machine west = hubs.machine(WEST).machine();
+    /** By time, the position of s0. */
+    private final TreeMap<Long, Long> saved = new TreeMap<>();
+
+    private int namings;
+
+    @BeforeEach
+    void putAQueryWithALongWindow() {
+        put("count", "SELECT count(*) AS n FROM requests");
+        hubs.runUntil(30);
+    }
+
+    @Test
+    void onALinkThatIsStarvedButCarriesFrames() {
+        hubs.producer(0).setFlood(100);
+        put("domains", "SELECT domain, count(*) AS n FROM requests GROUP BY domain");
+        hubs.run(10);
+
+        hubs.world().network().setRate("s0", "east", 1_500);
+
+        readFor(60);
+        assertThat(namings).isPositive();
+    }
+
+    @Test
+    void aWindowThatHasBegunIsAnsweredThoughAllFramesTakeLongToCross() {
+        hubs.put(EAST, "short", "SELECT count(*) AS n FROM requests");
+        put("domains", "SELECT domain, count(*) AS n FROM requests GROUP BY domain");
+        hubs.stopSite(1);
+        hubs.stopSite(2);
+        hubs.producer(0).setFlood(100);
+        hubs.runUntil(50);
+
+        hubs.world().network().setRate("s0", "east", 1_000);
+
+        for (int second = 55; second <= 90; second += 5) {
+            hubs.runUntil(second + 1);
+            assertThat(hubs.read(WEST, "short", second)).as("at %d s", second).isInstanceOf(Hub.Found.class);
+        }
+    }
+
+    @Test
+    void atASiteWhoseTotalsFallBehindItsLog() {
+        areCubesStuck = true;
+        readFor(30);
+        assertThat(namings).isPositive();
+
+        areCubesStuck = false;
+        hubs.run(6);
+        assertThat(hubs.answer(WEST, "count", WINDOW_START).missing()).isEmpty();
+    }
+
+    @Test
+    void aHealthySiteIsNeverNamedThoughItsClockJumps() {
+        Machine leader = hubs.world().sites().getFirst().leader().orElseThrow().machine();
+        leader.setClockOff(400_000);
+        readFor(10);
+        leader.setClockOff(0);
+        readFor(25);
+
+        assertThat(namings).isZero();
+    }
+
+    /** Checks a reader, one on another thread, and the newest answer of a stream. */
+    private void readFor(int seconds) {
+        List<Answer> streamed = hubs.follow(WEST, "count", OptionalLong.empty());
+        for (long end = timeline.now() + 1_000L * seconds; timeline.now() < end; timeline.runFor(200)) {
+            saved.put(timeline.now(), hubs.world().sites().getFirst().log().position());
+            long askedAt = timeline.now();
+            var answers = new ArrayList<Answer>();
+            hubs.hub(WEST).peek("count", at(WINDOW_START), west.now()).ifPresent(answers::add);
+            if (hubs.read(WEST, "count", WINDOW_START) instanceof Hub.Found(Answer answer)) {
+                answers.add(answer);
+                answers.add(streamed.reversed().stream()
+                        .filter(one -> one.window().equals(answer.window()))
+                        .findFirst()
+                        .orElse(answer));
+            }
+            answers.forEach(answer -> check(answer, askedAt));
+        }
+    }
+
+    private void check(Answer answer, long askedAt) {
+        Long owedAt = saved.floorKey(askedAt - LIMIT_MILLIS);
+        if (answer.missing().contains("s0")) {
+            namings++;
+        } else if (owedAt != null) {
+            assertThat(answer.sites().getFirst().through())
+                    .as("the coverage at %s", Timeline.format(askedAt))
+                    .isGreaterThanOrEqualTo(saved.get(owedAt));
+        }
+    }
+
+    private void put(String name, String sql) {
+        var request = new Hub.Request(name, sql, 120_000, 20_000, 5_000, false, OptionalLong.empty(), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+    }
+
+    @Override
+    public Uplink.Parts uplink(Uplink.Parts parts) {
+        var last = new ArrayList<Cube.Cut>();
+        Cube cube = Tampering.around(Cube.class, parts.cube(), "cut", (_, cut) -> {
+            if (!areCubesStuck) {
+                last.addFirst((Cube.Cut) cut.get());
+                return last.getFirst();
+            }
+            return withoutIncrements(last.getFirst());
+        });
+        return Tampering.replace(parts, Cube.class, cube);
+    }
+
+    private static Cube.Cut withoutIncrements(Cube.Cut cut) {
+        var empty = new Cube.Cut(cut.position(), cut.sealedBefore(), new TreeMap<>(cut.increments()));
+        empty.increments().replaceAll((_, _) -> new TreeMap<>());
+        return empty;
+    }
+}
