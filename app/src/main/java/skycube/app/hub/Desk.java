@@ -54,9 +54,10 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
         }
     }
 
-    /** It is 503 without delay unless the hub serves. */
-    void requireServing() {
-        awaitOnce(0, (_, _) -> CompletableFuture.completedFuture(true));
+    /** It is 503 unless the hub answers for all its windows. This does not wait for the loop. */
+    void requireHealthy() {
+        requireRunning();
+        hub.healthWaitsFor().ifPresent(Desk::refuseWhileCatchingUp);
     }
 
     private <T> T awaitOnce(long expectedMillis, Question<CompletableFuture<T>> question) {
@@ -96,13 +97,15 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
     private <T> CompletableFuture<T> put(Question<CompletableFuture<T>> question, Now now) {
         try {
             hub.noticePause(now);
-            hub.waitingFor().ifPresent(what -> {
-                throw new Problem(503, "this hub is catching up: " + what);
-            });
+            hub.waitingFor().ifPresent(Desk::refuseWhileCatchingUp);
             return question.put(hub, now);
         } catch (Problem | SqlException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
+    }
+
+    private static void refuseWhileCatchingUp(String waitingFor) {
+        throw new Problem(503, "this hub is catching up: " + waitingFor);
     }
 
     private static <T> T join(CompletableFuture<T> reply, long millis) {

@@ -18,7 +18,7 @@ final class HubRoutes {
         Console.addTo(routes);
 
         return routes.health(() -> {
-                    desk.requireServing();
+                    desk.requireHealthy();
                     return "hub";
                 })
                 .metrics(node, metrics -> {

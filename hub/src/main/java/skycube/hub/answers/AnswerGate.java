@@ -1,6 +1,7 @@
 package skycube.hub.answers;
 
 import java.util.Optional;
+import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.hub.links.Links;
 
@@ -15,6 +16,9 @@ final class AnswerGate {
     private final Links links;
     private final ForgottenFinals forgotten;
     private boolean isCatchingUp = true;
+    /** From a start or a pause until no open window waits for news of that time, or for {@link #REPORT_MILLIS} at most. */
+    private volatile boolean isAwaitingNews = true;
+
     private FleetCertainty certainty = FleetCertainty.UNKNOWN;
     private long caughtUpAt;
     /** The cluster's time when the hub last caught up. */
@@ -27,6 +31,28 @@ final class AnswerGate {
 
     void onResumed() {
         isCatchingUp = true;
+        isAwaitingNews = true;
+    }
+
+    /** Any thread may ask. Once it is false, no answer is kept back for the sites' reports until the next pause. */
+    boolean isAwaitingNews() {
+        return isAwaitingNews;
+    }
+
+    /** Call it when the windows that have begun are open. */
+    void review(Stream<Question> open, Now now) {
+        if (isAwaitingNews && !isCatchingUp) {
+            isAwaitingNews = now.since(caughtUpAt) < REPORT_MILLIS
+                    && open.anyMatch(question -> awaitsReports(question) || mayHaveMissedFinal(question));
+        }
+    }
+
+    /** Whether a site that is in reach may have yet to report what it saved to that window while this hub was away. */
+    boolean awaitsReports(Question question) {
+        return isAwaitingNews
+                && question.mayLackReports()
+                && question.window().start() <= awayUntil
+                && wasAskedWhileAway(question);
     }
 
     void onCaughtUp(Now now) {
@@ -54,7 +80,7 @@ final class AnswerGate {
     }
 
     /** Why the question's open answer must not be shown now, if it must not. */
-    Optional<String> objectionTo(Question question, Now now) {
+    Optional<String> objectionTo(Question question) {
         if (isCatchingUp) {
             return Optional.of("this hub is catching up after a pause");
         }
@@ -72,10 +98,7 @@ final class AnswerGate {
             return Optional.of(
                     "this hub was away when that window ended, and is asking the other for its final answer");
         }
-        if (question.lacksReports()
-                && now.since(caughtUpAt) < REPORT_MILLIS
-                && question.window().start() <= awayUntil
-                && wasAskedWhileAway(question)) {
+        if (awaitsReports(question)) {
             return Optional.of("this hub was away, and the sites have yet to report that window to it");
         }
         return Optional.empty();

@@ -88,8 +88,8 @@ final class Question {
     private boolean isBeingAssembled;
     /** Why the {@link AnswerGate} kept back the result of its last evaluation. */
     private @Nullable String objection;
-    /** Whether its last evaluation named a site as missing whose frames are coming. */
-    private boolean lacksReports;
+    /** False if its last evaluation since the hub woke named no site as missing whose frames are coming. */
+    private boolean mayLackReports = true;
     /** Whether the evaluation that is under way began before the hub was paused. */
     private boolean isEvaluationOutdated;
 
@@ -240,6 +240,7 @@ final class Question {
     void onHubResumed() {
         forgetAnswers();
         isEvaluationOutdated = true;
+        mayLackReports = true;
         askPeerAnew();
     }
 
@@ -247,12 +248,12 @@ final class Question {
         return isEvaluationOutdated;
     }
 
-    boolean lacksReports() {
-        return lacksReports;
+    boolean mayLackReports() {
+        return mayLackReports;
     }
 
-    void setLacksReports(boolean isLacking) {
-        lacksReports = isLacking;
+    void setMayLackReports(boolean isLacking) {
+        mayLackReports = isLacking;
     }
 
     /** It was evaluated, but the result must not be shown, for that reason. */
@@ -316,8 +317,8 @@ final class Question {
 
     void poll(Now now) {
         nameOverdueSites(now);
-        if (objection != null && hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {
-            close(new Hub.NotYet(objection));
+        while (objection != null && hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {
+            readers.removeFirst().reply.complete(new Hub.NotYet(objection));
         }
         if (holding != null && (holding.isOver(now) || (shown == null && hasReaders() && holding.hasWaited(now)))) {
             release(now);

@@ -9,6 +9,7 @@ import static skycube.lab.sim.TwoHubs.at;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -20,13 +21,16 @@ import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Machine;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedNode;
+import skycube.site.Cube;
+import skycube.site.uplink.Uplink;
 
 /** What a hub answers in its first moments after a start, a pause or a lost disk. */
 @Execution(CONCURRENT)
-class ReturningHubTest {
+class ReturningHubTest implements Seams {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
 
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private boolean areLoadsStuck;
+    private final TwoHubs hubs = new TwoHubs(this);
     private final Machine west = hubs.machine(WEST).machine();
 
     @BeforeEach
@@ -93,6 +97,49 @@ class ReturningHubTest {
     }
 
     @Test
+    void onceItIsHealthyItKeepsNoWindowBackThoughASiteIsSlowToReport() {
+        hubs.machine(WEST).kill();
+        hubs.run(20);
+        areLoadsStuck = true;
+        hubs.machine(WEST).start();
+        hubs.awaitServing(WEST);
+        assertThat(hubs.hub(WEST).healthWaitsFor()).isPresent();
+
+        assertThat(millisUntilHealthy()).isLessThan(9_000);
+
+        long askedAt = west.now().elapsed();
+        assertThat(hubs.answer(WEST, "long", 30).missing()).containsExactly("s0", "s1", "s2");
+        assertThat(west.now().since(askedAt)).isLessThan(1_000);
+    }
+
+    @Test
+    void aSiteThatIsAwayDoesNotKeepItUnhealthyOnceItServes() {
+        hubs.stopSite(2);
+        hubs.machine(WEST).kill();
+        hubs.run(20);
+        hubs.machine(WEST).start();
+        hubs.awaitServing(WEST);
+
+        assertThat(millisUntilHealthy()).isLessThan(2_000);
+        assertThat(hubs.answer(WEST, "long", 30).missing()).containsExactly("s2");
+    }
+
+    @Test
+    void aReaderIsNotRefusedBecauseAnEarlierOneHasWaitedLong() {
+        hubs.machine(WEST).kill();
+        hubs.run(20);
+        areLoadsStuck = true;
+        hubs.machine(WEST).start();
+        hubs.awaitServing(WEST);
+
+        var early = hubs.hub(WEST).answer("long", at(30), null, west.now());
+        hubs.run(4);
+
+        assertThat(hubs.read(WEST, "long", 30)).isInstanceOf(Hub.Found.class);
+        assertThat(early).isCompletedWithValueMatching(Hub.NotYet.class::isInstance);
+    }
+
+    @Test
     void aSiteThatStoppedDuringThePauseIsMissingInTheFirstAnswer() {
         hubs.world().sites().get(2).nodes().forEach(SimulatedNode::kill);
         west.pause();
@@ -133,5 +180,20 @@ class ReturningHubTest {
             hubs.world().timeline().runFor(50);
         }
         return answers;
+    }
+
+    private long millisUntilHealthy() {
+        long began = west.now().elapsed();
+        while (hubs.hub(WEST).healthWaitsFor().isPresent() && west.now().since(began) < 60_000) {
+            hubs.world().timeline().runFor(50);
+        }
+        return west.now().since(began);
+    }
+
+    @Override
+    public Uplink.Parts uplink(Uplink.Parts parts) {
+        Cube cube = Tampering.around(
+                Cube.class, parts.cube(), "load", (_, load) -> areLoadsStuck ? new CompletableFuture<>() : load.get());
+        return Tampering.replace(parts, Cube.class, cube);
     }
 }
