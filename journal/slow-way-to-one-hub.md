@@ -1,16 +1,19 @@
-# A slow way to the home hub makes the other hub late (open)
+# A slow way to the home hub made the other hub late
 
-**How it shows.** A site's way to its home hub carries 3 kB/s, and all else is perfect. At the other hub a batch takes 23 s, and
-the site is called missing. With that way cut it takes 5 s. The independent check of the hub found it.
+**How it showed.** A site's way to its home hub carried 3 kB/s, and all else was perfect. At the other hub a batch took 23 s, and
+the site was called missing. With that way cut it took 5 s. The independent check of the hub found it.
 
-**Cause.** The home hub's pulses still arrive, so it stays the lead, and the other hub waits for its relay.
+**Cause.** The home hub's pulses still arrived, so it stayed the lead, and the other hub waited for its relay.
 
-**Tried, and undone.** The site passed the lead over, [as it does a slow hub](slow-hub-disk.md), once a frame had waited for 3 s
-plus its bytes at 125 kB/s, and went back for five minutes if the other way proved as slow. Both hubs then kept the 15 s. But a
-site cannot tell this from a link that is starved as a whole. There the frame crossed twice, the site learnt its rate too late,
-and two tests of `DegradationsTest` failed. A starved link is the likelier fault.
+**Fix.** A frame that has waited 3 s gives a rate that its way does not reach. If that is under 125 kB/s, `SpeedTest` times padding
+on the way to the other hub: 1 kB first, and four times as much while it crosses quickly. If that way is twice as fast, the two are
+not one starved link, and the site passes the lead over for a minute, [as it does a slow hub](slow-hub-disk.md).
 
-**Left to try.** Measuring the other way first, with a padded probe of a few kilobytes. It needs a new message.
+**Cost.** Two messages, in version 16 of the link protocol. A link that is starved as a whole loses under a sixth of its bytes to padding,
+and only while a frame has waited 3 s. Each minute the slow way is tried again, which delays the other hub by some 3 s.
 
-**Test.** `NoWaitingTest.aSlowWayToTheHomeHubDoesNotMakeTheOtherLate`, expected to fail: 35 s. The simulator can now give a site
-a link of its own to one hub.
+**Tests.** `NoWaitingTest.aSlowWayToTheHomeHubDoesNotMakeTheOtherLate`: 35 s without the fix. With it, 7.6 s at most, at each of
+eight rates from 50 B/s to 40 kB/s. `SpeedTestTest`.
+
+**Failed at first.** The site passed the lead over without a test. On a link that was starved as a whole the frame then crossed
+twice, the site learnt its rate too late, and two tests of `DegradationsTest` failed.

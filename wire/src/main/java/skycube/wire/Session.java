@@ -36,6 +36,8 @@ public final class Session {
     private long storedMessages;
     private long sentAt;
     private long toldTimeAt = Now.LONG_AGO;
+    private boolean isPaddingUnderWay;
+    private boolean owesPaddingHeard;
 
     /** The numbers of this end's newest {@link ChangesWanted}, and of the newest that the peer has answered. */
     private long ownRequest;
@@ -115,6 +117,8 @@ public final class Session {
             case Hello hello -> onHello(hello);
             case Pulse() -> {}
             case Message.ElapsedTime(long millis) -> peersTime.onReading(millis, connection.heardAt());
+            case Message.Padding _ -> owesPaddingHeard = true;
+            case Message.PaddingHeard() -> isPaddingUnderWay = false;
             case CatalogSummary summary -> unanswered = summary;
             case CatalogListing listing -> sender.onListing(listing);
             case Definitions piece -> onPiece(piece);
@@ -170,7 +174,22 @@ public final class Session {
         return peersTime.translate(elapsed);
     }
 
+    /** Call it only while no other padding is under way. */
+    public void sendPadding(int bytes, Now now) {
+        isPaddingUnderWay = true;
+        send(new Message.Padding(new byte[bytes]), now);
+    }
+
+    public boolean isPaddingUnderWay() {
+        return isPaddingUnderWay;
+    }
+
+    /** Answers the peer's padding, and sends a pulse if nothing has been sent for that long. */
     public void keepAlive(long everyMillis, Now now) {
+        if (owesPaddingHeard) {
+            owesPaddingHeard = false;
+            send(new Message.PaddingHeard(), now);
+        }
         if (now.since(sentAt) >= everyMillis) {
             send(new Pulse(), now);
         }

@@ -20,7 +20,6 @@ import skycube.lab.sim.world.Machine;
 import skycube.lab.sim.world.Network;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
-import skycube.testing.KnownBug;
 
 /** The site s0, whose home is east, does not wait for a slow hub, and its batches do not wait for an absent site. */
 @Execution(CONCURRENT)
@@ -44,9 +43,6 @@ class NoWaitingTest implements Seams {
     }
 
     @Test
-    @KnownBug(
-            value = "the other hub waits for the relay of frames that trickle to the home hub",
-            failsWith = "delay at west")
     void aSlowWayToTheHomeHubDoesNotMakeTheOtherLate() {
         network.giveOwnWay("s0", "east");
         network.reset("s0");

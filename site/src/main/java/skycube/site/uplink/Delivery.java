@@ -20,7 +20,7 @@ import skycube.wire.Session;
  * slow they go to each hub directly. Either way both hubs read the same chain, so a change of route costs only the
  * frames that were in flight. A hub that falls further behind than the frames kept here needs a new chain.
  *
- * <p>Both hubs share the link's budget, so one that is slow would hold up the other. It is passed over
+ * <p>Both hubs share the link's budget, so one that is slow, or slow to reach, would hold up the other. It is passed over
  * for a while, and gets only what the other relays.
  */
 final class Delivery {
@@ -42,8 +42,14 @@ final class Delivery {
     /** A hub at which frames wait longer than this is busy itself, and no help. */
     private static final long PROMPT_MILLIS = 1_000;
 
+    /** Half the thinnest link that is promised anything. The way to the other hub is not tested against a faster one. */
+    private static final long SLOW_WAY_BYTES_PER_SECOND = 125_000;
+
     private static final class Reader {
         final HubLine line;
+        /** It tests the other reader's way while this one's is stalled. */
+        final SpeedTest otherWay = new SpeedTest();
+
         long acknowledged;
         long sent;
         /** The session that its frames go out on, its own or the lead's. */
@@ -178,10 +184,12 @@ final class Delivery {
                 passedOver = null;
             }
         } else {
-            readers.stream().filter(reader -> isSlower(reader, now)).findFirst().ifPresent(reader -> {
-                passedOver = new PassedOver(reader, reader.sent, now.elapsed());
-                reader.line.abandon(chain);
-            });
+            for (Reader reader : readers) {
+                if (passedOver == null && (isSlower(reader, now) || testsSlowerToReach(reader, now))) {
+                    passedOver = new PassedOver(reader, reader.sent, now.elapsed());
+                    reader.line.abandon(chain);
+                }
+            }
         }
     }
 
@@ -189,6 +197,16 @@ final class Delivery {
         return reader.waitedMillis > SLOW_MILLIS
                 && otherThan(reader).waitedMillis < PROMPT_MILLIS
                 && reader.line.isStalled(now);
+    }
+
+    /** A frame that crawls looks the same if the site's whole link is starved. Sending it to the other hub would then harm. */
+    private boolean testsSlowerToReach(Reader reader, Now now) {
+        Reader other = otherThan(reader);
+        boolean crawls = reader.line.isStalled(now)
+                && reader.line.rateNotReached(now) < SLOW_WAY_BYTES_PER_SECOND
+                && Math.max(reader.waitedMillis, other.waitedMillis) < PROMPT_MILLIS;
+        return crawls && !other.line.isStalled(now) && other.line.session() instanceof Session way
+            && reader.otherWay.showsFasterThan(reader.line.rateNotReached(now), way, now);
     }
 
     private Reader otherThan(Reader reader) {
