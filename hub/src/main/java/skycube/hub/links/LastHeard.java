@@ -8,8 +8,8 @@ import skycube.cube.Now;
 import skycube.hub.Store;
 
 /**
- * Stores when each site was last heard, so that a restart of the hub does not make a silent site look reachable. Each site
- * has a key of its own, so that those which have left are never written again.
+ * Stores when each site was last heard, so that a restart of the hub does not make a silent site look reachable. The time is
+ * that of the newest cut that its frames told of, so it also says how old the site's part in an answer is. Each site has a key of its own, so that those which have left are never written again.
  *
  * <pre>
  * 'H' version site     wallTime
@@ -42,11 +42,11 @@ final class LastHeard {
         long since = now.since(savedAt);
         savedAt = now.elapsed();
         List<Store.Change> heard = lines.stream()
-                .filter(line -> line.hasBeenHeard() && line.silentMillis(now) <= since)
+                .filter(line -> line.isSpeaking(now) && line.silentMillis(now) <= since)
                 .<Store.Change>map(line -> new Store.Put(
                         key(line.site().name()),
                         new ByteWriter()
-                                .signed(now.wall() - line.silentMillis(now))
+                                .signed(now.wall() - line.cutAgeMillis(now))
                                 .toArray()))
                 .toList();
         if (!heard.isEmpty()) {

@@ -227,6 +227,16 @@ public final class SiteLine {
         return window.end() <= backlogBefore;
     }
 
+    /** The time of the site's newest cut as {@link LastHeard} has it. Once the site is heard, its frames tell instead. */
+    public long storedCutAt() {
+        return hasBeenHeard ? Now.LONG_AGO : heardAt - earlierSilenceMillis;
+    }
+
+    /** At most this long ago, the site had no batch beyond its newest cut. */
+    long cutAgeMillis(Now now) {
+        return now.since(cutTimes.lastAt(progress.position()));
+    }
+
     public long silentMillis(Now now) {
         return now.since(heardAt) + (hasBeenHeard ? 0 : earlierSilenceMillis);
     }
