@@ -31,7 +31,18 @@ public record Answer(
 
     public Answer withMissing(List<String> names) {
         return new Answer(
-                window, revision, isFinal, exact, sites, names, writtenOff, columns, rows, unlisted, rollupColumns, rollups);
+                window,
+                revision,
+                isFinal,
+                exact,
+                sites,
+                names,
+                writtenOff,
+                columns,
+                rows,
+                unlisted,
+                rollupColumns,
+                rollups);
     }
 
     public enum Degradation {

@@ -20,7 +20,9 @@ final class Showcase {
 
     /** The newest answer for the window, unless it has grown too old. Any thread may ask. */
     Optional<Answer> get(long start, Now time) {
-        return Optional.ofNullable(byStart.get(start)).filter(item -> !item.freshness.hasEnded(time)).map(Item::answer);
+        return Optional.ofNullable(byStart.get(start))
+                .filter(item -> !item.freshness.hasEnded(time))
+                .map(Item::answer);
     }
 
     /** Must come before anyone else is shown the answer, or a reader could go back from it. */

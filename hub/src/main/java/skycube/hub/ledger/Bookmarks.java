@@ -86,8 +86,7 @@ final class Bookmarks {
                     .findFirst()
                     .orElse(null);
             Series open = old == null ? series : old.open;
-            boolean grows =
-                    old == null || old.position < report.position() || old.cutAt < cutAt;
+            boolean grows = old == null || old.position < report.position() || old.cutAt < cutAt;
             if (grows) {
                 grownFrom = Math.min(grownFrom, open.first());
             }

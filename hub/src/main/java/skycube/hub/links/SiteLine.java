@@ -426,7 +426,13 @@ public final class SiteLine {
             refusal = null;
             unacknowledged = next;
             return Optional.of(new Ledger.Arrival(
-                    site.name(), chain, facts.number(), progress, facts.origin().map(Origin::log), cutTimes::lastAt, frame));
+                    site.name(),
+                    chain,
+                    facts.number(),
+                    progress,
+                    facts.origin().map(Origin::log),
+                    cutTimes::lastAt,
+                    frame));
         } catch (RuntimeException e) {
             LOG.warn(
                     "Frame {} of {} from {} is damaged, so the site must start over: {}",

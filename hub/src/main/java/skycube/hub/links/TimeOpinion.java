@@ -26,7 +26,7 @@ record TimeOpinion(long sealed, long clock, long earlier, long doubt) {
                 line.progress().sealedBefore() + line.progressAge(now),
                 line.progress().clock() + line.progressAge(now),
                 line.earlierOpinionOfTime(now),
- line.progressDoubtMillis());
+                line.progressDoubtMillis());
     }
 
     /** A leap ahead counts only once a second frame repeats it. */

@@ -205,8 +205,10 @@ final class Delivery {
         boolean crawls = reader.line.isStalled(now)
                 && reader.line.rateNotReached(now) < SLOW_WAY_BYTES_PER_SECOND
                 && Math.max(reader.waitedMillis, other.waitedMillis) < PROMPT_MILLIS;
-        return crawls && !other.line.isStalled(now) && other.line.session() instanceof Session way
-            && reader.otherWay.showsFasterThan(reader.line.rateNotReached(now), way, now);
+        return crawls
+                && !other.line.isStalled(now)
+                && other.line.session() instanceof Session way
+                && reader.otherWay.showsFasterThan(reader.line.rateNotReached(now), way, now);
     }
 
     private Reader otherThan(Reader reader) {

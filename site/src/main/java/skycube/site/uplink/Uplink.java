@@ -332,7 +332,8 @@ public final class Uplink implements Endpoint {
             LOG.info("Beginning {}", chain);
             var origin = new Origin(
                     SchemaFormat.digest(parts.layout().schema(), parts.site().name()), history.tail(Origin.EPOCHS));
-            broadcast = new Broadcast(new Feed(parts, now), new Delivery(chain, origin, lines, budget, now), now.elapsed());
+            broadcast =
+                    new Broadcast(new Feed(parts, now), new Delivery(chain, origin, lines, budget, now), now.elapsed());
             broadcast.feed().demand(demandsByView(), now);
         }
     }

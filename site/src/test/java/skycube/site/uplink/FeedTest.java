@@ -108,23 +108,25 @@ final class FeedTest {
             flood.groups().set(flood.groups().row(keyOf(random.nextLong())), 0, 1);
         }
         var site = new Layout.Site(new Place("fra", "europe"), "east");
-        var feed = new Feed(new Uplink.Parts(
-                new Layout(Schema.CDN, List.of("east"), List.of(site)),
-                site,
-                new SealedCube(windows.stream().collect(Collectors.toMap(window -> window, _ -> flood))),
-                new NoCatalog(),
-                List::of,
-                OptionalLong::empty,
-                () -> LogHistory.EMPTY,
-                _ -> {
-                    throw new AssertionError("a feed does not dial");
-                },
-                new TreeMap<>(),
-                FrameCodec.STANDARD,
-                new LinkBudget(),
-                random,
-                Long.MAX_VALUE,
-                budget), NOW);
+        var feed = new Feed(
+                new Uplink.Parts(
+                        new Layout(Schema.CDN, List.of("east"), List.of(site)),
+                        site,
+                        new SealedCube(windows.stream().collect(Collectors.toMap(window -> window, _ -> flood))),
+                        new NoCatalog(),
+                        List::of,
+                        OptionalLong::empty,
+                        () -> LogHistory.EMPTY,
+                        _ -> {
+                            throw new AssertionError("a feed does not dial");
+                        },
+                        new TreeMap<>(),
+                        FrameCodec.STANDARD,
+                        new LinkBudget(),
+                        random,
+                        Long.MAX_VALUE,
+                        budget),
+                NOW);
         var demand = new Demand(VIEW, new Series(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
         feed.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
         List<Ask> asks = windows.stream()
