@@ -5,30 +5,39 @@ import skycube.cube.Now;
 import skycube.wire.Session;
 
 /**
- * Finds out whether the way to a hub is clearly faster than a given rate, by timing padding. The padding begins small and
- * grows only while it crosses quickly. So the test takes about two seconds of a starved link at most, and then rests.
+ * Finds out whether the way to a hub is clearly faster than a given rate, by timing padding. An empty padding measures the
+ * round trip. The next ones grow only while they cross at the rate that is sought, so a starved link loses little to them.
  */
 final class SpeedTest {
-    private static final int FIRST_BYTES = 1_000;
+    private static final int FIRST_BYTES = 500;
     private static final int GROWTH = 4;
     private static final int CLEARLY_FASTER = 2;
 
-    /** A round trip of 300 ms, and as much for the bytes. */
-    private static final long QUICK_MILLIS = 600;
+    /** Round trips differ by this much for the turns of the two ends. */
+    private static final long JITTER_MILLIS = 150;
 
-    /** Padding that was not quick is followed by a rest this many times as long as it took. */
-    private static final int REST_FACTOR = 10;
+    /** After a longer break in the calls it is not known when a reply came. */
+    private static final long BREAK_MILLIS = 500;
+
+    /** A first failure may come of a long turn, so the test is soon repeated. Later ones are followed by a long rest. */
+    private static final long FIRST_REST_MILLIS = 2_000;
+
+    private static final long LATER_REST_MILLIS = 20_000;
 
     private record Round(Session session, int bytes, long sentAt) {}
 
     private @Nullable Round round;
+    private long roundTripMillis;
     private long calledAt = Now.LONG_AGO;
+    private long restMillis = FIRST_REST_MILLIS;
     private long restsUntil = Now.LONG_AGO;
 
     /** Takes the test a step further, and returns whether it has just shown that. Call it in every turn while that matters. */
     boolean showsFasterThan(long bytesPerSecond, Session session, Now now) {
-        // After a break in the calls it is not known when the reply came.
-        round = now.since(calledAt) > QUICK_MILLIS ? null : round;
+        if (now.since(calledAt) > BREAK_MILLIS) {
+            round = null;
+            restMillis = FIRST_REST_MILLIS;
+        }
         calledAt = now.elapsed();
         if (session.isPaddingUnderWay() || now.elapsed() < restsUntil) {
             return false;
@@ -36,17 +45,24 @@ final class SpeedTest {
         Round ended = round;
         round = null;
         if (ended == null || ended.session != session) {
-            send(session, FIRST_BYTES, now);
+            send(session, 0, now);
             return false;
         }
-        long millis = Math.max(1, now.since(ended.sentAt));
-        if (1_000L * ended.bytes / millis > CLEARLY_FASTER * bytesPerSecond) {
+        return judge(ended, CLEARLY_FASTER * Math.max(1, bytesPerSecond), now);
+    }
+
+    private boolean judge(Round ended, long soughtRate, Now now) {
+        long millis = now.since(ended.sentAt);
+        long allowedMillis = 1_000L * ended.bytes / soughtRate;
+        if (millis < allowedMillis) {
             return true;
         }
-        if (millis <= QUICK_MILLIS) {
-            send(session, GROWTH * ended.bytes, now);
+        roundTripMillis = ended.bytes == 0 ? millis : roundTripMillis;
+        if (millis <= roundTripMillis + JITTER_MILLIS + allowedMillis) {
+            send(ended.session, Math.max(FIRST_BYTES, GROWTH * ended.bytes), now);
         } else {
-            restsUntil = now.elapsed() + REST_FACTOR * millis;
+            restsUntil = now.elapsed() + restMillis;
+            restMillis = LATER_REST_MILLIS;
         }
         return false;
     }

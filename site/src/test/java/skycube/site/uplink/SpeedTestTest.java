@@ -23,10 +23,10 @@ final class SpeedTestTest implements Connection {
     private final Session session = new Session(this, "fra", 1, Catalog.EMPTY, true, new Now(0, 0));
 
     @Test
-    void aSoundWayIsFoundFasterWithinTwoSeconds() {
+    void aSoundWayIsFoundFasterWithinThreeSeconds() {
         bytesPerSecond = 2_500_000;
 
-        assertThat(millisToShowFasterThan(100_000)).isLessThan(2_000);
+        assertThat(millisToShowFasterThan(100_000)).isLessThan(3_000);
     }
 
     @ParameterizedTest
@@ -35,7 +35,7 @@ final class SpeedTestTest implements Connection {
         bytesPerSecond = rate;
 
         assertThat(millisToShowFasterThan(rate)).isEqualTo(MINUTE_MILLIS);
-        assertThat(sentBytes).isLessThan(10 * rate);
+        assertThat(sentBytes).isLessThan(5 * rate);
     }
 
     /** It gives up after a minute. */
