@@ -153,6 +153,19 @@ class ReturningHubTest implements Seams {
     }
 
     @Test
+    void aWindowThatBeganDuringALongTurnIsAnswered() {
+        hubs.runUntil(44);
+        west.pause();
+        hubs.run(4);
+
+        var reply = hubs.hub(WEST).answer("short", at(45), null, west.now());
+        west.resume();
+        hubs.run(1);
+
+        assertThat(reply).isCompletedWithValueMatching(Hub.Found.class::isInstance);
+    }
+
+    @Test
     void aFollowedAnswerIsNotAtHandAfterAPause() {
         hubs.follow(WEST, "long", OptionalLong.empty());
         hubs.run(6);
