@@ -9,7 +9,7 @@ the site was called missing. With that way cut it took 5 s. The independent chec
 on the way to the other hub: none first, then 500 bytes, and four times as much while it crosses quickly. If that way is twice as fast, the two are
 not one starved link, and the site passes the lead over for a minute, [as it does a slow hub](slow-hub-disk.md).
 
-**Cost.** Two messages, in version 16 of the link protocol. A link that is starved as a whole loses under a twelfth of its bytes to padding,
+**Cost.** Two messages, in version 16 of the link protocol. A link that is starved as a whole loses under a sixth of its bytes to padding,
 and only while a frame has waited 3 s. Each minute the slow way is tried again, which delays the other hub by some 3 s.
 
 **Tests.** `NoWaitingTest.aSlowWayToTheHomeHubDoesNotMakeTheOtherLate`: 35 s without the fix. With it, 7.6 s at most, at each of

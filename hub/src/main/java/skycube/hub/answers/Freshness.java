@@ -17,9 +17,15 @@ final class Freshness {
 
     private final SortedMap<String, Long> cutAt;
     private final long endsAt;
+    private final boolean hasNamedSites;
 
     /** @param cutAt by site, a time until which the answer has all its batches, by this hub's elapsed time */
     Freshness(Map<String, Long> cutAt) {
+        this(cutAt, false);
+    }
+
+    private Freshness(Map<String, Long> cutAt, boolean hasNamedSites) {
+        this.hasNamedSites = hasNamedSites;
         this.cutAt = new TreeMap<>(cutAt);
         endsAt = cutAt.values().stream()
                 .mapToLong(time -> time + LIMIT_MILLIS)
@@ -39,9 +45,15 @@ final class Freshness {
                 .toList();
     }
 
+    /** Whether the answer names a site because that is overdue. */
+    boolean hasNamedSites() {
+        return hasNamedSites;
+    }
+
+    /** What is left once the answer names those sites. */
     Freshness without(List<String> sites) {
         var rest = new TreeMap<>(cutAt);
         sites.forEach(rest::remove);
-        return new Freshness(rest);
+        return new Freshness(rest, true);
     }
 }

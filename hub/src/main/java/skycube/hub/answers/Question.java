@@ -310,7 +310,9 @@ final class Question {
         Shown latest = held != null ? held : shown;
         held = latest == null ? result : result.remembering(latest);
         heldBytes = result.memoryBytes();
-        if (holding.isOver(now)) {
+        // The 15 s come before narrow bounds.
+        boolean endsDelay = shown != null && shown.freshness().hasNamedSites() && !result.freshness().hasEnded(now);
+        if (endsDelay || holding.isOver(now)) {
             release(now);
         }
     }

@@ -154,11 +154,12 @@ class ReturningHubTest implements Seams {
 
     @Test
     void aWindowThatBeganDuringALongTurnIsAnswered() {
+        Hub hub = hubs.hub(WEST);
         hubs.runUntil(44);
         west.pause();
         hubs.run(4);
 
-        var reply = hubs.hub(WEST).answer("short", at(45), null, west.now());
+        var reply = hub.answer("short", at(45), null, west.now());
         west.resume();
         hubs.run(1);
 

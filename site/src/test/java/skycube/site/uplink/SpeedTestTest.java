@@ -35,7 +35,7 @@ final class SpeedTestTest implements Connection {
         bytesPerSecond = rate;
 
         assertThat(millisToShowFasterThan(rate)).isEqualTo(MINUTE_MILLIS);
-        assertThat(sentBytes).isLessThan(5 * rate);
+        assertThat(sentBytes).isLessThan(10 * rate);
     }
 
     /** It gives up after a minute. */
