@@ -311,7 +311,9 @@ final class Question {
         held = latest == null ? result : result.remembering(latest);
         heldBytes = result.memoryBytes();
         // The 15 s come before narrow bounds.
-        boolean endsDelay = shown != null && shown.freshness().hasNamedSites() && !result.freshness().hasEnded(now);
+        boolean endsDelay = shown != null
+                && shown.freshness().hasNamedSites()
+                && !result.freshness().hasEnded(now);
         if (endsDelay || holding.isOver(now)) {
             release(now);
         }

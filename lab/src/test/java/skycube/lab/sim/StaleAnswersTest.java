@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.Now;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Machine;
@@ -20,14 +21,19 @@ import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.site.Cube;
 import skycube.site.uplink.Uplink;
+import skycube.wire.Endpoint;
+import skycube.wire.Message;
+import skycube.wire.Messages;
 
 /** Whatever delays the batches of s0, an answer at west has all that are 15 s old, or names that site as missing. */
 @Execution(CONCURRENT)
 class StaleAnswersTest implements Seams {
     private static final long LIMIT_MILLIS = 15_000;
     private static final int WINDOW_START = 20;
+    private static final long SLOW_MILLIS = 12_000;
 
     private boolean areCubesStuck;
+    private boolean areFramesSlow;
     private final TwoHubs hubs = new TwoHubs(this);
     private final Timeline timeline = hubs.world().timeline();
     private final Machine west = hubs.machine(WEST).machine();
@@ -57,13 +63,11 @@ class StaleAnswersTest implements Seams {
     @Test
     void aWindowThatHasBegunIsAnsweredThoughAllFramesTakeLongToCross() {
         hubs.put(EAST, "short", "SELECT count(*) AS n FROM requests");
-        put("domains", "SELECT domain, count(*) AS n FROM requests GROUP BY domain");
         hubs.stopSite(1);
         hubs.stopSite(2);
-        hubs.producer(0).setFlood(100);
         hubs.runUntil(50);
 
-        hubs.world().network().setRate("s0", "east", 1_000);
+        areFramesSlow = true;
 
         for (int second = 55; second <= 90; second += 5) {
             hubs.runUntil(second + 1);
@@ -139,6 +143,19 @@ class StaleAnswersTest implements Seams {
             return withoutIncrements(last.getFirst());
         });
         return Tampering.replace(parts, Cube.class, cube);
+    }
+
+    @Override
+    public Endpoint endpoint(Endpoint real) {
+        return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
+            if (areFramesSlow && Messages.decode((byte[]) arguments[1]) instanceof Message.Facts) {
+                Now now = (Now) arguments[2];
+                arguments[2] = new Now(now.elapsed() + SLOW_MILLIS, now.wall() + SLOW_MILLIS);
+                timeline.after(SLOW_MILLIS, deliver::get);
+                return "nothing is returned";
+            }
+            return deliver.get();
+        });
     }
 
     private static Cube.Cut withoutIncrements(Cube.Cut cut) {
