@@ -72,12 +72,6 @@ record Desk(LinkLoop loop, Hub hub, DiskReserve reserve) {
         return hub.peek(name, start, Clock.now());
     }
 
-    /** The one question that a hub answers while it is catching up. */
-    Hub.Status status() {
-        requireRunning();
-        return join(loop.submit(hub::status), PATIENCE_MILLIS);
-    }
-
     /** Why the hub's thread stands still, if it does. This does not wait for that thread. */
     Optional<String> standstill() {
         return reserve.shortage()

@@ -7,7 +7,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Series;
@@ -112,6 +114,10 @@ final class Query {
         return definition.windows();
     }
 
+    Span firstWindow() {
+        return windows().window(windows().first());
+    }
+
     Showcase showcase() {
         return showcase;
     }
@@ -122,11 +128,40 @@ final class Query {
 
     /** The start of the oldest window that may not be final. */
     long neededFrom() {
-        long unopened = coming == null || old.first() < recentFrom ? old.first() : coming.first();
-        return topic.questions().keySet().stream()
-                .filter(windows()::has)
+        return oldestUnfinished(_ -> true);
+    }
+
+    /** The start of the oldest window for which the sites must keep what they have. */
+    long keptAtSitesFrom() {
+        return oldestUnfinished(question -> question.suspension().isEmpty());
+    }
+
+    /** Present while any of its windows is suspended. */
+    Optional<Hub.Suspension> suspension() {
+        List<Question> suspended = questions()
+                .filter(question -> question.suspension().isPresent())
+                .limit(Hub.Suspension.MOST_WINDOWS)
+                .toList();
+        return suspended.stream()
                 .findFirst()
-                .map(window -> Math.min(window.start(), unopened))
+                .flatMap(Question::suspension)
+                .map(cause -> new Hub.Suspension(
+                        "this hub fails to evaluate it, which is a bug: " + cause,
+                        suspended.stream()
+                                .map(question -> question.window().start())
+                                .toList()));
+    }
+
+    private Stream<Question> questions() {
+        return topic.questions().values().stream().filter(question -> windows().has(question.window()));
+    }
+
+    private long oldestUnfinished(Predicate<Question> counts) {
+        long unopened = coming == null || old.first() < recentFrom ? old.first() : coming.first();
+        return questions()
+                .filter(counts)
+                .findFirst()
+                .map(question -> Math.min(question.window().start(), unopened))
                 .orElse(unopened);
     }
 
@@ -137,8 +172,12 @@ final class Query {
 
     /** The windows that a hub opens without being asked, and whose answers have not expired at that time. */
     Series keptWindows(long time) {
-        boolean areAllHeld = definition.createdAt() + topic.finalsMillis() > time;
-        return windows().endingAfter((areAllHeld ? definition.createdAt() : time) - topic.finalsMillis());
+        return windows().endingAfter((keepsAllAt(time) ? definition.createdAt() : time) - topic.finalsMillis());
+    }
+
+    /** Whether none of its answers has expired at that time, however old its window is. */
+    boolean keepsAllAt(long time) {
+        return definition.createdAt() + topic.finalsMillis() > time;
     }
 
     boolean hasUnopened(Span window) {
@@ -234,9 +273,7 @@ final class Query {
         follower.onBegin(neededFrom());
         if (from.isEmpty()) {
             newestFinal(time).ifPresent(answer -> subscription.show(Shown.ofFinal(answer)));
-            topic.questions().values().stream()
-                    .filter(question -> windows().has(question.window()))
-                    .forEach(question -> greet(subscription, question));
+            questions().forEach(question -> greet(subscription, question));
         }
     }
 
