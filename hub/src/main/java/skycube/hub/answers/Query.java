@@ -45,6 +45,8 @@ final class Query {
 
     private final class Subscription {
         final Hub.Follower follower;
+        /** It is shown no window that starts earlier. */
+        final long from;
         /** The windows that it has yet to be shown the present answer of, up to those that had begun when it came. */
         Series owed;
 
@@ -53,15 +55,17 @@ final class Query {
         @Nullable
         Revision after;
 
-        Subscription(Hub.Follower follower, Series owed, long owedUpTo, @Nullable Revision after) {
+        Subscription(Hub.Follower follower, OptionalLong from, long time, @Nullable Revision after) {
             this.follower = follower;
-            this.owed = owed;
-            this.owedUpTo = owedUpTo;
+            this.from = from.orElse(Long.MIN_VALUE);
+            owed = windows().startingFrom(from.orElse(time + 1));
+            owedUpTo = time;
             this.after = after;
         }
 
         void show(Shown shown) {
-            if (hasRenounced(shown.answer().window())) {
+            if (shown.answer().window().start() < from
+                    || hasRenounced(shown.answer().window())) {
                 return;
             }
             if (after != null && after.start() == shown.answer().window().start()) {
@@ -268,7 +272,7 @@ final class Query {
     }
 
     void follow(Hub.Follower follower, OptionalLong from, @Nullable Revision after, long time) {
-        var subscription = new Subscription(follower, windows().startingFrom(from.orElse(time + 1)), time, after);
+        var subscription = new Subscription(follower, from, time, after);
         subscriptions.add(subscription);
         follower.onBegin(neededFrom());
         if (from.isEmpty()) {

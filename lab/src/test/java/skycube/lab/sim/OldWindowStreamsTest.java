@@ -13,6 +13,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedNode;
 
 /** Streams that begin long before the present. */
 @Execution(CONCURRENT)
@@ -51,6 +52,21 @@ class OldWindowStreamsTest {
                         .filter(Answer::isFinal)
                         .map(answer -> answer.window().start()))
                 .contains(at(-300), at(60));
+    }
+
+    /** Its reader has those windows' finals, perhaps from the other hub, so an open revision would be a step back. */
+    @Test
+    void noWindowBeforeItsBeginningIsShown() {
+        hubs.stopSite(1);
+        putSince(0);
+        hubs.runUntil(60);
+
+        List<Answer> shown = hubs.follow(EAST, "old", OptionalLong.of(at(50)));
+        hubs.world().sites().get(1).nodes().forEach(SimulatedNode::start);
+        hubs.run(60);
+
+        assertThat(shown.stream().map(answer -> answer.window().start()).min(Long::compare))
+                .contains(at(50));
     }
 
     private void putSince(int second) {
