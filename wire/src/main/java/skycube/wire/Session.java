@@ -29,6 +29,7 @@ public final class Session {
     private final Deque<Definitions> unstored = new ArrayDeque<>();
 
     private final CatalogSender sender;
+    private final PeerElapsedTime peersTime = new PeerElapsedTime();
 
     private @Nullable Hello greeting;
     private @Nullable CatalogSummary unanswered;
@@ -38,6 +39,9 @@ public final class Session {
     private long unstoredBytes;
     private long storedMessages;
     private long sentAt;
+    private long toldTimeAt = Now.LONG_AGO;
+    private boolean isPaddingUnderWay;
+    private boolean owesPaddingHeard;
 
     /** The numbers of this end's newest {@link ChangesWanted}, and of the newest that the peer has answered. */
     private long ownRequest;
@@ -121,6 +125,9 @@ public final class Session {
         switch (message) {
             case Hello hello -> onHello(hello);
             case Pulse() -> {}
+            case Message.ElapsedTime(long millis) -> peersTime.onReading(millis, connection.heardAt());
+            case Message.Padding _ -> owesPaddingHeard = true;
+            case Message.PaddingHeard() -> isPaddingUnderWay = false;
             case CatalogSummary summary -> onSummary(summary);
             case CatalogListing listing -> sender.onListing(listing);
             case Definitions piece -> onPiece(piece);
@@ -168,7 +175,35 @@ public final class Session {
         }
     }
 
+    /** Tells the peer this end's elapsed time, unless it has lately been told. */
+    public void tellElapsedTime(Now now) {
+        if (now.since(toldTimeAt) >= PeerElapsedTime.READING_GAP_MILLIS) {
+            toldTimeAt = now.elapsed();
+            send(new Message.ElapsedTime(now.elapsed()), now);
+        }
+    }
+
+    /** See {@link PeerElapsedTime}. */
+    long toPeersTime(long elapsed) {
+        return peersTime.translate(elapsed);
+    }
+
+    /** Call it only while no other padding is under way. */
+    public void sendPadding(int bytes, Now now) {
+        isPaddingUnderWay = true;
+        send(new Message.Padding(new byte[bytes]), now);
+    }
+
+    public boolean isPaddingUnderWay() {
+        return isPaddingUnderWay;
+    }
+
+    /** Answers the peer's padding, and sends a pulse if nothing has been sent for that long. */
     public void keepAlive(long everyMillis, Now now) {
+        if (owesPaddingHeard) {
+            owesPaddingHeard = false;
+            send(new Message.PaddingHeard(), now);
+        }
         if (now.since(sentAt) >= everyMillis) {
             send(new Pulse(), now);
         }

@@ -127,10 +127,16 @@ class SiteQuotaTest {
     }
 
     private void commit(String site, Report report) {
-        var progress = new Message.Progress(1, true, 0, 0, 0, 0);
+        var progress = new Message.Progress(1, 0, 0, 0, 0, 0);
         ledger.commit(
                 List.of(new Ledger.Arrival(
-                        site, new Chain(1, 0), frames++, progress, Optional.empty(), 0, new Frame(List.of(report)))),
+                        site,
+                        new Chain(1, 0),
+                        frames++,
+                        progress,
+                        Optional.empty(),
+                        _ -> 0,
+                        new Frame(List.of(report)))),
                 _ -> 1);
     }
 }

@@ -1,8 +1,8 @@
 package skycube.hub.links;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,7 +54,8 @@ class SiteLineTest {
         assertThat(line.decoding(tasks::add)).isDone();
     }
 
-    @Test void neitherAHugeFrameNorEndlessProbesAreRelayed() {
+    @Test
+    void neitherAHugeFrameNorEndlessProbesAreRelayed() {
         assertThat(line.mayRelay(facts(0, 1, new byte[5 << 20]), NOW)).isFalse();
         assertThat(IntStream.range(0, 100_000)
                         .filter(_ -> line.mayRelay(facts(0, 1, new byte[0]), NOW))
@@ -67,7 +68,7 @@ class SiteLineTest {
                 new Chain(1, chain),
                 number,
                 Message.Role.LEAD,
-                new Message.Progress(0, true, 0, 0, 0, 0),
+                new Message.Progress(0, 0, 0, 0, 0, 0),
                 Optional.empty(),
                 frame);
     }

@@ -161,7 +161,7 @@ class FalseClaimsTest {
             return Tampering.replace(
                     facts,
                     Progress.class,
-                    new Progress(was.position(), true, was.sealedBefore() + millis, was.clock() + millis, 250, 0));
+                    new Progress(was.position(), 0, was.sealedBefore() + millis, was.clock() + millis, 250, 0));
         });
     }
 

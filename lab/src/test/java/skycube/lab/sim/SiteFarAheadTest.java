@@ -37,7 +37,7 @@ class SiteFarAheadTest {
                             Message.Progress was = facts.progress();
                             var ahead = new Message.Progress(
                                     was.position(),
-                                    true,
+                                    0,
                                     was.sealedBefore() + aheadMillis,
                                     now().wall() + aheadMillis,
                                     250,
