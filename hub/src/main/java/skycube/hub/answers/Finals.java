@@ -164,9 +164,11 @@ final class Finals {
         expiry.hold(hourOf(window), plan, until);
     }
 
-    /** The starts of the hours in which windows end whose answers are held. */
-    List<Long> heldHours() {
-        return expiry.heldHours().stream().map(hour -> hour * HOUR_MILLIS).toList();
+    /** The starts of the hours in which held answers end: all of them, or those that have gained one since the last call. */
+    List<Long> takeHeldHours(boolean wantsAll) {
+        return expiry.takeHeldHours(wantsAll).stream()
+                .map(hour -> hour * HOUR_MILLIS)
+                .toList();
     }
 
     /**

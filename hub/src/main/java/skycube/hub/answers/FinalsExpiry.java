@@ -38,6 +38,7 @@ final class FinalsExpiry {
     /** The hours that have finals, except the expired ones that only a hold keeps. */
     private final NavigableSet<Long> hours = new TreeSet<>();
 
+    private final NavigableSet<Long> heldAndWritten = new TreeSet<>();
     private final NavigableMap<Long, Map<Long, Hold>> holdsByHourAndPlan = new TreeMap<>();
     private final NavigableSet<Hold> holdsByEnd = new TreeSet<>(
             Comparator.comparingLong(Hold::until).thenComparingLong(Hold::hour).thenComparingLong(Hold::plan));
@@ -54,6 +55,9 @@ final class FinalsExpiry {
     /** Writes one part of a final of that hour. */
     synchronized void write(long hour, Store.Change part) {
         store.write(hours.add(hour) ? List.of(new Store.Put(hourKey(hour), new byte[0]), part) : List.of(part));
+        if (holdsByHourAndPlan.containsKey(hour)) {
+            heldAndWritten.add(hour);
+        }
     }
 
     /** The first hour from that one on that may have finals. */
@@ -74,11 +78,12 @@ final class FinalsExpiry {
         }
     }
 
-    /** The hours that have finals and holds. */
-    synchronized List<Long> heldHours() {
-        return holdsByHourAndPlan.keySet().stream()
-                .filter(hour -> store.get(hourKey(hour)) != null)
-                .toList();
+    /** The hours that have finals and holds: all of them, or those that were written to since the last call. */
+    synchronized List<Long> takeHeldHours(boolean wantsAll) {
+        List<Long> taken = (wantsAll ? holdsByHourAndPlan.keySet() : heldAndWritten)
+                .stream().filter(hour -> store.get(hourKey(hour)) != null).toList();
+        heldAndWritten.clear();
+        return taken;
     }
 
     /**

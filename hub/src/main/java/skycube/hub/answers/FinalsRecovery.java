@@ -3,10 +3,8 @@ package skycube.hub.answers;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +18,8 @@ import skycube.wire.Message;
 /**
  * Regains the other hub's final answers after a start on a disk that may be empty or old. It goes through each query's past
  * windows, newest first, and has the {@link Copier} ask for those that have no final here. It opens no question, so it needs
- * no site, and little memory. Windows that were past the retention when their query was added have a final only if somebody
- * has read them, and may be billions. So of those it goes only through the hours that the other hub names.
+ * no site, and little memory. At all times it also copies the finals in the hours that the
+ * {@link HeldHoursExchange} names, since this hub would not make those by itself.
  *
  * <pre>
  * 'R'     a recovery is under way. The value is empty if this hub is known to lack finals, and one byte if its disk only may be old
@@ -33,8 +31,6 @@ final class FinalsRecovery {
 
     /** Each is one read of the store, so they take some milliseconds of a turn together. */
     private static final int WINDOWS_AT_ONCE = 2_048;
-
-    private static final long ASK_AGAIN_MILLIS = 5_000;
 
     private record Wanted(Topic topic, Span window) {}
 
@@ -61,10 +57,7 @@ final class FinalsRecovery {
     private final Links links;
     private final Deque<Walk> walks = new ArrayDeque<>();
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
-    /** The queries that wait for the other hub to name those hours, each with the time before which such windows end. */
-    private final Map<Query, Long> olderThanRetention = new LinkedHashMap<>();
-
-    private long hoursAskedAt = Now.LONG_AGO;
+    private final HeldHoursExchange heldHours;
 
     private boolean isUnderWay;
     private boolean isKnownToLack;
@@ -77,6 +70,7 @@ final class FinalsRecovery {
         this.finals = finals;
         this.copier = copier;
         this.links = links;
+        heldHours = new HeldHoursExchange(finals, links.peer());
         byte[] note = store.get(KEY);
         isKnownToLack = note != null && note.length == 0;
         isUnderWay = note != null || !store.isKnownCurrent();
@@ -110,31 +104,26 @@ final class FinalsRecovery {
         unanswered.remove(new Wanted(outcome.topic(), outcome.window()));
     }
 
-    void onHeldHours(List<Long> starts) {
-        olderThanRetention.forEach((query, endedBefore) -> {
-            for (long start : starts.reversed()) {
-                long last = Math.min(start + Finals.HOUR_MILLIS, endedBefore) - 1;
-                if (start <= last && query.firstWindow().end() <= last) {
-                    walks.add(new Walk(query, query.windows().endingAfter(start - 1), last));
-                }
-            }
-        });
-        olderThanRetention.clear();
+    void onHeldHours(Message.HeldHours hours) {
+        heldHours.onHeard(hours);
     }
 
     /** Returns true once, when nothing is left to ask for. */
     boolean poll(Collection<Query> queries, long time, Now now) {
-        if (!isUnderWay) {
-            return false;
-        }
-        if (!hasBegun || (links.hasPeersCatalog() && !hasPeersQueries)) {
+        heldHours.poll(now);
+        if (isUnderWay && (!hasBegun || (links.hasPeersCatalog() && !hasPeersQueries))) {
             begin(queries, time);
             hasPeersQueries = links.hasPeersCatalog();
         }
+        if (walks.isEmpty() && links.hasPeersCatalog()) {
+            heldHours.takeUnchecked().ifPresent(start -> walkHour(start, queries));
+        }
         askAgain(now);
         walk(now);
-        if (links.peer().name().isEmpty()
-                || (walks.isEmpty() && unanswered.isEmpty() && olderThanRetention.isEmpty())) {
+        if (!isUnderWay) {
+            return false;
+        }
+        if (links.peer().name().isEmpty() || hasNothingLeft(queries)) {
             finish();
             return true;
         }
@@ -146,28 +135,52 @@ final class FinalsRecovery {
 
     private void begin(Collection<Query> queries, long time) {
         hasBegun = true;
-        clear();
+        walks.clear();
+        unanswered.clear();
+        heldHours.checkAllAgain();
         for (Query query : queries) {
             if (!query.definition().isLookBack()) {
-                // A hub that hears no site has no seal, but the other hub tells it how far finals have expired.
-                long sealed = Math.max(
-                        links.time().sealed(),
-                        links.time().expiredBy() + query.topic().finalsMillis());
-                Series kept = query.keptWindows(sealed);
-                if (query.keepsAllAt(sealed) && query.windows().first() < kept.first()) {
-                    olderThanRetention.put(query, kept.first() + kept.length());
-                }
+                Series kept = query.keptWindows(sealedFor(query));
                 // Unless an earlier try was cut short, the disk's own note of how far the query is final holds.
                 walks.add(new Walk(query, isKnownToLack ? kept : kept.startingFrom(query.finalBeforeAtStart()), time));
             }
         }
     }
 
-    private void askAgain(Now now) {
-        if (!olderThanRetention.isEmpty() && links.peer().isUp() && now.since(hoursAskedAt) >= ASK_AGAIN_MILLIS) {
-            hoursAskedAt = now.elapsed();
-            links.peer().send(new Message.HeldHoursWanted(), now);
+    private void walkHour(long start, Collection<Query> queries) {
+        for (Query query : queries) {
+            if (keepsOlderWindows(query)) {
+                long last = Math.min(start + Finals.HOUR_MILLIS - 1, pastRetentionBy(query));
+                walks.add(new Walk(query, query.windows().endingAfter(start - 1), last));
+            }
         }
+    }
+
+    private boolean hasNothingLeft(Collection<Query> queries) {
+        return walks.isEmpty()
+                && unanswered.isEmpty()
+                && (heldHours.areAllTaken() || queries.stream().noneMatch(this::keepsOlderWindows));
+    }
+
+    /** Whether the query has windows that are past the retention, and is itself so new that their finals are kept. */
+    private boolean keepsOlderWindows(Query query) {
+        return !query.definition().isLookBack()
+                && query.keepsAllAt(sealedFor(query))
+                && query.firstWindow().end() <= pastRetentionBy(query);
+    }
+
+    private long pastRetentionBy(Query query) {
+        return Math.max(sealedFor(query), query.definition().createdAt())
+                - query.topic().finalsMillis();
+    }
+
+    /** A hub that hears no site has no seal, but the other hub tells it how far finals have expired. */
+    private long sealedFor(Query query) {
+        return Math.max(
+                links.time().sealed(), links.time().expiredBy() + query.topic().finalsMillis());
+    }
+
+    private void askAgain(Now now) {
         unanswered.removeIf(wanted -> !copier.isCopying(wanted.topic, wanted.window)
                 && (wanted.topic.queries().isEmpty() || isFinal(wanted)));
         unanswered.forEach(wanted -> copier.begin(wanted.topic, wanted.window, Copier.Urgency.BULK, now));
@@ -213,12 +226,7 @@ final class FinalsRecovery {
         store.sync();
         isUnderWay = false;
         isKnownToLack = false;
-        clear();
-    }
-
-    private void clear() {
         walks.clear();
         unanswered.clear();
-        olderThanRetention.clear();
     }
 }

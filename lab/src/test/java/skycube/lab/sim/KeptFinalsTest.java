@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
@@ -56,6 +58,29 @@ class KeptFinalsTest {
             hubs.run(30);
             assertThat(hubs.status(hub).isCopyingFinals()).isFalse();
         }
+
+        assertBothHubsStillGive(first);
+    }
+
+    @ParameterizedTest(name = "the other hub is away meanwhile: {0}")
+    @ValueSource(booleans = {false, true})
+    void suchAFinalReachesTheHubAtWhichNobodyHasReadIt(boolean isAway) {
+        hubs.keepFinalsFor(Duration.ofHours(1));
+        leapTo(3 * HOUR);
+        if (isAway) {
+            hubs.machine(WEST).kill();
+        }
+        put("q", COUNT, WINDOW_SECONDS);
+        hubs.read(EAST, "q", WINDOW_SECONDS);
+        hubs.run(30);
+        Answer first = hubs.answer(EAST, "q", WINDOW_SECONDS);
+        if (isAway) {
+            hubs.machine(WEST).start();
+        }
+        writeOffS1();
+
+        hubs.restartOn(EAST, new Disk());
+        hubs.run(30);
 
         assertBothHubsStillGive(first);
     }
