@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
@@ -14,9 +15,10 @@ import skycube.cube.Span;
 import skycube.hub.Store;
 import skycube.hub.links.Links;
 import skycube.wire.Message;
+import skycube.wire.Session;
 
 /**
- * Regains the other hub's final answers after a start on a disk that may be empty or old. It goes through each query's past
+ * Regains the other hub's final answers after a start on a disk that may be empty or old, or after a long absence. It goes through each query's past
  * windows, newest first, and has the {@link Copier} ask for those that have no final here. It opens no question, so it needs
  * no site, and little memory. At all times it also copies the finals in the hours that the
  * {@link HeldHoursExchange} names, since this hub would not make those by itself.
@@ -31,6 +33,9 @@ final class FinalsRecovery {
 
     /** Each is one read of the store, so they take some milliseconds of a turn together. */
     private static final int WINDOWS_AT_ONCE = 2_048;
+
+    /** A hub that meets the other with a window that has not been final for this long may have missed many finals. */
+    private static final long LONG_BEHIND_MILLIS = 600_000;
 
     private record Wanted(Topic topic, Span window) {}
 
@@ -64,6 +69,8 @@ final class FinalsRecovery {
     private boolean hasBegun;
     /** Whether the queries of the other hub have been among those that it goes through. */
     private boolean hasPeersQueries;
+
+    private @Nullable Session comparedOn;
 
     FinalsRecovery(Store store, Finals finals, Copier copier, Links links) {
         this.store = store;
@@ -111,6 +118,13 @@ final class FinalsRecovery {
     /** Returns true once, when nothing is left to ask for. */
     boolean poll(Collection<Query> queries, long time, Now now) {
         heldHours.poll(now);
+        if (links.hasPeersCatalog() && links.peer().session() != comparedOn) {
+            comparedOn = links.peer().session();
+            if (!isUnderWay && queries.stream().anyMatch(query -> isLongBehind(query, time))) {
+                isUnderWay = true;
+                hasBegun = false;
+            }
+        }
         if (isUnderWay && (!hasBegun || (links.hasPeersCatalog() && !hasPeersQueries))) {
             begin(queries, time);
             hasPeersQueries = links.hasPeersCatalog();
@@ -142,7 +156,7 @@ final class FinalsRecovery {
             if (!query.definition().isLookBack()) {
                 Series kept = query.keptWindows(sealedFor(query));
                 // Unless an earlier try was cut short, the disk's own note of how far the query is final holds.
-                walks.add(new Walk(query, isKnownToLack ? kept : kept.startingFrom(query.finalBeforeAtStart()), time));
+                walks.add(new Walk(query, isKnownToLack ? kept : kept.startingFrom(query.neededFrom()), time));
             }
         }
     }
@@ -156,8 +170,14 @@ final class FinalsRecovery {
         }
     }
 
+    private static boolean isLongBehind(Query query, long time) {
+        return !query.definition().isLookBack()
+                && query.windows().window(query.neededFrom()).end() < time - LONG_BEHIND_MILLIS;
+    }
+
     private boolean hasNothingLeft(Collection<Query> queries) {
-        return walks.isEmpty()
+        return (hasPeersQueries || (!isKnownToLack && !links.peer().isUp()))
+                && walks.isEmpty()
                 && unanswered.isEmpty()
                 && (heldHours.areAllTaken() || queries.stream().noneMatch(this::keepsOlderWindows));
     }

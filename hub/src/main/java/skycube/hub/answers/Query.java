@@ -83,7 +83,6 @@ final class Query {
     private final Finals finals;
     private final List<Subscription> subscriptions = new ArrayList<>();
     private final Showcase showcase = new Showcase();
-    private final long finalBeforeAtStart;
     /** The windows not yet opened: old ones, up to where the recent ones began, and those that have not begun. */
     private Series old;
 
@@ -102,7 +101,6 @@ final class Query {
         this.definition = definition;
         this.topic = topic;
         this.finals = finals;
-        finalBeforeAtStart = finalBefore;
         old = definition.windows().startingFrom(finalBefore);
     }
 
@@ -167,11 +165,6 @@ final class Query {
                 .findFirst()
                 .map(question -> Math.min(question.window().start(), unopened))
                 .orElse(unopened);
-    }
-
-    /** All windows that start before this were final or given up when this process first knew the query. */
-    long finalBeforeAtStart() {
-        return finalBeforeAtStart;
     }
 
     /** The windows that a hub opens without being asked, and whose answers have not expired at that time. */

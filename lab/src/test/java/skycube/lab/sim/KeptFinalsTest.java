@@ -115,6 +115,29 @@ class KeptFinalsTest {
         assertBothHubsStillGive(first);
     }
 
+    @Test
+    void aHubThatWasLongAwaySaysThatItIsCopyingUntilItHasTheFinalsThatItMissed() {
+        var request = new Hub.Request("q", COUNT, 5_000, 5_000, 5_000, false, OptionalLong.of(at(0)), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+        hubs.machine(WEST).kill();
+        leapTo(2 * HOUR);
+        assertThat(hubs.answer(EAST, "q", HOUR).isFinal()).isTrue();
+        hubs.stopSite(1);
+
+        hubs.machine(WEST).start();
+        hubs.awaitServing(WEST);
+        for (int tenths = 0; tenths < 600 && hubs.status(WEST).isCopyingFinals(); tenths++) {
+            hubs.world().timeline().runFor(100);
+        }
+        hubs.machine(EAST).kill();
+
+        assertThat(hubs.status(WEST).isCopyingFinals()).isFalse();
+        assertThat(hubs.read(WEST, "q", 0))
+                .isInstanceOfSatisfying(
+                        Hub.Found.class,
+                        found -> assertThat(found.answer().isFinal()).isTrue());
+    }
+
     private Answer putAndAwaitFinal(String name, String sql) {
         put(name, sql, WINDOW_SECONDS);
         hubs.runUntil(2 * WINDOW_SECONDS);
