@@ -3,7 +3,10 @@ package skycube.app.ship;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import org.slf4j.Logger;
@@ -42,7 +45,8 @@ final class EmptyLogs {
     private final ProgressTable table;
     private final MovedFiles movedFiles;
     private final RotationPlaces places;
-    private boolean hasLooked;
+    /** For each log, when its present file had last been changed at the latest look of this process. */
+    private final Map<Path, Optional<FileTime>> lastChanged = new HashMap<>();
 
     /** @param seen the map that is stored, which this keeps up to date */
     EmptyLogs(
@@ -75,8 +79,10 @@ final class EmptyLogs {
                     live.map(file -> file.listed().createdMicros()).orElse(0L),
                     nowMillis - ListedFile.TICK_MILLIS);
             Seen before = seen.get(log);
-            // While the shipper was stopped, the very same file may have been filled, copied and emptied.
-            if (before != null && (!hasLooked || before.inode() != now.inode())) {
+            // Between two looks, the very same file may have been filled, copied and emptied.
+            Optional<FileTime> changed = live.map(file -> file.listed().modified());
+            boolean hasChanged = !changed.equals(lastChanged.put(log, changed));
+            if (before != null && (hasChanged || before.inode() != now.inode())) {
                 isFound |= findSuccessors(log, before, files);
                 seen.remove(log);
             }
@@ -86,7 +92,6 @@ final class EmptyLogs {
                 seen.remove(log);
             }
         }
-        hasLooked = true;
         return isFound;
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.HexFormat;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,25 @@ class EasilyMissedLinesTest extends TimedLogFixture {
         Files.write(log, new byte[0]);
 
         assertThatThrownBy(this::ship).hasMessageContaining("may be a rotated file of");
+        whenUnsure = WhenUnsure.SEND;
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
+    @ParameterizedTest(name = "{0} lines follow")
+    @ValueSource(ints = {0, 20})
+    void soTooIfAnEmptyLogIsFilledAndCopiedAndEmptiedBetweenTwoLooks(int laterLines) throws Exception {
+        Files.setLastModifiedTime(Files.createFile(log), FileTime.fromMillis(0));
+        try (Shipper shipper = start()) {
+            shipper.run(true);
+            serve(log, 0, 20);
+            Files.copy(log, inOldFolder("access.log.1"));
+            Files.write(log, new byte[0]);
+            serve(log, 40, laterLines);
+
+            assertThatThrownBy(() -> shipper.run(true)).hasMessageContaining("may be a rotated file of");
+        }
         whenUnsure = WhenUnsure.SEND;
         ship();
 

@@ -1,0 +1,12 @@
+# A paused shipper skipped a whole rotated file
+
+**How it showed.** With `copytruncate` and an `olddir` that the shipper did not know yet, an empty log was filled, copied and emptied while the shipper
+was paused. Those lines were never sent, without a word. The independent check of the clients found it.
+
+**Cause.** The shipper searched for such a copy only at its start, or if the log's inode had changed.
+
+**Fix.** It searches whenever a log of which it has read no record has been changed. As at a start, a file that only its name ties to the log makes it refuse.
+
+**Cost.** One search of the log's folder after each rotation.
+
+**Test.** `EasilyMissedLinesTest.soTooIfAnEmptyLogIsFilledAndCopiedAndEmptiedBetweenTwoLooks`.
