@@ -1,12 +1,13 @@
-# An export of finals dropped their marks
+# An export and a scrape dropped an answer's marks
 
-**How it showed.** `skycube export --query` printed the rows of a final with `written_off` or `data_loss` just like any other's.
-It was found by reading, and the independent check of the clients showed it on real processes.
+**How it showed.** `skycube export --query` and the scrape gave the rows of a final with `written_off` or `data_loss` just like any other's.
+The independent check of the clients found it.
 
-**Cause.** Only rows are exported, and the marks are beside them.
+**Cause.** Both carry rows, and the marks are beside those.
 
-**Fix.** A remark on standard error names each such window and its sites. The exit code stays 0, since the final is all that there will be.
+**Fix.** The export remarks on each such window on standard error. Its exit code stays 0, since the final is all that there will be.
+`skycube_answer_sites` has the states `written_off` and `data_loss`.
 
-**Cost.** None.
+**Cost.** Two more series for each scraped query.
 
-**Test.** `ExportCommandTest`.
+**Tests.** `ExportCommandTest` and `AnswerMetricsTest.boundsBecomeSamplesAndNoTwoRowsShareTheirLabels`.

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Metrics;
@@ -37,12 +38,7 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
                 "Rows in the answer, those beyond the limit included.",
                 answer.rows().count(),
                 labels);
-        long complete =
-                answer.sites().stream().filter(Answer.Coverage::complete).count();
-        String help = "Sites that the answer covers, covers completely, or misses.";
-        metrics.gauge("skycube_answer_sites", help, answer.sites().size(), "query", query, "state", "covered");
-        metrics.gauge("skycube_answer_sites", help, complete, "query", query, "state", "complete");
-        metrics.gauge("skycube_answer_sites", help, answer.missing().size(), "query", query, "state", "missing");
+        reportSites(metrics);
         // Strangers choose the labels, and could give them all one hash.
         var seen = new TreeMap<String[], Integer>(Arrays::compare);
         int wanted = Math.min(limit, answer.rows().count());
@@ -77,6 +73,22 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
                 "A row that the degraded answer does not list has at most this.",
                 or(bounds.high(), Double.POSITIVE_INFINITY),
                 labels);
+    }
+
+    private void reportSites(Metrics metrics) {
+        String help =
+                "Sites that the answer covers, covers completely, misses, leaves out, or has after a loss of data.";
+        ObjLongConsumer<String> sites =
+                (state, count) -> metrics.gauge("skycube_answer_sites", help, count, "query", query, "state", state);
+        sites.accept("covered", answer.sites().size());
+        sites.accept(
+                "complete",
+                answer.sites().stream().filter(Answer.Coverage::complete).count());
+        sites.accept("missing", answer.missing().size());
+        sites.accept("written_off", answer.writtenOff().size());
+        sites.accept(
+                "data_loss",
+                answer.sites().stream().filter(Answer.Coverage::dataLoss).count());
     }
 
     private void report(Row row, Map<String[], Integer> seen, Metrics metrics) {

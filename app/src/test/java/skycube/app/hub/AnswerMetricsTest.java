@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,9 +28,9 @@ class AnswerMetricsTest {
                 "r",
                 false,
                 false,
-                List.of(),
+                List.of(new Answer.Coverage("fra", 1, true, 0, Set.of(), true)),
                 List.of("syd"),
-                List.of(),
+                List.of("ams"),
                 List.of("query", "status", "count(*)"),
                 Answers.listing(open, twin, empty),
                 null,
@@ -44,6 +45,8 @@ class AnswerMetricsTest {
                 .doesNotContain("\"b\"")
                 .contains(
                         "skycube_answer_sites{query=\"q\",state=\"missing\"} 1\n",
+                        "skycube_answer_sites{query=\"q\",state=\"written_off\"} 1\n",
+                        "skycube_answer_sites{query=\"q\",state=\"data_loss\"} 1\n",
                         "skycube_answer_maybe" + labels + "} 1\n",
                         "skycube_answer_value" + labels + ",column=\"count(*)\"} 7\n",
                         "skycube_answer_low" + labels + ",column=\"count(*)\"} 5\n",
