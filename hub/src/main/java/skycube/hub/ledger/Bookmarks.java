@@ -35,7 +35,7 @@ final class Bookmarks {
     private boolean slowed;
 
     /**
-     * Whether the site reports that window less often than was asked. One that it has left out for want of room comes
+     * Whether the site reports that window less often than was asked. One that it has stopped following comes
      * only after its seal.
      */
     boolean isSlowed(Span window, long sealedBefore) {

@@ -1,5 +1,7 @@
 package skycube.lab.sim;
 
+import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.judge.Question;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.TwoHubs.EAST;
 
@@ -24,13 +26,13 @@ class ThinnedWindowsTest {
     private TwoHubs hubs;
 
     @Test
-    void overlappingWindowsAreLeftOutSaySoAndBecomeFinalWithEveryRecord() {
+    void overlappingWindowsWithholdTheirGroupsSaySoAndBecomeFinalWithEveryRecord() {
         start(new OutboxBudget(1_500, () -> 1L << 30));
 
         hubs.run(100);
 
-        assertThat(isSlowed(FROM)).isFalse();
-        assertThat(isSlowed(FROM + 5_000)).isTrue();
+        assertThat(isDegraded(FROM)).isFalse();
+        assertThat(isDegraded(FROM + 5_000)).isTrue();
         assertFinalsHaveEveryRecord();
     }
 
@@ -44,7 +46,6 @@ class ThinnedWindowsTest {
     }
 
     @Test
-    @KnownBug(value = "a window that is left out misses the 15 s", failsWith = "the coverage")
     void aWindowThatThereIsNoRoomForStillCoversTheLatestBatches() {
         start(new OutboxBudget(1_500, () -> 1L << 30));
         hubs.run(85);
@@ -57,21 +58,39 @@ class ThinnedWindowsTest {
                 .isGreaterThanOrEqualTo(coveredAlready);
     }
 
-    private void start(OutboxBudget budget) {
-        hubs = new TwoHubs(new Seams() {
+    /** The simulator checks that every answer is fresh, that its bounds hold, and that none regresses. */
+    @Test
+    void everyPromiseHoldsOfWindowsThatKeepOnlyCapsThroughAFloodAndAChangeOfLeader() {
+        Question top = Question.by("domain", Value.TOTAL_BYTES, Value.P99).first(3, Question.Order.DESC);
+        var sliding = new StandingQuery(top, 30_000, 5_000, 5_000, false, Timeline.EPOCH, OptionalLong.empty(), OptionalLong.empty(), false);
+        Scenario scenario = Scenario.calm(new Load(20, 200, 0, false, 12), sliding)
+                .with(Fault.Kind.FLOOD, 0, 30, 30, 50)
+                .with(Fault.Kind.KILL_LEADER, 0, 45, 5, 0);
+
+        var run = Recording.of(scenario, sitesWith(new OutboxBudget(1_500, () -> 1L << 30)));
+
+        assertThat(run.live("q0", 40, 60)).anyMatch(seen -> seen.isDegradedBy("s0", Answer.Degradation.SKETCH));
+    }
+
+    private static Seams sitesWith(OutboxBudget budget) {
+        return new Seams() {
             @Override
             public Uplink.Parts uplink(Uplink.Parts parts) {
                 return Tampering.replace(parts, OutboxBudget.class, budget);
             }
-        });
+        };
+    }
+
+    private void start(OutboxBudget budget) {
+        hubs = new TwoHubs(sitesWith(budget));
         var request = new Hub.Request("sliding", SQL, MINUTE, 5_000, 5_000, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
         hubs.put(EAST, "slices", "SELECT count(*) AS n FROM requests");
     }
 
-    private boolean isSlowed(long start) {
+    private boolean isDegraded(long start) {
         return read("sliding", start).sites().stream()
-                .allMatch(site -> site.degradedBy().contains(Answer.Degradation.TIME));
+                .allMatch(site -> site.degradedBy().contains(Answer.Degradation.SKETCH));
     }
 
     private void assertFinalsHaveEveryRecord() {

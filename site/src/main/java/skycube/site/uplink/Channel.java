@@ -119,14 +119,13 @@ final class Channel {
 
     /** About what its open windows will hold after the next refresh. */
     long openBytes() {
-        return bytesAfterRefresh(windows.all().stream().filter(outbox -> !outbox.isSealed()))
+        return bytesAfterRefresh(windows.open())
                 .sum();
     }
 
     /** The part of that which they hold only because they overlap. */
     long overlapBytes() {
-        LongSummaryStatistics bytes = bytesAfterRefresh(windows.overlapping()).summaryStatistics();
-        return bytes.getCount() == 0 ? 0 : bytes.getSum() - bytes.getMax();
+        return bytesAfterRefresh(windows.overlapping()).sum();
     }
 
     boolean isInCut() {
@@ -164,8 +163,7 @@ final class Channel {
     }
 
     void refresh(Cube.Cut cut, long maxBytes, Draft draft, Now now) {
-        List<Outbox> open =
-                windows.all().stream().filter(outbox -> !outbox.isSealed()).toList();
+        List<Outbox> open = windows.open().toList();
         cadence.onReport(
                 open.stream().anyMatch(Outbox::isPressed),
                 open.stream().mapToLong(Outbox::withheldGroups).sum() > Outbox.MANY_GROUPS,

@@ -9,6 +9,7 @@ import java.util.function.ToLongFunction;
 /**
  * Bounds what all outboxes hold, on the heap and in the spill. All of it can be loaded again, so the views that hold the
  * most give some up, in this order: open windows that overlap, sealed windows that wait their turn, and all open windows.
+ * An open window goes on reporting its coverage, with caps in place of its groups.
  */
 public final class OutboxBudget {
     public static final OutboxBudget UNLIMITED = new OutboxBudget(Long.MAX_VALUE, () -> Long.MAX_VALUE);
@@ -27,16 +28,16 @@ public final class OutboxBudget {
         return spillBytes.getAsLong() < heapBytes / 2;
     }
 
-    void enforce(Collection<Channel> channels, long sealedBefore) {
+    void enforce(Collection<Channel> channels) {
         // A table that doubles takes three times its size for a moment.
         long room = heapBytes / 8 + spillBytes.getAsLong() / 3;
         shed(
                 channels,
                 Channel::overlapBytes,
                 Math.min(heapBytes, room / 2),
-                windows -> windows.leaveOutOverlapping(sealedBefore));
+                windows -> windows.summarize(windows.overlapping()));
         shed(channels, channel -> channel.windows().queuedBytes(), room / 2, Windows::forgetQueued);
-        shed(channels, Channel::openBytes, room, windows -> windows.leaveOutOpen(sealedBefore));
+        shed(channels, Channel::openBytes, room, windows -> windows.summarize(windows.open()));
     }
 
     private static void shed(

@@ -54,7 +54,7 @@ final class Windows {
 
     /**
      * A window that ended less than this long ago may have batches that no answer covers yet, although the site was in reach:
-     * it ended between two chains, or was left out. Older ones are an outage's.
+     * it ended between two chains, or while the cube had dropped its increments. Older ones are an outage's.
      */
     private static final long RECENT_MILLIS = 120_000;
 
@@ -103,7 +103,6 @@ final class Windows {
     private final SortedSet<Span> uncovered = new TreeSet<>();
 
     private final List<Splitting> splittings = new ArrayList<>();
-    private final Thinning thinning = new Thinning();
     private int pastLoadsAtOnce = PAST_LOADS_AT_ONCE;
     private List<Demand> demanded = List.of();
     private long retryPendingAt = Long.MAX_VALUE;
@@ -138,21 +137,19 @@ final class Windows {
 
     /** A series is followed until the last window that is demanded of it has been sealed and reported. */
     private void dropUndemanded() {
-        if (followed.removeIf(one -> wanted().noneMatch(
-                        wanted -> hasSameRhythm(wanted.windows(), one.series) && one.open.first() < wanted.until()))) {
+        if (followed.removeIf(one -> demanded.stream()
+                .noneMatch(
+                        demand -> hasSameRhythm(demand.windows(), one.series) && one.open.first() < demand.until()))) {
             forgetUnfollowed();
         }
     }
 
     /** What is left of each demand that still has a window which is not sealed. */
     private List<Series> unsealed(long sealedBefore) {
-        return wanted().flatMap(wanted -> Stream.of(wanted.windows().endingAfter(sealedBefore))
-                        .filter(rest -> rest.first() < wanted.until()))
+        return demanded.stream()
+                .flatMap(demand -> Stream.of(demand.windows().endingAfter(sealedBefore))
+                        .filter(rest -> rest.first() < demand.until()))
                 .toList();
-    }
-
-    private Stream<Thinning.Wanted> wanted() {
-        return demanded.stream().flatMap(thinning::wantedOf);
     }
 
     /** Whether some demand is not followed yet. */
@@ -195,25 +192,19 @@ final class Windows {
         }
     }
 
-    /** The outboxes of the open windows that overlap others of their series. */
+    /** The outboxes of the open windows that slide, less those that would be there if they did not. */
     Stream<Outbox> overlapping() {
-        return followed.stream()
-                .filter(one -> Thinning.overlaps(one.series))
-                .flatMap(one -> all().stream().filter(outbox -> one.open.has(outbox.window())))
-                .distinct();
+        return open().filter(outbox -> outbox.window().start() % outbox.window().length() != 0);
     }
 
-    /** Of the windows that have begun, goes on following only some that do not overlap. */
-    void leaveOutOverlapping(long sealedBefore) {
-        thinning.leaveOutOverlappingBefore(sealedBefore);
-        followed.removeIf(one -> Thinning.overlaps(one.series));
-        forgetUnfollowed();
+    Stream<Outbox> open() {
+        return all().stream().filter(outbox -> !outbox.isSealed());
     }
 
-    /** Follows none of the windows that have begun. */
-    void leaveOutOpen(long sealedBefore) {
-        thinning.leaveOutAllBefore(sealedBefore);
-        unfollow();
+    /** One that has withheld nothing so far takes no room, and stays as it is. */
+    void summarize(Stream<Outbox> chosen) {
+        chosen.filter(outbox -> outbox.withheldGroups() > 0 || loads.containsKey(outbox.window()))
+                .forEach(Outbox::summarize);
     }
 
     long queuedBytes() {
@@ -329,7 +320,7 @@ final class Windows {
     void onAsk(Ask ask, long seen, long sealedBefore, Now now) {
         Span window = ask.window();
         Outbox outbox = outboxes.get(window);
-        if (outbox != null && outbox.isSealed() && ask.restart() && outbox.beganBefore(seen)) {
+        if (outbox != null && outbox.isSealed() && mustStartOver(outbox, ask, seen)) {
             forget(outbox);
             outbox = null;
         }
@@ -378,13 +369,18 @@ final class Windows {
     }
 
     /** Forgets the sealed windows that nobody has wanted anything of since then. */
-    void forgetIdle(long since, long largerThanBytes) {
+    void forgetIdle(long since, long leastBytes) {
         outboxes.values()
                 .removeIf(outbox -> outbox.isSealed()
                         && outbox.backlog() == 0
                         && outbox.usedAt() < since
-                        && outbox.memoryBytes() > largerThanBytes
+                        && outbox.memoryBytes() >= leastBytes
                         && splittings.stream().noneMatch(one -> one.outbox() == outbox));
+    }
+
+    /** A summary has no groups to give. But until its seal has been reported, only it keeps the window from passing for empty. */
+    private static boolean mustStartOver(Outbox sealed, Ask ask, long seen) {
+        return (ask.restart() && sealed.beganBefore(seen)) || (sealed.isSummarized() && !sealed.isChanged());
     }
 
     private boolean mayLoadAnother(Room room) {

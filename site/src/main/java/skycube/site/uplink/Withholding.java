@@ -22,6 +22,8 @@ final class Withholding {
     private @Nullable Survey survey;
 
     private int groups;
+    /** Once present, all that is withheld is only in here, and no group can be taken out. */
+    private @Nullable WithheldSummary summary;
 
     Withholding(Shape shape, Coarsener coarsener) {
         this.shape = shape;
@@ -34,7 +36,7 @@ final class Withholding {
         return unsent.groups();
     }
 
-    /** How many groups withhold something. */
+    /** How many of the groups that it keeps withhold something. */
     int groups() {
         return groups;
     }
@@ -51,10 +53,29 @@ final class Withholding {
     }
 
     long memoryBytes() {
-        return unsent.memoryBytes();
+        return isSummarized() ? 0 : unsent.memoryBytes();
+    }
+
+    boolean isSummarized() {
+        return summary != null;
+    }
+
+    /** Drops the groups, now and from now on, and keeps only bounds on them. */
+    void summarize() {
+        if (summary == null) {
+            summary = new WithheldSummary(shape);
+            summary.add(cells());
+            unsent = Partial.empty(shape);
+            survey = null;
+            groups = 0;
+        }
     }
 
     void add(Partial more) {
+        if (summary != null) {
+            summary.add(more.groups());
+            return;
+        }
         survey = null;
         Cells added = more.groups();
         for (int from = 0; from < added.size(); from++) {
@@ -69,6 +90,10 @@ final class Withholding {
 
     /** As {@link #add}, but without copying what may be millions of groups: the partial becomes this object's own. */
     void adopt(Partial loaded) {
+        if (isSummarized()) {
+            add(loaded);
+            return;
+        }
         Partial earlier = unsent;
         unsent = loaded;
         groups = loaded.groups().size();
@@ -107,6 +132,9 @@ final class Withholding {
      */
     @Nullable
     Withheld bounds(boolean pressed, boolean mayBeLoose) {
+        if (summary != null) {
+            return summary.bounds();
+        }
         if (groups == 0) {
             return null;
         }
