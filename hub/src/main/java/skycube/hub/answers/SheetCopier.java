@@ -25,7 +25,7 @@ final class SheetCopier {
     private static final int PART_BYTES = 64_000;
 
     /** More would not cross a link of 20 Mbit/s in the time that a reader is promised. */
-    private static final int MOST_BYTES = 32_000_000;
+    static final int MOST_BYTES = 32_000_000;
 
     /** When the other hub has been silent for this long, the sites are left time enough to stand in for it. */
     private static final long HOPE_MILLIS = 2_500;
