@@ -29,7 +29,7 @@ final class SealedWindows {
                 false,
                 List.of(new Report.Block(List.of(window), totals)),
                 List.of(new Report.Status(window, true, 1, 0, null, List.of())));
-        var progress = new Progress(1, true, window.end(), 0, 0, 0);
-        return new Ledger.Arrival("fra", new Chain(1, 0), 0, progress, Optional.empty(), 0, new Frame(List.of(report)));
+        var progress = new Progress(1, 0, window.end(), 0, 0, 0);
+        return new Ledger.Arrival("fra", new Chain(1, 0), 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)));
     }
 }
