@@ -30,6 +30,7 @@ final class SealedWindows {
                 List.of(new Report.Block(List.of(window), totals)),
                 List.of(new Report.Status(window, true, 1, 0, null, List.of())));
         var progress = new Progress(1, 0, window.end(), 0, 0, 0);
-        return new Ledger.Arrival("fra", new Chain(1, 0), 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)));
+        return new Ledger.Arrival(
+                "fra", new Chain(1, 0), 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)));
     }
 }

@@ -1,7 +1,5 @@
 package skycube.lab.sim;
 
-import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.judge.Question;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.lab.sim.TwoHubs.EAST;
 
@@ -10,12 +8,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Row;
-import skycube.testing.KnownBug;
 
 /** Sites that have no room for all the open windows of a query by the minute that slides by 5 s. */
 class ThinnedWindowsTest {
@@ -62,7 +61,8 @@ class ThinnedWindowsTest {
     @Test
     void everyPromiseHoldsOfWindowsThatKeepOnlyCapsThroughAFloodAndAChangeOfLeader() {
         Question top = Question.by("domain", Value.TOTAL_BYTES, Value.P99).first(3, Question.Order.DESC);
-        var sliding = new StandingQuery(top, 30_000, 5_000, 5_000, false, Timeline.EPOCH, OptionalLong.empty(), OptionalLong.empty(), false);
+        var sliding = new StandingQuery(
+                top, 30_000, 5_000, 5_000, false, Timeline.EPOCH, OptionalLong.empty(), OptionalLong.empty(), false);
         Scenario scenario = Scenario.calm(new Load(20, 200, 0, false, 12), sliding)
                 .with(Fault.Kind.FLOOD, 0, 30, 30, 50)
                 .with(Fault.Kind.KILL_LEADER, 0, 45, 5, 0);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -119,8 +118,7 @@ final class Channel {
 
     /** About what its open windows will hold after the next refresh. */
     long openBytes() {
-        return bytesAfterRefresh(windows.open())
-                .sum();
+        return bytesAfterRefresh(windows.open()).sum();
     }
 
     /** The part of that which they hold only because they overlap. */
