@@ -25,13 +25,13 @@ class ThinnedWindowsTest {
     private TwoHubs hubs;
 
     @Test
-    void overlappingWindowsWithholdTheirGroupsSaySoAndBecomeFinalWithEveryRecord() {
+    void windowsThatWithholdNothingStayExactAndBecomeFinalWithEveryRecord() {
         start(new OutboxBudget(1_500, () -> 1L << 30));
 
         hubs.run(100);
 
         assertThat(isDegraded(FROM)).isFalse();
-        assertThat(isDegraded(FROM + 5_000)).isTrue();
+        assertThat(isDegraded(FROM + 5_000)).isFalse();
         assertFinalsHaveEveryRecord();
     }
 
@@ -59,17 +59,20 @@ class ThinnedWindowsTest {
 
     /** The simulator checks that every answer is fresh, that its bounds hold, and that none regresses. */
     @Test
-    void everyPromiseHoldsOfWindowsThatKeepOnlyCapsThroughAFloodAndAChangeOfLeader() {
+    void windowsThatKeepOnlyCapsSaySoAndKeepEveryPromiseThroughAFloodAndAChangeOfLeader() {
         Question top = Question.by("domain", Value.TOTAL_BYTES, Value.P99).first(3, Question.Order.DESC);
         var sliding = new StandingQuery(
-                top, 30_000, 5_000, 5_000, false, Timeline.EPOCH, OptionalLong.empty(), OptionalLong.empty(), false);
+                top, 30_000, 5_000, 5_000, false, Timeline.EPOCH, OptionalLong.empty(), OptionalLong.empty(), true);
         Scenario scenario = Scenario.calm(new Load(20, 200, 0, false, 12), sliding)
                 .with(Fault.Kind.FLOOD, 0, 30, 30, 50)
                 .with(Fault.Kind.KILL_LEADER, 0, 45, 5, 0);
 
         var run = Recording.of(scenario, sitesWith(new OutboxBudget(1_500, () -> 1L << 30)));
 
-        assertThat(run.live("q0", 40, 60)).anyMatch(seen -> seen.isDegradedBy("s0", Answer.Degradation.SKETCH));
+        assertThat(run.live("q0", 45, 65))
+                .filteredOn(seen -> seen.answer().window().start() == TwoHubs.at(35))
+                .isNotEmpty()
+                .allMatch(seen -> !seen.answer().exact() && seen.isDegradedBy("s0", Answer.Degradation.SKETCH));
     }
 
     private static Seams sitesWith(OutboxBudget budget) {
@@ -90,7 +93,7 @@ class ThinnedWindowsTest {
 
     private boolean isDegraded(long start) {
         return read("sliding", start).sites().stream()
-                .allMatch(site -> site.degradedBy().contains(Answer.Degradation.SKETCH));
+                .anyMatch(site -> !site.degradedBy().isEmpty());
     }
 
     private void assertFinalsHaveEveryRecord() {
