@@ -11,7 +11,7 @@ has checked the log. The status says so, and how to end the wait. This reverses 
 
 **Cost.** When a site's machines reboot while a hub is away, that site's finals wait until the hub is back or removed. The 20
 minutes do not hold then. Live answers go on. A hub that loses its disk while the other is away also waits, for any reboot
-among the site's last 32 leaderships, since it cannot know which the other has checked. No format changes.
+that the site [remembers](elections-end-the-wait.md), since it cannot know which the other has checked. No format changes.
 
 **Still open.** A snapshot that includes the machines' memory has the hints too, and leaves no trace.
 

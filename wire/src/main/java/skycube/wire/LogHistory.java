@@ -2,6 +2,8 @@ package skycube.wire;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
@@ -14,7 +16,8 @@ import skycube.cube.ByteWriter;
  * </pre>
  *
  * @param logId the id of the log's first epoch, or 0 before that
- * @param epochs the newest {@link #MAX_EPOCHS}, the oldest first
+ * @param epochs at most {@link #MAX_EPOCHS}, the oldest first. Some may be left out before the first that
+ *     {@linkplain Epoch#mayFollowLoss cannot follow a loss}, but none after it.
  */
 public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
     public static final int MAX_EPOCHS = 1_000;
@@ -39,6 +42,11 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
             this(id, afterPosition, sealedBefore, startMillis, lossAccepted, false);
         }
 
+        /** Whether the log may lack records from just before this epoch. A hub must hear of it, however long ago it was. */
+        public boolean mayFollowLoss() {
+            return lossAccepted || beganOnCopies;
+        }
+
         public void write(ByteWriter out) {
             out.fixed(id).varint(afterPosition).varint(sealedBefore);
             out.signed(startMillis).varint((lossAccepted ? 1 : 0) | (beganOnCopies ? 2 : 0));
@@ -58,14 +66,17 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
         epochs = List.copyOf(epochs);
     }
 
-    /** The first epoch fixes the log's id. At the bound, the oldest epoch is dropped. */
+    /** The first epoch fixes the log's id. At the bound, the oldest epoch that cannot follow a loss is dropped. */
     public LogHistory with(Epoch epoch) {
         if (epochs.isEmpty()) {
             return new LogHistory(epoch.id(), epoch.startMillis(), List.of(epoch));
         }
-        var newest = new ArrayList<>(epochs.subList(Math.max(0, epochs.size() + 1 - MAX_EPOCHS), epochs.size()));
-        newest.add(epoch);
-        return new LogHistory(logId, createdMillis, newest);
+        var next = new ArrayList<>(epochs);
+        if (next.size() >= MAX_EPOCHS) {
+            next.remove(startOfUnbrokenRun());
+        }
+        next.add(epoch);
+        return new LogHistory(logId, createdMillis, next);
     }
 
     /**
@@ -90,11 +101,33 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
         return new LogHistory(logId, createdMillis, epochs.subList(Math.max(0, epochs.size() - count), epochs.size()));
     }
 
+    /** The same log, with that many of its newest epochs, and every older one that may follow a loss. */
+    public LogHistory abridged(int count) {
+        Stream<Epoch> older = epochs.stream().limit(Math.max(0, epochs.size() - count));
+        return new LogHistory(
+                logId,
+                createdMillis,
+                Stream.concat(older.filter(Epoch::mayFollowLoss), tail(count).epochs.stream())
+                        .toList());
+    }
+
+    /** The oldest epochs: each that may come straight after some that are left out. */
+    public List<Epoch> afterPossibleGaps() {
+        return epochs.subList(0, Math.min(epochs.size(), startOfUnbrokenRun() + 1));
+    }
+
     public void write(ByteWriter out) {
         out.fixed(logId).signed(createdMillis).list(epochs, epoch -> epoch.write(out));
     }
 
     public static LogHistory read(ByteReader in) {
         return new LogHistory(in.fixed(), in.signed(), in.list(() -> Epoch.read(in)));
+    }
+
+    private int startOfUnbrokenRun() {
+        return IntStream.range(0, epochs.size())
+                .filter(i -> !epochs.get(i).mayFollowLoss())
+                .findFirst()
+                .orElse(0);
     }
 }

@@ -45,7 +45,7 @@ public record KnownLog(LogHistory history, long position, long lossEpoch) {
     public Optional<Fork> forkOf(LogHistory log, long atPosition) {
         List<Epoch> declared = log.epochs().reversed().stream()
                 .takeWhile(epoch -> epoch.id() != lossEpoch && !history.epochs().contains(epoch))
-                .filter(Epoch::lossAccepted)
+                .filter(epoch -> epoch.lossAccepted() && (isRecent(epoch, log) || beganLater(epoch, history)))
                 .toList();
         boolean isSameLog =
                 history.epochs().isEmpty() || isPrefix(history, position, log) || isPrefix(log, atPosition, history);
@@ -92,19 +92,28 @@ public record KnownLog(LogHistory history, long position, long lossEpoch) {
         return new KnownLog(LogHistory.read(in), position, lossEpoch);
     }
 
-    /** Only the newest epochs cross the link. An epoch that is older than all of those is taken to be one of the rest. */
+    /** Not all old epochs cross the link. One that began in a gap is taken to be one of those, if it ended there too. */
     private static boolean isPrefix(LogHistory shorter, long position, LogHistory longer) {
-        Epoch oldest = longer.epochs().getFirst();
-        boolean isBeyondTail = longer.epochs().size() >= Origin.EPOCHS
-                && shorter.newest().startMillis() < oldest.startMillis()
-                && position <= oldest.afterPosition();
+        boolean isInGap = longer.epochs().size() >= Origin.EPOCHS
+                && longer.afterPossibleGaps().stream()
+                        .filter(epoch -> beganLater(epoch, shorter))
+                        .limit(1)
+                        .anyMatch(next -> position <= next.afterPosition());
         return shorter.logId() == longer.logId()
-                && (longer.covers(shorter.newest().id(), position) || isBeyondTail);
+                && (longer.covers(shorter.newest().id(), position) || isInGap);
+    }
+
+    private static boolean beganLater(Epoch epoch, LogHistory other) {
+        return other.epochs().isEmpty() || other.newest().startMillis() < epoch.startMillis();
+    }
+
+    private static boolean isRecent(Epoch epoch, LogHistory log) {
+        return log.tail(Origin.EPOCHS).epochs().contains(epoch);
     }
 
     /** The sealed time at which the first epoch began that only one of the two histories has. */
     private long partedAt(LogHistory log) {
-        if (log.epochs().stream().noneMatch(history.epochs()::contains)) {
+        if (log.tail(Origin.EPOCHS).epochs().stream().noneMatch(epoch -> isRecent(epoch, history))) {
             return 0; // Even a window from before both logs has another `through` in each.
         }
         return Stream.concat(afterCommon(history, log), afterCommon(log, history))

@@ -49,6 +49,39 @@ class KnownLogTest {
         assertThat(known.forkOf(restored.tail(Origin.EPOCHS), 900)).isPresent();
     }
 
+    @Test
+    void aRestoreIsAForkHoweverManyEpochsFollowIt() {
+        LogHistory restored = withManyMore(history(2).with(new Epoch(77, 250, 2_500, 9_000, false, true)));
+
+        assertThat(known.forkOf(restored, 9_000)).isPresent();
+    }
+
+    @Test
+    void aRebootThatLostNothingIsNoForkHoweverManyEpochsFollowIt() {
+        LogHistory rebooted = withManyMore(history(3).with(new Epoch(77, 350, 3_500, 9_000, false, true)));
+
+        assertThat(known.forkOf(rebooted, 9_000)).isEmpty();
+    }
+
+    @Test
+    void anOldLossCountsOnlyAtAHubThatHasHeardNothingSince() {
+        LogHistory declared = history(3).with(new Epoch(77, 350, 3_500, 9_000, true));
+        LogHistory later = declared.with(new Epoch(78, 360, 3_600, 9_500, false));
+
+        assertThat(known.forkOf(withManyMore(later), 9_000)).get().matches(KnownLog.Fork::isDeclared);
+        assertThat(new KnownLog(later.tail(1), 360, 78).forkOf(withManyMore(later), 9_000))
+                .isEmpty();
+    }
+
+    /** Returns what crosses the link after more epochs than even the site keeps. */
+    private static LogHistory withManyMore(LogHistory start) {
+        LogHistory history = start;
+        for (int i = 0; i < LogHistory.MAX_EPOCHS; i++) {
+            history = history.with(new Epoch(100 + i, 400 + i, 4_000, 10_000 + i, false));
+        }
+        return history.abridged(Origin.EPOCHS);
+    }
+
     private static LogHistory history(int epochs) {
         LogHistory history = LogHistory.EMPTY;
         for (int n = 1; n <= epochs; n++) {

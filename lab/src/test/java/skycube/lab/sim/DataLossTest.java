@@ -118,18 +118,33 @@ class DataLossTest {
     }
 
     @Test
-    @KnownBug(value = "a hub knows only a site's last 32 leaderships", failsWith = "the wait")
     void theWaitForTheOtherHubOutlastsManyElections() {
         restoreWhileBothHubsAreDown(true);
 
-        for (int election = 0; election < 40; election++) {
-            SimulatedNode leader = site().leader().orElseThrow();
-            leader.kill();
-            leader.start();
-            hubs.run(5);
-        }
+        changeLeaderManyTimes();
 
         assertThat(status(WEST).finalsHeldAfter()).as("the wait").isPresent();
+    }
+
+    @Test
+    void hubsThatWereAwayForAllThoseElectionsStillNoticeTheRestore() {
+        Answer atEast = restoreWhileBothHubsAreDown(true);
+        hubs.restartOn(WEST, new Disk());
+        hubs.machine(WEST).kill();
+        changeLeaderManyTimes();
+
+        hubs.machine(WEST).start();
+        hubs.run(30);
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Hub.NotYet.class);
+        hubs.machine(EAST).start();
+        hubs.run(30);
+        assertThat(status(EAST).refusal()).isPresent();
+        acceptLoss();
+        hubs.run(60);
+
+        assertThat(answer(WEST, 30).sites()).isEqualTo(atEast.sites());
+        assertThat(answer(WEST, 70).isFinal()).isTrue();
+        assertThat(entry(answer(WEST, 70)).dataLoss()).isTrue();
     }
 
     @Test
@@ -308,6 +323,15 @@ class DataLossTest {
         hubs.machine(WEST).start();
         runUntil(95);
         return atEast;
+    }
+
+    private void changeLeaderManyTimes() {
+        for (int election = 0; election < 40; election++) {
+            SimulatedNode leader = site().leader().orElseThrow();
+            leader.kill();
+            leader.start();
+            hubs.run(5);
+        }
     }
 
     private void cutHubsApartOnceWestHasTheLoss() {

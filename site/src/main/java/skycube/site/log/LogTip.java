@@ -30,11 +30,11 @@ record LogTip(long logId, long createdMillis, long epochId, long epochMillis, lo
         return logId == 0 || history.covers(epochId, position) || isOlderThanEpochsOf(history);
     }
 
-    /** A history keeps only its newest epochs. A tip from before all of those is taken to be of one of the rest. */
+    /** A full history leaves out old epochs. A tip from before the last such gap is taken to be of one of those. */
     private boolean isOlderThanEpochsOf(LogHistory history) {
         return logId == history.logId()
                 && history.epochs().size() == LogHistory.MAX_EPOCHS
-                && position <= history.epochs().getFirst().afterPosition();
+                && position <= history.afterPossibleGaps().getLast().afterPosition();
     }
 
     boolean hasLaterEpochThan(LogTip other) {

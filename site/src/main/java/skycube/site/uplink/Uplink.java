@@ -331,7 +331,7 @@ public final class Uplink implements Endpoint {
             var chain = new Chain(leadingTerm, chainsBegun++);
             LOG.info("Beginning {}", chain);
             var origin = new Origin(
-                    SchemaFormat.digest(parts.layout().schema(), parts.site().name()), history.tail(Origin.EPOCHS));
+                    SchemaFormat.digest(parts.layout().schema(), parts.site().name()), history.abridged(Origin.EPOCHS));
             broadcast = new Broadcast(new Feed(parts), new Delivery(chain, origin, lines, budget, now), now.elapsed());
             broadcast.feed().demand(demandsByView(), now);
         }
