@@ -57,7 +57,9 @@ final class FinalsRecovery {
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
 
     private boolean isUnderWay;
+    /** False after a mere reboot, until the other hub has been in reach: nothing then shows that it has more. */
     private boolean isKnownToLack;
+
     private boolean hasBegun;
     /** Whether the queries of the other hub have been among those that it goes through. */
     private boolean hasPeersQueries;
@@ -89,11 +91,6 @@ final class FinalsRecovery {
 
     boolean isUnderWay() {
         return isUnderWay;
-    }
-
-    /** False after a mere reboot, until the other hub has been in reach: nothing then shows that it has more. */
-    boolean isKnownToLackFinals() {
-        return isKnownToLack;
     }
 
     void onCopyEnded(Copier.Outcome outcome) {

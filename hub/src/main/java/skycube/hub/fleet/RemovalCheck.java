@@ -40,7 +40,7 @@ final class RemovalCheck {
 
     /** What the removal waits for. The wait ends by itself if this hub makes all that it lacks again from the sites. */
     Optional<String> whyWait(String other) {
-        if (!answers.isKnownToLackFinals() || declaredLost.equals(Optional.of(other))) {
+        if (!answers.isCopyingFinals() || declaredLost.equals(Optional.of(other))) {
             return Optional.empty();
         }
         return Optional.of(

@@ -154,9 +154,20 @@ class LostHubDisksTest {
     }
 
     @Test
-    @KnownBug(value = "a backup on a rebooted machine passes for the hub's own disk", failsWith = "the fleet's hubs")
     void aHubOnABackupDoesNotRemoveTheOtherAfterARebootEither() {
         assertOtherHubStaysAfterRestoring(hubs.machine(WEST).copyOfDisk());
+    }
+
+    @Test
+    void aHubThatHasOnlyRebootedRemovesTheOtherOnceTheSitesHaveFilledItsGap() {
+        hubs.runUntil(50);
+        hubs.machine(EAST).kill();
+        hubs.restartOn(WEST, hubs.machine(WEST).copyOfDisk());
+
+        hubs.askToRemoveOtherAt(WEST);
+        hubs.run(30);
+
+        assertThat(hubs.hub(WEST).fleet().hubNames()).containsExactly("west");
     }
 
     private void assertOtherHubStaysAfterRestoring(Disk backup) {
