@@ -28,6 +28,7 @@ import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
+import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
 import skycube.site.Horizon;
 import skycube.site.Retention;
@@ -126,6 +127,27 @@ class LongAbsenceTest implements Seams {
         replaceDisk(east);
         west.start();
         run(15);
+
+        assertFinalsAreExact(end, _ -> true);
+    }
+
+    @Test
+    void totalsStayForAQueryWithAnEarlySinceThatAnAbsentHubHasNotHeardOf() {
+        run(10);
+        west.kill();
+        String sql = "SELECT count(*) AS n FROM requests WHERE path <> '/none'";
+        put(
+                east,
+                "early",
+                sql,
+                new Series(MINUTE, MINUTE, Timeline.EPOCH + 9 * MINUTE),
+                hits -> List.of(List.of((long) hits.size())));
+        run(5);
+
+        long end = now();
+        replaceDisk(east);
+        west.start();
+        run(2);
 
         assertFinalsAreExact(end, _ -> true);
     }
@@ -240,11 +262,16 @@ class LongAbsenceTest implements Seams {
             long window,
             long slide,
             Function<List<Hit>, List<List<Object>>> oracle) {
-        long since = Math.ceilDiv(now(), slide) * slide;
-        var request = new Hub.Request(name, sql, window, slide, 5_000, false, OptionalLong.of(since), "test");
+        put(hub, name, sql, new Series(window, slide, Math.ceilDiv(now(), slide) * slide), oracle);
+    }
+
+    private void put(
+            SimulatedHub hub, String name, String sql, Series windows, Function<List<Hit>, List<List<Object>>> oracle) {
+        var request = new Hub.Request(
+                name, sql, windows.length(), windows.slide(), 5_000, false, OptionalLong.of(windows.first()), "test");
         Hub.Registration registration = call(hub, (it, now) -> it.register(request, now));
         assertThat(registration).isInstanceOf(Hub.Registered.class);
-        queries.add(new Query(name, new Series(window, slide, since), oracle));
+        queries.add(new Query(name, windows, oracle));
     }
 
     private void produce(SimulatedSite site) {

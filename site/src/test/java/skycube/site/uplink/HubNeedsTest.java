@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import skycube.testing.KnownBug;
+import skycube.cube.Series;
+import skycube.wire.Definition;
 
 class HubNeedsTest {
     private static final long DAY = 86_400_000;
@@ -12,21 +13,27 @@ class HubNeedsTest {
 
     @Test
     void aHubThatStaysAwayIsOwedNothingWhoseFinalAnswersHaveExpired() {
-        assertThat(HubNeeds.from(List.of(LEFT, LEFT + 31 * DAY), 30 * DAY)).isEqualTo(LEFT);
-        assertThat(HubNeeds.from(List.of(LEFT, LEFT + 40 * DAY), 30 * DAY)).isEqualTo(LEFT + 9 * DAY);
+        assertThat(HubNeeds.from(List.of(LEFT, LEFT + 31 * DAY), 30 * DAY, List.of()))
+                .isEqualTo(LEFT);
+        assertThat(HubNeeds.from(List.of(LEFT, LEFT + 40 * DAY), 30 * DAY, List.of()))
+                .isEqualTo(LEFT + 9 * DAY);
     }
 
     @Test
-    @KnownBug("the site does not know that finals are kept from when their query was added")
     void whatAnAbsentHubNeedsForAQueryWithAnEarlySinceIsKept() {
         long since = LEFT - 40 * DAY;
+        var query = new Definition(1, "q", "", new Series(DAY, DAY, since), 5_000, false, "", LEFT, false);
 
-        assertThat(HubNeeds.from(List.of(since, LEFT), 30 * DAY)).isEqualTo(since);
+        assertThat(HubNeeds.from(List.of(since, LEFT), 30 * DAY, List.of(query)))
+                .isEqualTo(since);
+        assertThat(HubNeeds.from(List.of(since, LEFT + 32 * DAY), 30 * DAY, List.of(query)))
+                .as("once its finals have expired")
+                .isEqualTo(LEFT + DAY);
     }
 
     @Test
     void aWindowThatBothHubsLackIsKeptHoweverOld() {
-        assertThat(HubNeeds.from(List.of(LEFT, LEFT), DAY)).isEqualTo(LEFT);
-        assertThat(HubNeeds.from(List.of(0L, LEFT), DAY)).isLessThan(LEFT);
+        assertThat(HubNeeds.from(List.of(LEFT, LEFT), DAY, List.of())).isEqualTo(LEFT);
+        assertThat(HubNeeds.from(List.of(0L, LEFT), DAY, List.of())).isLessThan(LEFT);
     }
 }
