@@ -15,6 +15,6 @@ the name if the deletion turns out to be older, would never refuse. But it order
 **Cost.** A repeated `PUT` takes a round trip more. It is 503 while the other hub and a site are both out of reach. Without the
 other hub, a site that is not in service no longer confirms a `DELETE`. The link protocol has two new messages.
 
-**What remains.** If the deleting hub loses its disk while all that stored the deletion are out of reach, nobody in reach knows of it.
+If the deleting hub then loses its disk, [every site is asked](deletion-at-absent-site.md).
 
 **Tests.** `QueryNamesTest.aQueryThatIsAddedAgainAtOnceAtTheOtherHubLivesOn`, and the two after it.

@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 import skycube.cube.Now;
+import skycube.hub.links.DiskLosses;
 import skycube.hub.links.Links;
 import skycube.wire.Definition;
 import skycube.wire.Session;
@@ -13,19 +16,55 @@ import skycube.wire.Session;
  * Keeps a hub from answering a PUT or a DELETE by a catalog that lacks a change which the other hub has acknowledged.
  *
  * <p>A deletion is acknowledged once the other hub or one site in service has stored it. So a hub learns of every such
- * deletion by asking the other hub, or else all sites in service. No clock takes part.
+ * deletion by asking the other hub, or else all sites in service. Once a hub may have lost its disk, one site can have the
+ * only copy of an earlier deletion. So every site is asked then, and until all have replied the hubs' word is not enough.
+ *
+ * <pre>
+ * 'c'     the time of the newest loss of a hub's disk since which every site has replied
+ * </pre>
  */
 final class CatalogQuorum {
     /** The sites are asked too if the other hub, which seems to be connected, has not replied within this time. */
     private static final long PEER_REPLY_MILLIS = 1_000;
 
+    /** A site can be away for days, and each check looks at all sites. */
+    private static final long CHECK_MILLIS = 250;
+
+    private static final byte[] KEY = {'c'};
+
+    private final Store store;
     private final Links links;
     private final Supplier<Now> polledAt;
     private long requests;
+    /** These two are times from {@link DiskLosses}: the loss that the sites were asked after, and the last that is made up. */
+    private long askedAfterLoss = Long.MIN_VALUE;
 
-    CatalogQuorum(Links links, Supplier<Now> polledAt) {
+    private long madeUpLoss;
+    private long requestAfterLoss;
+    private long checkedAt = Now.LONG_AGO;
+
+    CatalogQuorum(Store store, Links links, Supplier<Now> polledAt) {
+        this.store = store;
+        madeUpLoss = store.get(KEY) instanceof byte[] stored ? new ByteReader(stored).signed() : Long.MIN_VALUE;
         this.links = links;
         this.polledAt = polledAt;
+    }
+
+    /** Call it when the entries that have arrived are stored. */
+    void poll(Now now) {
+        long loss = links.diskLosses().atEitherHub();
+        if (loss == madeUpLoss || now.since(checkedAt) < CHECK_MILLIS) {
+            return;
+        }
+        checkedAt = now.elapsed();
+        if (loss != askedAfterLoss) {
+            askedAfterLoss = loss;
+            requestAfterLoss = ++requests;
+        }
+        if (links.hasAnySitesCatalog() && haveAllSitesReplied(requestAfterLoss)) {
+            madeUpLoss = loss;
+            store.write(List.of(new Store.Put(KEY, new ByteWriter().signed(loss).toArray())));
+        }
     }
 
     /** Whether that deletion is stored where the other hub's {@link #inquire} would find it. */
@@ -47,6 +86,19 @@ final class CatalogQuorum {
             boolean waitsForPeer = peer().isPresent() && polledAt.get().since(began.elapsed()) < PEER_REPLY_MILLIS;
             return isOnlyHub() || hasReplied(peer(), request) || (!waitsForPeer && haveAllSitesReplied(request));
         };
+    }
+
+    /** As {@link #inquire}, and the condition also rules out a deletion of that query which a hub lost with its disk. */
+    BooleanSupplier inquireAbout(Definition query, Now began) {
+        BooleanSupplier hasChanges = inquire(began);
+        return () -> hasChanges.getAsBoolean() && !mayHaveLostDeletionOf(query);
+    }
+
+    private boolean mayHaveLostDeletionOf(Definition query) {
+        long loss = links.diskLosses().atEitherHub();
+        return loss != madeUpLoss
+                && query.createdAt() < loss
+                && !sitesInService().isEmpty();
     }
 
     private boolean haveAllSitesReplied(long request) {

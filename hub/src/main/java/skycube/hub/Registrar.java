@@ -60,7 +60,7 @@ final class Registrar {
         this.links = links;
         this.answers = answers;
         this.polledAt = polledAt;
-        quorum = new CatalogQuorum(links, polledAt);
+        quorum = new CatalogQuorum(parts.store(), links, polledAt);
         // A stored counter could come back with an old disk, and give a new query the id of a deleted one.
         nextId = parts.random().nextLong();
     }
@@ -83,6 +83,7 @@ final class Registrar {
                     .map(DeletedIds::of)
                     .toList());
         }
+        quorum.poll(now);
         waits.poll(now);
     }
 
@@ -128,7 +129,7 @@ final class Registrar {
         // The second machine may know more than this hub did: that the holder is deleted, or that an older one has the
         // name.
         boolean isNew = holder == wanted;
-        BooleanSupplier knowsDeletions = isNew ? () -> true : quorum.inquire(now);
+        BooleanSupplier knowsDeletions = isNew ? () -> true : quorum.inquireAbout(holder, now);
         return waits.await(() -> knowsDeletions.getAsBoolean() && links.isStoredElsewhere(holder), confirmMillis, now)
                 .thenApply(stored -> registry.names()
                         .nameOf(holder)

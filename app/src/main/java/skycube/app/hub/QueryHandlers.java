@@ -26,7 +26,7 @@ record QueryHandlers(Desk desk, Schema schema) {
             "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
     private static final String MAY_BE_DELETED =
             ". A query that exists already is confirmed by the other hub, or else by"
-                    + " all sites, since it may have just been deleted there";
+                    + " all sites, since it may have just been deleted there. After a hub has rebooted, lost its disk or been removed, every site in service must be heard once";
 
     void put(Call call) throws IOException {
         Setting body = call.json(KEYS);

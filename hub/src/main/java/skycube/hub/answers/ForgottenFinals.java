@@ -7,9 +7,9 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.Store;
+import skycube.hub.links.Announcement;
 import skycube.hub.links.Peer;
 import skycube.wire.Message.ForgottenUpTo;
-import skycube.wire.Session;
 
 /**
  * Tells which final answers may have been lost with both hubs' disks, and cannot be made the same again: those with a site that
@@ -23,16 +23,16 @@ final class ForgottenFinals {
     private static final byte[] KEY = {'G'};
 
     private final Store store;
+    private final Announcement<ForgottenUpTo> announcement;
     private final Peer peer;
     private long upTo;
     private long fleetVersion;
 
     private @Nullable ForgottenUpTo heard;
-    private @Nullable ForgottenUpTo told;
-    private @Nullable Session toldOn;
 
     ForgottenFinals(Store store, Peer peer) {
         this.store = store;
+        announcement = new Announcement<>(peer);
         this.peer = peer;
         upTo = store.get(KEY) instanceof byte[] stored ? new ByteReader(stored).signed() : Long.MIN_VALUE;
     }
@@ -56,12 +56,7 @@ final class ForgottenFinals {
     }
 
     void poll(Now now) {
-        var word = new ForgottenUpTo(fleetVersion, upTo);
-        if (peer.session() != toldOn || !word.equals(told)) {
-            peer.send(word, now);
-            told = word;
-            toldOn = peer.session();
-        }
+        announcement.keepTold(new ForgottenUpTo(fleetVersion, upTo), now);
     }
 
     /** Whether the window may have had another final than it would get now, for all that this hub has heard. */

@@ -283,6 +283,7 @@ public final class FleetKeeper {
         Fleet fleet = active.get();
         LOG.warn("Removing the hub {}, as the topology asks", other);
         List<Fleet.Hub> remaining = fleet.hub(self).stream().toList();
+        links.diskLosses().onOtherHubRemoved(links.latestTime(now));
         active.adopt(fleet.withHubs(remaining).succeeding(fleet, fleet.version() + 2), now);
         // What is left of the request is to add the hub that replaces it, if there is one.
         request = new TopologyRequest(request.last().withHubs(remaining), file);

@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.Store;
 import skycube.hub.answers.FleetCertainty;
+import skycube.hub.links.Announcement;
 import skycube.hub.links.Links;
 import skycube.wire.Fleet;
 import skycube.wire.Message.FleetSource;
-import skycube.wire.Session;
 
 /**
  * Decides whether this hub can have missed a change of the fleet. A change is stored at both hubs and at one site, which may
@@ -25,17 +25,17 @@ final class FleetProof {
     private static final byte[] KEY = {'U'};
 
     private final Store store;
+    private final Announcement<FleetSource> announcement;
     private final Links links;
     private final Set<String> sitesHeard = new HashSet<>();
     private boolean isKnown;
     private boolean isSecondHand;
 
     private @Nullable FleetSource heard;
-    private @Nullable FleetSource told;
-    private @Nullable Session toldOn;
 
     FleetProof(Store store, Links links, Fleet stored) {
         this.store = store;
+        announcement = new Announcement<>(links.peer());
         this.links = links;
         isKnown = store.isKnownCurrent() && !stored.isDraft();
         isSecondHand = store.get(KEY) != null;
@@ -65,12 +65,7 @@ final class FleetProof {
                 store.write(List.of(new Store.Delete(KEY)));
             }
         }
-        var word = new FleetSource(fleet.version(), isSecondHand);
-        if (links.peer().session() != toldOn || !word.equals(told)) {
-            links.peer().send(word, now);
-            told = word;
-            toldOn = links.peer().session();
-        }
+        announcement.keepTold(new FleetSource(fleet.version(), isSecondHand), now);
     }
 
     /** With no site in service, it takes the catalog of any other node, if there is another hub. */

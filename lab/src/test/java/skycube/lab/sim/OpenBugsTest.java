@@ -6,7 +6,6 @@ import static skycube.lab.sim.Fault.Kind.FLOOD;
 import static skycube.lab.sim.Fault.Kind.KILL_HUB;
 import static skycube.lab.sim.Fault.Kind.SQUEEZE;
 import static skycube.lab.sim.TwoHubs.EAST;
-import static skycube.lab.sim.TwoHubs.WEST;
 
 import java.util.List;
 import java.util.OptionalLong;
@@ -17,7 +16,6 @@ import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
-import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
 import skycube.wire.Catalog;
@@ -41,30 +39,6 @@ class OpenBugsTest {
         hubs.run(10);
 
         assertThat(hubs.hub(EAST).query("q")).as("the query").isPresent();
-    }
-
-    @Test
-    @KnownBug(value = "a hub on an empty disk does not know which deletions it lacks", failsWith = "the query")
-    void anAcknowledgedQueryOutlivesADeletionThatOnlyAnAbsentSiteRemembers() {
-        var hubs = new TwoHubs(Seams.UNTOUCHED);
-        hubs.put(EAST, "q", COUNT);
-        hubs.run(5);
-        hubs.cut(EAST, "west", "s1", "s2");
-        hubs.cut(WEST, "s0");
-        hubs.run(20);
-        assertThat(deleteByName(hubs)).isEqualTo(Hub.Deletion.DELETED);
-        hubs.cut(EAST, "s0");
-        hubs.join("east", "west", "s1", "s2");
-        hubs.restartOn(EAST, new Disk());
-        hubs.run(30);
-
-        boolean isAcknowledged = hubs.put(WEST, "q", COUNT) instanceof Hub.Registered;
-        hubs.join("s0", "east", "west");
-        hubs.run(30);
-
-        assertThat(hubs.hub(WEST).query("q").isPresent())
-                .as("the query is there")
-                .isEqualTo(isAcknowledged);
     }
 
     @Test

@@ -11,6 +11,8 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
@@ -137,6 +139,48 @@ class QueryNamesTest {
 
         putUntilAcknowledged(WEST);
         assertBothList("q " + FIRST);
+    }
+
+    @ParameterizedTest(name = "it is put at hub {0}")
+    @ValueSource(ints = {EAST, WEST})
+    void anAcknowledgedQueryOutlivesADeletionThatOnlyAnAbsentSiteRemembers(int hub) {
+        hubs.put(EAST, "q", FIRST);
+        hubs.run(5);
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.cut(WEST, "s0");
+        hubs.run(20);
+        assertThat(delete(EAST, "q")).isEqualTo(Hub.Deletion.DELETED);
+        hubs.cut(EAST, "s0");
+        hubs.join("east", "west", "s1", "s2");
+        hubs.restartOn(EAST, new Disk());
+        hubs.run(30);
+
+        assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Hub.Unconfirmed.class);
+        hubs.join("s0", "east", "west");
+        hubs.run(30);
+        assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+
+        hubs.run(5);
+        assertBothList("q", FIRST);
+    }
+
+    @Test
+    void aLostDiskHoldsUpNoQueryThatIsNewerAndNoneOnceEverySiteHasReplied() {
+        hubs.put(EAST, "old", FIRST);
+        hubs.separate("s0", "east", "west");
+        hubs.restartOn(EAST, new Disk());
+        hubs.run(20);
+        hubs.put(EAST, "new", SECOND);
+        assertThat(hubs.put(WEST, "new", SECOND)).isInstanceOf(Hub.Registered.class);
+
+        hubs.join("s0", "east", "west");
+        hubs.run(20);
+        hubs.stopSite(0);
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.run(20);
+
+        assertThat(hubs.put(WEST, "old", FIRST)).isInstanceOf(Hub.Registered.class);
     }
 
     @Test
