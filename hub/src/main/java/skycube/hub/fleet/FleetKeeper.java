@@ -80,7 +80,7 @@ public final class FleetKeeper {
     public void learn(Fleet fleet, Now now) {
         if (fleet.supersedes(active.get())) {
             if (!agreement.isInDoubt() || fleet.version() > active.get().version() + 1) {
-                proof.onDiskFoundOld();
+                proof.onDiskInDoubt();
                 answers.onDiskFoundOld(now);
             }
             active.adopt(fleet, now);

@@ -14,11 +14,11 @@ import skycube.wire.Message.FleetSource;
 
 /**
  * Decides whether this hub can have missed a change of the fleet. A change is stored at both hubs and at one site, which may
- * be any. So a hub on a disk that may be old must hear the other hub, or every site in service. Two hubs whose disks were
- * both found empty or old prove nothing to each other.
+ * be any. So a hub on a disk that may be old must hear the other hub, or every site in service. Two hubs whose disks may
+ * both be old prove nothing to each other.
  *
  * <pre>
- * 'U'     no value: the disk was found empty or old, and its fleet is not yet proved
+ * 'U'     no value: the disk may be old, and its fleet is not yet proved
  * </pre>
  */
 final class FleetProof {
@@ -39,14 +39,17 @@ final class FleetProof {
         this.links = links;
         isKnown = store.isKnownCurrent() && !stored.isDraft();
         isSecondHand = store.get(KEY) != null;
+        if (!isKnown && !stored.isDraft()) {
+            onDiskInDoubt();
+        }
     }
 
     FleetCertainty certainty() {
         return !isKnown ? FleetCertainty.UNKNOWN : isSecondHand ? FleetCertainty.SHARED : FleetCertainty.PROVED;
     }
 
-    /** The hub is about to take another node's fleet. The write of that fleet makes the note last. */
-    void onDiskFoundOld() {
+    /** Call it before the hub takes another node's fleet. No later write outlasts a crash without this note. */
+    void onDiskInDoubt() {
         isSecondHand = true;
         store.write(List.of(new Store.Put(KEY, new byte[0])));
     }

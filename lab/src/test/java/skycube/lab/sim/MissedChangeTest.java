@@ -52,15 +52,19 @@ class MissedChangeTest {
         assertThat(last.sites()).isEqualTo(first.sites());
     }
 
-    @Test
-    void twoEmptiedHubsDoNotProveTheFleetToEachOther() {
+    @ParameterizedTest(name = "they have backups: {0}")
+    @ValueSource(booleans = {false, true})
+    void twoHubsOnOtherDisksDoNotProveTheFleetToEachOther(boolean haveBackups) {
+        List<Disk> disks = hubs.world().hubs().stream()
+                .map(hub -> haveBackups ? hub.copyOfDisk() : new Disk())
+                .toList();
         hubs.separate("s1", "east", "west");
         hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
         hubs.machine(EAST).kill();
         hubs.machine(WEST).kill();
         for (int hub : List.of(EAST, WEST)) {
             hubs.separate(hubs.machine(hub).name(), "s0", "s2");
-            hubs.machine(hub).replaceDisk(new Disk());
+            hubs.machine(hub).replaceDisk(disks.get(hub));
             hubs.machine(hub).start();
         }
         hubs.join("s1", "east", "west");
