@@ -142,7 +142,7 @@ class LongAbsenceTest implements Seams {
                 sql,
                 new Series(MINUTE, MINUTE, Timeline.EPOCH + 9 * MINUTE),
                 hits -> List.of(List.of((long) hits.size())));
-        run(5);
+        run(9);
 
         long end = now();
         replaceDisk(east);

@@ -162,6 +162,7 @@ class LostHubDisksTest {
     void aHubThatHasOnlyRebootedRemovesTheOtherOnceTheSitesHaveFilledItsGap() {
         hubs.runUntil(50);
         hubs.machine(EAST).kill();
+        hubs.run(20);
         hubs.restartOn(WEST, hubs.machine(WEST).copyOfDisk());
 
         hubs.askToRemoveOtherAt(WEST);

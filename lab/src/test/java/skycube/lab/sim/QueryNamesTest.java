@@ -161,7 +161,7 @@ class QueryNamesTest {
         assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Hub.Registered.class);
 
         hubs.run(5);
-        assertBothList("q", FIRST);
+        assertBothList("q " + FIRST);
     }
 
     @Test
