@@ -218,6 +218,14 @@ public record Fleet(
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** Lets the regions, write-offs and losses that are new since the earlier version be agreed at that later time instead. */
+    public Fleet withChangesPostponed(Fleet earlier, long time) {
+        List<FleetSite> postponed = sites.stream()
+                .map(site -> site.withChangesPostponed(earlier.orAbsent(site), time))
+                .toList();
+        return new Fleet(version, foundedAt, schema, hubs, postponed, finalsMillis, history);
+    }
+
     public long digest() {
         var out = new ByteWriter();
         write(out);

@@ -190,6 +190,21 @@ public record FleetSite(
         return new FleetSite(firstPlace, regionChanges, since, until, writeOff, next);
     }
 
+    FleetSite withChangesPostponed(FleetSite earlier, long time) {
+        return new FleetSite(
+                firstPlace,
+                earlier.withRegion(place().region(), time).regionChanges,
+                since,
+                until,
+                newWriteOff(earlier)
+                        .findAny()
+                        .map(off -> new WriteOff(off.from, time))
+                        .or(() -> writeOff),
+                losses.stream()
+                        .map(loss -> earlier.knows(loss) ? loss : new DataLoss(loss.from, time, loss.log))
+                        .toList());
+    }
+
     long firstDifferenceFrom(FleetSite earlier) {
         return earliestChange(
                 earlier,
@@ -251,7 +266,11 @@ public record FleetSite(
     }
 
     private Stream<DataLoss> newLosses(FleetSite earlier) {
-        return losses.stream().filter(loss -> earlier.losses.stream().noneMatch(old -> old.epoch() == loss.epoch()));
+        return losses.stream().filter(loss -> !earlier.knows(loss));
+    }
+
+    private boolean knows(DataLoss loss) {
+        return losses.stream().anyMatch(known -> known.epoch() == loss.epoch());
     }
 
     private long earliestChange(FleetSite earlier, Stream<Long> writeOffTimes, Stream<Long> lossTimes) {

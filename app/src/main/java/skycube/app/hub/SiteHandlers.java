@@ -60,6 +60,7 @@ record SiteHandlers(Desk desk, Node node) {
                             + " that use `region`, until it has heard every site in service, or another hub that has kept its disk."
                             + " Bring them back, or remove the lost hub and write off the lost sites");
         }
+        status.whyFinalsWait().ifPresent(warnings::add);
         return warnings;
     }
 

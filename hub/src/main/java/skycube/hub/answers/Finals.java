@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Span;
@@ -26,21 +27,29 @@ import skycube.sql.Row;
  * part n  its rows
  * part -1 what {@link LossGate} has noted of the window, which thereby expires with the answer
  * part -2 followed by a query's id, and with no value: that query has given the window up
+ * 'N'     the end of the newest window that has had a final answer
  * </pre>
  */
 final class Finals {
 
     private static final char TABLE = 'f';
+    private static final byte[] NEWEST_KEY = {'N'};
     private static final int NOTE = -1;
     private static final int GIVEN_UP = -2;
     private static final long HOUR_MILLIS = 3_600_000;
 
     private final Store store;
     private final FinalsExpiry expiry;
+    private long newestEnd;
 
     Finals(Store store) {
         this.store = store;
         expiry = new FinalsExpiry(store);
+        newestEnd = store.get(NEWEST_KEY) instanceof byte[] stored ? new ByteReader(stored).signed() : Long.MIN_VALUE;
+    }
+
+    synchronized long newestEnd() {
+        return newestEnd;
     }
 
     boolean has(long plan, Span window) {
@@ -52,6 +61,9 @@ final class Finals {
     }
 
     void putPart(long plan, Span window, int part, byte[] bytes) {
+        if (part == 0) {
+            noteEnd(window);
+        }
         expiry.write(hourOf(window), new Store.Put(key(plan, window, part), bytes));
     }
 
@@ -108,6 +120,7 @@ final class Finals {
     }
 
     void put(Span window, List<Store.Change> encoded) {
+        noteEnd(window);
         encoded.forEach(part -> expiry.write(hourOf(window), part));
     }
 
@@ -167,6 +180,14 @@ final class Finals {
     /** The keys of all answers whose windows end in that hour begin with this. */
     static ByteWriter prefixOf(long hour) {
         return new ByteWriter().oneByte(TABLE).fixed(hour);
+    }
+
+    private synchronized void noteEnd(Span window) {
+        if (window.end() > newestEnd) {
+            newestEnd = window.end();
+            store.write(List.of(
+                    new Store.Put(NEWEST_KEY, new ByteWriter().signed(newestEnd).toArray())));
+        }
     }
 
     private static long hourOf(Span window) {

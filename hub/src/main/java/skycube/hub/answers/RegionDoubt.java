@@ -11,21 +11,21 @@ import skycube.wire.FleetSite;
 import skycube.wire.RegionPeriod;
 
 /**
- * The regions of two versions of the fleet, while this hub does not know whether the other has committed the second. An
+ * The regions of two versions of the fleet, while this hub does not know which of them will hold. An
  * answer that leaves out the sites in doubt is true under both, so neither outcome makes it regress.
  */
-record RegionDoubt(Fleet present, Fleet proposed) {
+record RegionDoubt(Fleet present, Fleet other) {
     /** The sites whose totals for that window depend on the outcome. */
     Set<String> sitesIn(Span window, Plan plan) {
         if (!plan.usesRegion()) {
             return Set.of();
         }
-        boolean changesView = viewId(present, window, plan) != viewId(proposed, window, plan);
+        boolean changesView = viewId(present, window, plan) != viewId(other, window, plan);
         return present.sites().stream()
                 .filter(site -> site.existsIn(window) && !site.isWrittenOffIn(window))
                 .filter(site -> {
                     Place before = site.placeAt(window.start());
-                    Place after = proposed.site(site.name()).orElse(site).placeAt(window.start());
+                    Place after = other.site(site.name()).orElse(site).placeAt(window.start());
                     return (changesView || !before.equals(after)) && (plan.covers(before) || plan.covers(after));
                 })
                 .map(FleetSite::name)

@@ -104,7 +104,7 @@ public final class ActiveFleet {
     }
 
     /** Changes that were made while this hub was no member took no account of its finals, which may contradict them. */
-    private boolean wasAskedAbout(Fleet next) {
+    boolean wasAskedAbout(Fleet next) {
         return next.foundedAt() == fleet.foundedAt()
                 && hasSelf()
                 && next.hub(self).equals(fleet.hub(self));

@@ -3,6 +3,7 @@ package skycube.hub.fleet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
@@ -26,7 +27,7 @@ import skycube.wire.Session;
  * </ol>
  *
  * Until it knows the outcome the proposer keeps those windows open, also across a restart. If two proposals cross, that
- * of the hub with the lesser name goes first.
+ * of the hub with the lesser name goes first. After the commit, both keep them open while it is an {@link UnconfirmedChange}.
  */
 final class FleetAgreement {
     private static final byte[] PROPOSAL_KEY = {'P'};
@@ -36,6 +37,7 @@ final class FleetAgreement {
     private final ActiveFleet active;
     private final Links links;
     private final Answers answers;
+    private final UnconfirmedChange unconfirmed;
 
     /** This hub's proposal, from before it is sent until its outcome is known. */
     private @Nullable Proposal own;
@@ -44,17 +46,19 @@ final class FleetAgreement {
     private @Nullable Proposal received;
     private Optional<String> rejection = Optional.empty();
 
-    FleetAgreement(String self, Store store, ActiveFleet active, Links links, Answers answers) {
+    FleetAgreement(
+            String self, Store store, ActiveFleet active, Links links, Answers answers, UnconfirmedChange unconfirmed) {
         this.self = self;
         this.store = store;
         this.active = active;
         this.links = links;
         this.answers = answers;
+        this.unconfirmed = unconfirmed;
         if (store.get(PROPOSAL_KEY) instanceof byte[] stored) {
             var in = new ByteReader(stored);
             own = new Proposal(in.fixed(), Fleet.read(in));
-            holdFinals();
         }
+        holdFinals();
     }
 
     /** Whether the other hub may have committed a version that this one has not heard of. */
@@ -72,7 +76,9 @@ final class FleetAgreement {
     /** Why this hub cannot agree to that version now, if it cannot. */
     Optional<String> objectionTo(Fleet next, Now now) {
         long time = links.latestTime(now);
-        if (next.deadlineAfter(active.get()) < time) {
+        // No final rests on a change that is not confirmed, so that change can still be put off.
+        if (next.deadlineAfter(active.get()) < time
+                && next.deadlineAfter(unconfirmed.base().orElse(active.get())) < time) {
             return Optional.of(TopologyRequest.whyTooLate(active.get(), next, time));
         }
         return next.sitesPostponedFrom(active.get()).stream()
@@ -115,11 +121,17 @@ final class FleetAgreement {
         answer(now);
     }
 
-    /** Keeps open every window that a proposal would change. */
+    /** Keeps open every window that a proposal would change, or that an unconfirmed change has. */
     private void holdFinals() {
         links.setPostponedSites(own == null ? Set.of() : own.next().sitesPostponedFrom(active.get()));
-        answers.setProposed(Optional.ofNullable(own).map(Proposal::next));
-        answers.holdFinalsAfter(Math.min(firstDifference(own), firstDifference(received)));
+        answers.setAlternatives(Stream.concat(Stream.ofNullable(own).map(Proposal::next), unconfirmed.base().stream())
+                .toList());
+        long byProposals = Math.min(firstDifference(own), firstDifference(received));
+        answers.holdFinalsAfter(unconfirmed
+                .base()
+                .map(active.get()::firstDifferenceFrom)
+                .filter(time -> time < byProposals)
+                .orElse(byProposals));
     }
 
     private long firstDifference(@Nullable Proposal proposal) {
@@ -141,7 +153,7 @@ final class FleetAgreement {
             return;
         }
         if (active.get().otherHub(self).isEmpty()) {
-            active.adopt(own.next(), now);
+            unconfirmed.adoptAgreed(own.next(), now);
         } else if (links.peer().session() instanceof Session session
                 && session != sentOn
                 && session.peerHasStored(active.get())) {
@@ -160,7 +172,7 @@ final class FleetAgreement {
         objectionTo(next, now)
                 .ifPresentOrElse(
                         reason -> session.send(new Rejection(next.digest(), reason), now),
-                        () -> active.adopt(withWhatWasHeard(next), now));
+                        () -> unconfirmed.adoptAgreed(withWhatWasHeard(next), now));
     }
 
     /** The proposer of a write-off knows only how far it has heard the site itself. */

@@ -48,9 +48,16 @@ final class FleetChanges {
     private final Links links;
     private final FleetAgreement agreement;
     private final SiteCopies copies;
+    private final UnconfirmedChange unconfirmed;
     private final List<Change> changes = new ArrayList<>();
 
-    FleetChanges(ActiveFleet active, Links links, FleetAgreement agreement, SiteCopies copies) {
+    FleetChanges(
+            ActiveFleet active,
+            Links links,
+            FleetAgreement agreement,
+            SiteCopies copies,
+            UnconfirmedChange unconfirmed) {
+        this.unconfirmed = unconfirmed;
         this.copies = copies;
         this.active = active;
         this.links = links;
@@ -92,7 +99,7 @@ final class FleetChanges {
             Fleet next = change.edit.apply(fleet, time + AGREEMENT_MILLIS);
             if (next.equals(fleet)) {
                 change.mayHold = true;
-                return links.isStoredElsewhere(fleet) && copies.isAtSiteIfPossible(now)
+                return links.isStoredElsewhere(fleet) && copies.isAtSiteIfPossible(now) && !unconfirmed.awaitsOtherHub()
                         ? Optional.of(new Made())
                         : Optional.empty();
             }

@@ -35,6 +35,7 @@ public final class FleetKeeper {
     private final Links links;
     private final FleetAgreement agreement;
     private final SiteCopies copies;
+    private final UnconfirmedChange unconfirmed;
     private final FleetChanges changes;
     private final RemovalCheck removal;
     private final FleetProof proof;
@@ -45,6 +46,7 @@ public final class FleetKeeper {
     private boolean isHistoryNoted;
     private boolean isRequestSettled;
     private boolean isRequestAsked;
+    private boolean isPostponing;
     private Optional<String> refusal = Optional.empty();
 
     /** @param file the topology file, as a draft */
@@ -54,9 +56,10 @@ public final class FleetKeeper {
         this.store = store;
         this.active = active;
         this.links = links;
-        agreement = new FleetAgreement(self, store, active, links, answers);
         copies = new SiteCopies(store, active, links);
-        changes = new FleetChanges(active, links, agreement, copies);
+        unconfirmed = new UnconfirmedChange(store, active, links, copies, answers);
+        agreement = new FleetAgreement(self, store, active, links, answers, unconfirmed);
+        changes = new FleetChanges(active, links, agreement, copies, unconfirmed);
         this.answers = answers;
         removal = new RemovalCheck(links, answers);
         proof = new FleetProof(store, links, active.get());
@@ -78,12 +81,15 @@ public final class FleetKeeper {
      * outcome of its own proposal, the disk is empty or old, or the hub was no member.
      */
     public void learn(Fleet fleet, Now now) {
-        if (fleet.supersedes(active.get())) {
-            if (!agreement.isInDoubt() || fleet.version() > active.get().version() + 1) {
-                proof.onDiskInDoubt();
-                answers.onDiskFoundOld(now);
-            }
-            active.adopt(fleet, now);
+        if (!fleet.supersedes(active.get())) {
+            return;
+        }
+        if (agreement.isInDoubt() && fleet.version() <= active.get().version() + 1) {
+            unconfirmed.adoptAgreed(fleet, now);
+        } else {
+            proof.onDiskInDoubt();
+            answers.onDiskFoundOld(now);
+            unconfirmed.adoptMissed(fleet, now);
         }
     }
 
@@ -108,12 +114,19 @@ public final class FleetKeeper {
     /** Whether a change is a round trip from being confirmed, by the other hub or by a site within reach. */
     public boolean awaitsConfirmation(Now now) {
         return !active.get().isDraft()
-                && ((agreement.isInDoubt() && links.peer().isUp()) || !copies.isAtSiteIfPossible(now));
+                && (((agreement.isInDoubt() || unconfirmed.awaitsOtherHub())
+                                && links.peer().isUp())
+                        || !copies.isAtSiteIfPossible(now));
     }
 
-    /** Whether the other hub may have committed a version that this one has not heard of. */
+    /** Whether the other hub may have committed a version that this one has not heard of, or a change may yet be put off. */
     public boolean isInDoubt() {
-        return agreement.isInDoubt();
+        return agreement.isInDoubt() || unconfirmed.base().isPresent();
+    }
+
+    /** A sentence for an operator, while a change of the fleet keeps windows from becoming final. */
+    public Optional<String> whyFinalsWait() {
+        return unconfirmed.whyFinalsWait();
     }
 
     /** Sentences for an operator, on everything that keeps the file and the fleet apart. */
@@ -201,6 +214,7 @@ public final class FleetKeeper {
             case Message.Proposal proposal -> agreement.onProposal(proposal);
             case Message.Rejection rejection -> agreement.onRejection(rejection);
             case Message.SiteCopy copy -> copies.onPeersCopy(copy);
+            case Message.Confirmation word -> unconfirmed.onPeersWord(word);
             case Message.FleetSource word -> proof.onPeersWord(word);
             case Message.Removed(Fleet fleet) -> active.adopt(fleet, now);
         }
@@ -220,9 +234,11 @@ public final class FleetKeeper {
                 settleRequest();
             }
             acceptDeclaredLosses(now);
+            postponeMissedChange(now);
         }
         proof.poll(active.get(), now);
         copies.poll(now);
+        unconfirmed.poll(now);
         changes.poll(now);
         agreement.poll(now);
         if (refusal.isPresent() && !isRequestSettled) {
@@ -304,6 +320,24 @@ public final class FleetKeeper {
                 var _ = acceptLoss(site, now).thenRun(() -> acceptingLoss.remove(site));
             }
         }
+    }
+
+    private void postponeMissedChange(Now now) {
+        if (isPostponing || !unconfirmed.contradictsOwnFinals()) {
+            return;
+        }
+        LOG.warn(
+                "This hub has made final answers without a change of the fleet, and asks that the change begin after them");
+        isPostponing = true;
+        var _ = changes.askByFile(unconfirmed::postponed, now).thenAccept(outcome -> {
+            isPostponing = false;
+            if (unconfirmed.contradictsOwnFinals()) {
+                LOG.error(
+                        "That change stays as it is, so the hubs' finals may differ from its time until now: {}",
+                        outcome);
+                unconfirmed.onPostponementRefused();
+            }
+        });
     }
 
     private boolean hasHeardSites(boolean isPatient, Now now) {

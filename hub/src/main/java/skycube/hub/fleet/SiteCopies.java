@@ -68,6 +68,13 @@ final class SiteCopies {
                 && (heard.isStored() || !hasSiteInReach(now));
     }
 
+    /** Whether a site is known to have stored the present version, or none is in service that a hub would ask for it. */
+    boolean isAtSiteIfAnyServes(Now now) {
+        return links.linesInService(now).isEmpty()
+                || anyCounts(links.sitesThatStored(active.get()), now)
+                || new SiteCopy(active.get().version(), true).equals(heard);
+    }
+
     /** Whether sites are in service, and none is heard, directly or through the other hub. */
     boolean areAllSitesAway(Now now) {
         return !links.linesInService(now).isEmpty()

@@ -7,6 +7,8 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -15,9 +17,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Place;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.hub.fleet.ChangeOutcome;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
+import skycube.wire.Fleet;
 import skycube.wire.Layout;
 
 /** West loses its disk, and then hears only the site s1, which was cut off while the fleet changed. */
@@ -114,47 +118,132 @@ class MissedChangeTest {
     }
 
     @Test
-    @KnownBug(value = "a write-off must be possible while no site can store it", failsWith = "the hubs' finals")
     void itMakesNoOtherFinalAfterAWriteOffThatNoSiteHasStored() {
-        hubs.separate("east", "s0", "s1", "s2");
-        hubs.separate("west", "s0", "s1", "s2");
+        cutOffAllSites();
         hubs.runUntil(50);
-        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        ChangeOutcome outcome = hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        assertThat(outcome).isInstanceOf(ChangeOutcome.Made.class);
         hubs.run(10);
+        assertThat(hubs.status(EAST).whyFinalsWait()).get().asString().contains("any site");
 
-        hubs.join("west", "s0", "s2");
-        hubs.separate("west", "east");
-        hubs.restartOn(WEST, new Disk());
-        hubs.join("west", "s1");
-        hubs.run(60);
+        assertFinalsAgreeAfterWestHasMissedTheChange("s1");
+        assertThat(hubs.answer(EAST, "s1", 240).writtenOff()).containsExactly("s1");
+    }
+
+    @Test
+    void itMakesNoOtherFinalAfterANewRegionThatNoSiteHasStored() {
+        changeRegionWithoutSites();
+
+        assertFinalsAgreeAfterWestHasMissedTheChange("regions");
+        assertThat(hubs.answer(EAST, "regions", 240).rows().page(0, 9).toString())
+                .contains(
+                        hubs.hub(EAST).fleet().site("s1").orElseThrow().place().region());
+        assertThat(hubs.hub(EAST).fleet().regionChanges()).isEqualTo(1);
+    }
+
+    @Test
+    void aChangeThatNobodyMissedHoldsFromItsOwnTimeOnceASiteIsBack() {
+        changeRegionWithoutSites();
+        Fleet agreed = hubs.hub(EAST).fleet();
+
+        hubs.join("west", "s0", "s1", "s2");
+        hubs.run(30);
+
+        assertThat(hubs.hub(EAST).fleet()).isEqualTo(agreed);
+        assertThat(hubs.answer(EAST, "regions", 70).isFinal()).isTrue();
+    }
+
+    @Test
+    void theWaitForTheOtherHubsConfirmationOutlastsARestartAndEndsWithItsRemoval() {
+        changeRegionWithoutSites();
+        hubs.machine(WEST).kill();
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
+        hubs.join("east", "s0", "s1", "s2");
+        hubs.run(30);
+        assertThat(hubs.answer(EAST, "regions", 70).isFinal()).isFalse();
+        assertThat(hubs.status(EAST).whyFinalsWait()).get().asString().contains("remove it");
+
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.run(30);
+
+        assertThat(hubs.answer(EAST, "regions", 70).isFinal()).isTrue();
+    }
+
+    @Test
+    void eachHubGoesOnAloneOnceAWriteOffIsAcknowledged() {
+        hubs.stopSite(1);
+        hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
+
+        hubs.separate("east", "west");
+        hubs.runUntil(70);
+
+        assertThat(hubs.answer(EAST, "regions", 50).isFinal()).isTrue();
+        assertThat(hubs.answer(WEST, "regions", 50).isFinal()).isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "no site is left to store the write-off of the last one", failsWith = "the hubs' finals")
+    void itMakesNoOtherFinalAfterEverySiteWasWrittenOffUnheard() {
+        cutOffAllSites();
+        for (String site : List.of("s0", "s1", "s2")) {
+            hubs.call(EAST, (hub, now) -> hub.writeOff(site, at(30), now));
+        }
+        hubs.runUntil(60);
+
+        emptyWestBesideAllSites();
 
         assertThat(hubs.answer(WEST, "s1", 30).sites())
                 .as("the hubs' finals")
                 .isEqualTo(hubs.answer(EAST, "s1", 30).sites());
     }
 
-    @Test
-    @KnownBug(value = "a new region must be possible while no site can store it", failsWith = "the hubs' finals")
-    void itMakesNoOtherFinalAfterANewRegionThatNoSiteHasStored() {
+    private void cutOffAllSites() {
         hubs.separate("east", "s0", "s1", "s2");
         hubs.separate("west", "s0", "s1", "s2");
+    }
+
+    private void changeRegionWithoutSites() {
+        cutOffAllSites();
         hubs.machine(EAST).kill();
         hubs.machine(EAST).setFile(Topologies.withOtherRegion(hubs.machine(EAST).file(), "s1"));
         hubs.machine(EAST).start();
         hubs.runUntil(60);
         assertThat(hubs.hub(WEST).fleet().regionChanges()).isEqualTo(1);
+    }
 
+    private void emptyWestBesideAllSites() {
         hubs.separate("west", "east");
         hubs.restartOn(WEST, new Disk());
         hubs.join("west", "s0", "s1", "s2");
         hubs.runUntil(120);
+    }
+
+    /** Each hub hears the sites in turn, and only then do they meet. */
+    private void assertFinalsAgreeAfterWestHasMissedTheChange(String query) {
+        List<Answer> shownAtEast = hubs.follow(EAST, query, OptionalLong.of(at(30)));
+        emptyWestBesideAllSites();
+        List<Answer> atWest = IntStream.of(30, 55, 70, 100)
+                .mapToObj(second -> hubs.answer(WEST, query, second))
+                .toList();
+        assertThat(atWest).allMatch(Answer::isFinal);
         hubs.separate("west", "s0", "s1", "s2");
         hubs.join("east", "s0", "s1", "s2");
         hubs.run(60);
 
-        assertThat(hubs.answer(WEST, "regions", 70).rows().page(0, 9))
-                .as("the hubs' finals")
-                .isEqualTo(hubs.answer(EAST, "regions", 70).rows().page(0, 9));
+        hubs.reconnect(WEST);
+        hubs.runUntil(270);
+
+        for (Answer first : atWest) {
+            List<Answer> shown = shownAtEast.stream()
+                    .filter(answer -> answer.window().equals(first.window()))
+                    .toList();
+            assertThat(shown.stream().filter(Answer::isFinal)).singleElement().satisfies(last -> {
+                assertThat(last.sites()).isEqualTo(first.sites());
+                assertThat(last.rows().page(0, 9)).isEqualTo(first.rows().page(0, 9));
+            });
+        }
+        assertThat(hubs.answer(EAST, query, 240).isFinal()).isTrue();
     }
 
     private void restartBesideS1(Disk disk) {
