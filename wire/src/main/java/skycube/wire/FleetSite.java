@@ -16,10 +16,11 @@ import skycube.cube.Span;
  * that start at {@code until} or later.
  *
  * <pre>
- * name firstRegion regionChanges(from region)* since until hasWriteOff [from agreedBy [heardUpTo]] losses(from agreedBy log)*
+ * name firstRegion regionChanges(from region)* since until hasWriteOff [from agreedBy [heardUpTo [lostUpTo]]] losses(from agreedBy log)*
  * </pre>
  *
- * {@code hasWriteOff} is 0 without a write-off, 1 if {@code heardUpTo} is left out since it equals {@code agreedBy}, or else 2.
+ * {@code hasWriteOff} is 0 without a write-off, 1 if {@code heardUpTo} is left out since it equals {@code agreedBy}, 3 with
+ * {@code lostUpTo}, or else 2.
  *
  * @param firstPlace where the site was when it joined the fleet
  * @param regionChanges the oldest first
@@ -46,14 +47,17 @@ public record FleetSite(
      *
      * @param agreedBy both hubs knew of it by then, so only a window that ends by then can be final with the site in it
      * @param heardUpTo no hub had heard the site seal a later time than this, as far as they knew when they agreed
+     * @param lostUpTo a window that ends by then may have been final with the site at a hub whose disk was lost, while the other
+     *     was away. It is the least long if no window after {@code from} can have been.
      */
-    public record WriteOff(long from, long agreedBy, long heardUpTo) {
+    public record WriteOff(long from, long agreedBy, long heardUpTo, long lostUpTo) {
         public WriteOff {
             heardUpTo = Math.min(heardUpTo, agreedBy);
+            lostUpTo = lostUpTo > from ? Math.min(lostUpTo, agreedBy) : Long.MIN_VALUE;
         }
 
         public WriteOff(long from, long agreedBy) {
-            this(from, agreedBy, agreedBy);
+            this(from, agreedBy, agreedBy, Long.MIN_VALUE);
         }
     }
 
@@ -150,6 +154,13 @@ public record FleetSite(
                                 .isPresent());
     }
 
+    /** See {@link WriteOff#lostUpTo}. It is the least long if the window does not do without this site. */
+    public long finalsLostUpTo(Span window) {
+        return writeOff.filter(_ -> existsIn(window) && isWrittenOffIn(window))
+                .map(WriteOff::lostUpTo)
+                .orElse(Long.MIN_VALUE);
+    }
+
     /** Whether a hub could have made the window final with records that this site has lost since. */
     public boolean lostDataAfter(Span window) {
         return losses.stream().anyMatch(loss -> window.end() > loss.from && window.end() <= loss.agreedBy);
@@ -172,10 +183,10 @@ public record FleetSite(
                 : new FleetSite(firstPlace, regionChanges, since, until, Optional.of(next), losses);
     }
 
-    /** Notes in its write-off that a hub had heard it up to that time. */
-    public FleetSite withHeardUpTo(long time) {
-        Optional<WriteOff> next =
-                writeOff.map(off -> new WriteOff(off.from, off.agreedBy, Math.max(off.heardUpTo, time)));
+    /** Adds to its write-off what one more hub knows. {@link WriteOff} explains the parameters. */
+    public FleetSite withWordOfHub(long heardUpTo, long lostUpTo) {
+        Optional<WriteOff> next = writeOff.map(off -> new WriteOff(
+                off.from, off.agreedBy, Math.max(off.heardUpTo, heardUpTo), Math.max(off.lostUpTo, lostUpTo)));
         return new FleetSite(firstPlace, regionChanges, since, until, next, losses);
     }
 
@@ -198,7 +209,7 @@ public record FleetSite(
                 until,
                 newWriteOff(earlier)
                         .findAny()
-                        .map(off -> new WriteOff(off.from, time))
+                        .map(off -> new WriteOff(off.from, time, time, off.lostUpTo))
                         .or(() -> writeOff),
                 losses.stream()
                         .map(loss -> earlier.knows(loss) ? loss : new DataLoss(loss.from, time, loss.log))
@@ -238,7 +249,13 @@ public record FleetSite(
     }
 
     private static void write(WriteOff off, ByteWriter out) {
-        if (off.heardUpTo == off.agreedBy) {
+        if (off.lostUpTo != Long.MIN_VALUE) {
+            out.varint(3)
+                    .signed(off.from)
+                    .signed(off.agreedBy)
+                    .signed(off.heardUpTo)
+                    .signed(off.lostUpTo);
+        } else if (off.heardUpTo == off.agreedBy) {
             out.varint(1).signed(off.from).signed(off.agreedBy);
         } else {
             out.varint(2).signed(off.from).signed(off.agreedBy).signed(off.heardUpTo);
@@ -246,10 +263,11 @@ public record FleetSite(
     }
 
     private static Optional<WriteOff> readWriteOff(ByteReader in) {
-        return switch (in.below(3)) {
+        return switch (in.below(4)) {
             case 0 -> Optional.empty();
             case 1 -> Optional.of(new WriteOff(in.signed(), in.signed()));
-            default -> Optional.of(new WriteOff(in.signed(), in.signed(), in.signed()));
+            case 2 -> Optional.of(new WriteOff(in.signed(), in.signed(), in.signed(), Long.MIN_VALUE));
+            default -> Optional.of(new WriteOff(in.signed(), in.signed(), in.signed(), in.signed()));
         };
     }
 

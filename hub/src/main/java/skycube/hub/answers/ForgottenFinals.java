@@ -14,6 +14,7 @@ import skycube.wire.Message.ForgottenUpTo;
 /**
  * Tells which final answers may have been lost with both hubs' disks, and cannot be made the same again: those with a site that
  * has since been written off, or has lost records. Each hub knows up to when its own disk may lack finals, and tells the other.
+ * One lost disk is enough if the other hub was away before, which the site's write-off then records.
  *
  * <pre>
  * 'G'     the time up to which this disk may lack finals that were given
@@ -63,6 +64,9 @@ final class ForgottenFinals {
     boolean mayInclude(Question question) {
         if (!question.needsPeersWord()) {
             return false;
+        }
+        if (question.topic().mayHaveLostFinal(question.window())) {
+            return true;
         }
         long bothUpTo = Math.min(upTo, peersUpTo().orElse(Long.MAX_VALUE));
         return question.window().end() <= bothUpTo

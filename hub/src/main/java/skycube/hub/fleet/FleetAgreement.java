@@ -172,16 +172,17 @@ final class FleetAgreement {
         objectionTo(next, now)
                 .ifPresentOrElse(
                         reason -> session.send(new Rejection(next.digest(), reason), now),
-                        () -> unconfirmed.adoptAgreed(withWhatWasHeard(next), now));
+                        () -> unconfirmed.adoptAgreed(withWhatWasHeard(next, now), now));
     }
 
     /** The proposer of a write-off knows only how far it has heard the site itself. */
-    private Fleet withWhatWasHeard(Fleet proposed) {
+    private Fleet withWhatWasHeard(Fleet proposed, Now now) {
         Fleet next = proposed;
         for (FleetSite site : active.get().sites()) {
             FleetSite changed = proposed.site(site.name()).orElse(site);
             if (!changed.writeOff().equals(site.writeOff())) {
-                next = next.with(changed.withHeardUpTo(links.heardUpTo(site.name())));
+                next = next.with(
+                        changed.withWordOfHub(links.heardUpTo(site.name()), links.finalsLostUpTo(site.name(), now)));
             }
         }
         return next;

@@ -170,7 +170,8 @@ public final class FleetKeeper {
         return changes.askByCommand(
                 (fleet, agreedBy) -> fleet.with(writtenOff(
                         siteOf(fleet, site),
-                        new FleetSite.WriteOff(Span.sliceOf(from), agreedBy, links.heardUpTo(site)))),
+                        new FleetSite.WriteOff(
+                                Span.sliceOf(from), agreedBy, links.heardUpTo(site), links.finalsLostUpTo(site, now)))),
                 now);
     }
 

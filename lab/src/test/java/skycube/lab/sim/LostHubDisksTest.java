@@ -19,6 +19,7 @@ import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHub;
 import skycube.testing.KnownBug;
 
 /** What becomes of the finals that only the hubs have, when their disks are lost. */
@@ -130,18 +131,92 @@ class LostHubDisksTest {
     }
 
     @Test
-    @KnownBug(value = "a hub cannot know of a final that only a lost hub had", failsWith = "the final")
     void aFinalThatOnlyTheLostHubHadIsNotMadeAgainWithoutItsSite() {
         hubs.machine(WEST).kill();
+        hubs.runUntil(50);
+        assertThat(hubs.answer(EAST, "all", 30).isFinal()).isTrue();
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, new Disk());
+        hubs.machine(WEST).start();
+
+        writeOffAt(WEST);
+
+        assertOnlyLaterWindowsBecomeFinal(EAST, WEST);
+    }
+
+    @Test
+    void norIsOneThatOnlyARemovedHubHad() {
+        hubs.machine(WEST).kill();
+        hubs.runUntil(50);
+        hubs.stopSite(1);
+        hubs.machine(EAST).kill();
+        hubs.run(20);
+        hubs.machine(WEST).start();
+        hubs.askToRemoveOtherAt(WEST);
+
+        writeOffAt(WEST);
+
+        assertOnlyLaterWindowsBecomeFinal(WEST);
+    }
+
+    @Test
+    void norIsOneThatIsInNeitherBackupOfHubsThatHaveRebooted() {
+        List<Disk> backups =
+                hubs.world().hubs().stream().map(SimulatedHub::copyOfDisk).toList();
+        hubs.runUntil(50);
+        hubs.stopSite(1);
+        hubs.machine(WEST).kill();
+        hubs.restartOn(EAST, backups.get(EAST));
+        hubs.machine(WEST).replaceDisk(backups.get(WEST));
+        hubs.machine(WEST).start();
+
+        writeOffAt(EAST);
+
+        assertOnlyLaterWindowsBecomeFinal(EAST, WEST);
+    }
+
+    @Test
+    void aHubThatSawTheSiteAndTheOtherHubGoMakesEveryWindowFinalWithoutThem() {
+        hubs.runUntil(30);
+        hubs.stopSite(1);
+        hubs.machine(EAST).kill();
+        hubs.run(20);
+        hubs.askToRemoveOtherAt(WEST);
+
+        writeOffAt(WEST);
+
+        assertThat(hubs.answer(WEST, "all", 30).isFinal()).isTrue();
+    }
+
+    @Test
+    void anAbsenceThatTheOtherHubHasAccountedForCostsNoWindow() {
+        hubs.runUntil(30);
+        hubs.stopSite(1);
+        hubs.run(2);
+        hubs.machine(WEST).kill();
+        hubs.runUntil(120);
+        hubs.machine(WEST).start();
+        hubs.run(20);
+        hubs.restartOn(EAST, new Disk());
+
+        writeOffAt(WEST);
+
+        assertThat(hubs.answer(WEST, "all", 30).isFinal()).isTrue();
+    }
+
+    @Test
+    @KnownBug(
+            value = "a hub that runs cannot tell a partition from the loss of a hub and a site",
+            failsWith = "the final")
+    void aFinalThatALostHubMadeBehindAPartitionIsNotMadeAgainWithoutItsSite() {
+        hubs.cutOff(WEST);
         hubs.runUntil(50);
         Answer first = hubs.answer(EAST, "all", 30);
         hubs.stopSite(1);
         hubs.restartOn(EAST, new Disk());
-        hubs.machine(WEST).start();
-        hubs.run(20);
+        hubs.reconnect(WEST);
 
-        hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
-        hubs.run(30);
+        writeOffAt(WEST);
 
         if (hubs.read(WEST, "all", 30) instanceof Hub.Found(Answer again)) {
             assertThat(again.sites()).as("the final").isEqualTo(first.sites());
@@ -169,6 +244,19 @@ class LostHubDisksTest {
         hubs.run(30);
 
         assertThat(hubs.hub(WEST).fleet().hubNames()).containsExactly("west");
+    }
+
+    private void writeOffAt(int hub) {
+        hubs.run(20);
+        hubs.call(hub, (it, now) -> it.writeOff("s1", at(30), now));
+        hubs.run(30);
+    }
+
+    private void assertOnlyLaterWindowsBecomeFinal(int... atHubs) {
+        for (int hub : atHubs) {
+            assertThat(hubs.read(hub, "all", 30)).isInstanceOf(Hub.Expired.class);
+            assertThat(hubs.answer(hub, "all", 85).isFinal()).isTrue();
+        }
     }
 
     private void assertOtherHubStaysAfterRestoring(Disk backup) {
