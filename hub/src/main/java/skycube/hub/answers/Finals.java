@@ -27,7 +27,7 @@ import skycube.sql.Row;
  * part n  its rows
  * part -1 what {@link LossGate} has noted of the window, which thereby expires with the answer
  * part -2 followed by a query's id, and with no value: that query has given the window up
- * 'N'     the end of the newest window that has had a final answer
+ * 'N'     the end of the newest window with a final answer, while there are any
  * </pre>
  */
 final class Finals {
@@ -109,6 +109,7 @@ final class Finals {
 
     void deleteAll() {
         store.write(List.of(new Store.Delete(new byte[] {TABLE})));
+        forgetNewestEnd();
     }
 
     /** The parts of a whole answer, with the heading last. */
@@ -175,6 +176,9 @@ final class Finals {
     /** Deletes some of the answers whose windows ended more than that long before that time. */
     void expire(long time, long retentionMillis) {
         expiry.expire(Math.floorDiv(time - retentionMillis, HOUR_MILLIS), time);
+        if (expiry.firstHourFrom(0).isEmpty()) {
+            forgetNewestEnd();
+        }
     }
 
     /** The keys of all answers whose windows end in that hour begin with this. */
@@ -187,6 +191,13 @@ final class Finals {
             newestEnd = window.end();
             store.write(List.of(
                     new Store.Put(NEWEST_KEY, new ByteWriter().signed(newestEnd).toArray())));
+        }
+    }
+
+    private synchronized void forgetNewestEnd() {
+        if (newestEnd != Long.MIN_VALUE) {
+            newestEnd = Long.MIN_VALUE;
+            store.write(List.of(new Store.Delete(NEWEST_KEY)));
         }
     }
 
