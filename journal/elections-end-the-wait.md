@@ -13,7 +13,7 @@ first. A hub whose last epoch lies in a gap compares its position with the epoch
 **Not chosen.** Storing the wait at the hub. That does not help a hub which was away for all 32, or has lost its disk.
 
 **Cost.** About 25 bytes at the start of each chain for each reboot of a whole site. The link protocol's version rises; no stored format
-changes. A hub that loses its disk while the other is away now waits for any earlier reboot of a site, and not only a recent one.
+changes.
 
 **Tests.** `DataLossTest.theWaitForTheOtherHubOutlastsManyElections` and `hubsThatWereAwayForAllThoseElectionsStillNoticeTheRestore`,
 and `KnownLogTest` for more than 1,000 epochs.

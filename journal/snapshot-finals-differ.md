@@ -10,8 +10,8 @@ a node that starts without its hint counts its folder as a copy. If two do, the 
 has checked the log. The status says so, and how to end the wait. This reverses the choice in [data-loss.md](data-loss.md).
 
 **Cost.** When a site's machines reboot while a hub is away, that site's finals wait until the hub is back or removed. The 20
-minutes do not hold then. Live answers go on. A hub that loses its disk while the other is away also waits, for any reboot
-that the site [remembers](elections-end-the-wait.md), since it cannot know which the other has checked. No format changes.
+minutes do not hold then. Live answers go on. A hub that loses its disk while the other is away also waits,
+unless [the site knows](old-reboot-holds-finals.md) that both have checked its log. No format changes.
 
 **Still open.** A snapshot that includes the machines' memory has the hints too, and leaves no trace.
 

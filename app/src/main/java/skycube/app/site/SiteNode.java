@@ -97,7 +97,8 @@ final class SiteNode {
         repeat("catalog", PAUSE, () -> {
             catalog.refresh();
             long regionsKnownThrough = uplink.confirmRegions(log.figures().sealedBefore());
-            log.note(new FleetNews(regionsKnownThrough, uplink.schemaConflict()));
+            long checkedEpoch = uplink.confirmEpoch(log.fleetNews().checkedEpoch());
+            log.note(new FleetNews(regionsKnownThrough, uplink.schemaConflict(), checkedEpoch));
             cube.follow(log.leadersPanes());
         });
     }

@@ -50,12 +50,15 @@ record PeerLog(KnownLog heard, Optional<Span> divergence) {
      * If the site has started on copied folders and the other hub has not been heard to follow it since, returns the
      * copies' sealed time. The other hub may have counted records that they lack. That holds also if nothing
      * is known of what it has heard, as after this hub has lost its disk.
+     *
+     * @param checkedEpoch the site's own word of how far both hubs have followed it
      */
-    OptionalLong unconfirmedCopyIn(KnownLog own) {
+    OptionalLong unconfirmedCopyIn(KnownLog own, long checkedEpoch) {
         List<Epoch> theirs = heard.history().epochs();
         OptionalLong from = OptionalLong.empty();
         for (Epoch epoch : own.history().epochs().reversed()) {
-            if (theirs.contains(epoch)
+            if (epoch.id() == checkedEpoch
+                    || theirs.contains(epoch)
                     || (!theirs.isEmpty()
                             && epoch.afterPosition() < theirs.getLast().afterPosition())) {
                 break;

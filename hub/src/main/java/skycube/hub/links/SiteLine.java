@@ -135,6 +135,11 @@ public final class SiteLine {
                         : span);
     }
 
+    /** See {@link Origin#checkedEpoch}. It is 0 while no chain is followed. */
+    long checkedEpoch() {
+        return firstFrame == null ? 0 : firstFrame.origin().orElseThrow().checkedEpoch();
+    }
+
     PeerLog peerLog() {
         return peerLog;
     }

@@ -110,6 +110,19 @@ class DataLossTest {
     }
 
     @Test
+    void anEmptiedHubDoesNotWaitOverARebootThatBothHubsHaveChecked() {
+        startOn(site().log().copy().onCopiedFolders());
+        runUntil(50);
+
+        hubs.machine(EAST).kill();
+        hubs.restartOn(WEST, new Disk());
+        runUntil(100);
+
+        assertThat(answer(WEST, 30).isFinal()).isTrue();
+        assertThat(answer(WEST, 80).isFinal()).isTrue();
+    }
+
+    @Test
     @KnownBug(value = "a snapshot that includes the machines' memory leaves no trace", failsWith = "the hubs' finals")
     void finalsAreTheSameAfterASiteWentBackUnnoticed() {
         Answer atEast = restoreWhileBothHubsAreDown(false);

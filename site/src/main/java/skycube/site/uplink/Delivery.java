@@ -103,6 +103,11 @@ final class Delivery {
         return heardAt;
     }
 
+    /** Whether that hub has taken the chain's first frame, and so has found nothing missing in the site's log. */
+    boolean isFollowedBy(HubLine hub) {
+        return readers.stream().anyMatch(reader -> reader.line == hub && reader.acknowledged > 0);
+    }
+
     /** Whether a hub that can be reached is unable to go on with this chain. */
     boolean isBroken() {
         return broken;

@@ -93,6 +93,7 @@ public final class Uplink implements Endpoint {
 
     private @Nullable Broadcast broadcast;
     private boolean chainHasOrders;
+    private long newestEpochOnCopies;
     private Catalog lastCatalog = Catalog.EMPTY;
     private long catalogChangedAt;
     private long rememberedAt = Now.LONG_AGO;
@@ -105,6 +106,8 @@ public final class Uplink implements Endpoint {
     private volatile boolean knowsAllQueries;
     private volatile long sealedBefore;
     private volatile long regionsKnownThrough;
+    private volatile long storedCheckedEpoch;
+    private volatile long checkedEpoch;
     private volatile Optional<String> schemaConflict = Optional.empty();
 
     public Uplink(Parts parts) {
@@ -154,6 +157,11 @@ public final class Uplink implements Endpoint {
             term = leading;
             knowsAllQueries = false;
             history = written;
+            newestEpochOnCopies = history.epochs().stream()
+                    .filter(LogHistory.Epoch::beganOnCopies)
+                    .mapToLong(LogHistory.Epoch::id)
+                    .reduce(0, (_, later) -> later);
+            checkedEpoch = 0;
             endChain();
             lines.forEach(line -> line.dialing().restart(0, now));
         }
@@ -175,6 +183,7 @@ public final class Uplink implements Endpoint {
         for (HubLine line : lines) {
             regionsKnownThrough = Math.max(regionsKnownThrough, line.confirmCatalog(sealedBefore, now));
         }
+        noteCheckedEpoch(catalog);
         renewChain(leading.getAsLong(), now);
         try {
             if (broadcast != null) {
@@ -224,9 +233,35 @@ public final class Uplink implements Endpoint {
         return regionsKnownThrough;
     }
 
+    /**
+     * Takes the {@link Origin#checkedEpoch} that the site's log has, and returns the one that it should store, or 0. Any thread
+     * may ask.
+     */
+    public long confirmEpoch(long stored) {
+        storedCheckedEpoch = stored;
+        return checkedEpoch;
+    }
+
     /** Says why no hub could ever count this site's records, if a hub has shown so. Any thread may ask. */
     public Optional<String> schemaConflict() {
         return schemaConflict;
+    }
+
+    private void noteCheckedEpoch(Catalog catalog) {
+        if (checkedEpoch != newestEpochOnCopies
+                && broadcast != null
+                && isFollowedByEveryHub(broadcast.delivery(), catalog)) {
+            checkedEpoch = newestEpochOnCopies;
+        }
+    }
+
+    /** It goes by the fleet, since this node's topology may lack a hub. */
+    private boolean isFollowedByEveryHub(Delivery delivery, Catalog catalog) {
+        List<String> followers =
+                lines.stream().filter(delivery::isFollowedBy).map(HubLine::hub).toList();
+        return catalog.fleet()
+                .filter(fleet -> followers.containsAll(fleet.hubNames()))
+                .isPresent();
     }
 
     private void noteSchema(Catalog.Entry entry) {
@@ -331,7 +366,9 @@ public final class Uplink implements Endpoint {
             var chain = new Chain(leadingTerm, chainsBegun++);
             LOG.info("Beginning {}", chain);
             var origin = new Origin(
-                    SchemaFormat.digest(parts.layout().schema(), parts.site().name()), history.abridged(Origin.EPOCHS));
+                    SchemaFormat.digest(parts.layout().schema(), parts.site().name()),
+                    history.abridged(Origin.EPOCHS),
+                    storedCheckedEpoch);
             broadcast = new Broadcast(new Feed(parts), new Delivery(chain, origin, lines, budget, now), now.elapsed());
             broadcast.feed().demand(demandsByView(), now);
         }

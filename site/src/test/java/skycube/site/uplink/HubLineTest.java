@@ -19,7 +19,7 @@ import skycube.wire.Session;
 
 final class HubLineTest implements Connection {
     private static final Message.Origin ORIGIN =
-            new Message.Origin(0, LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)));
+            new Message.Origin(0, LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)), 0);
     private static final Chain CHAIN = new Chain(1, 0);
 
     private final LinkBudget budget = new LinkBudget();

@@ -180,6 +180,10 @@ public final class SimulatedNode implements CatalogKeeper {
         return records.horizon();
     }
 
+    long confirmEpoch() {
+        return requireNonNull(uplink).confirmEpoch(state.fleetNews().checkedEpoch());
+    }
+
     long neededFrom() {
         return requireNonNull(uplink).needs().from();
     }

@@ -11,6 +11,7 @@ import skycube.site.Retention;
 import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
+import skycube.site.log.state.FleetNews;
 import skycube.site.log.state.Holdings;
 import skycube.site.log.state.RollUpQuorum;
 import skycube.site.log.state.SealPolicy;
@@ -135,6 +136,7 @@ public final class SimulatedSite {
         }
         if (reign != null) {
             seal(reign, inTouch);
+            noteCheckedEpoch(reign.leader());
             inTouch.get(random.nextInt(inTouch.size())).catchUp();
         }
         nodes.forEach(node -> node.follow(leader()));
@@ -149,6 +151,13 @@ public final class SimulatedSite {
             var held =
                     new Holdings(heldBy(inTouch, SiteCube::rolledUpBefore), heldBy(inTouch, SiteCube::retainedBefore));
             commit(new Command.Seal(before, expires ? Math.min(held.keepFrom(neededFrom), before) : 0, neededFrom));
+        }
+    }
+
+    private void noteCheckedEpoch(SimulatedNode leader) {
+        long checked = leader.confirmEpoch();
+        if (checked != 0 && checked != log.state().fleetNews().checkedEpoch()) {
+            commit(new Command.NoteFleetNews(new FleetNews(0, Optional.empty(), checked)));
         }
     }
 
