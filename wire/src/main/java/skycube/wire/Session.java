@@ -32,6 +32,8 @@ public final class Session {
     private @Nullable Hello greeting;
     private @Nullable CatalogSummary unanswered;
     private boolean hasTheirCatalog;
+    private boolean reachesOtherHub;
+    private boolean peerReachesOtherHub;
     private long storedMessages;
     private long sentAt;
 
@@ -46,6 +48,7 @@ public final class Session {
         this.connection = connection;
         this.openedAt = now.elapsed();
         this.greetedWith = catalog;
+        this.reachesOtherHub = reachesOtherHub;
         this.sender = new CatalogSender(catalog);
         send(new Hello(self, term, catalog.digest(), catalog.fleetDigest(), reachesOtherHub), now);
     }
@@ -63,7 +66,15 @@ public final class Session {
     }
 
     public boolean peerReachesOtherHub() {
-        return greeting != null && greeting.reachesOtherHub();
+        return peerReachesOtherHub;
+    }
+
+    /** For a site: tells the hub if that has changed. */
+    public void setReachesOtherHub(boolean isReached, Now now) {
+        if (isReached != reachesOtherHub) {
+            reachesOtherHub = isReached;
+            send(new Message.OtherHub(isReached), now);
+        }
     }
 
     /** Whether all that the peer had at the start has arrived. */
@@ -112,6 +123,7 @@ public final class Session {
         switch (message) {
             case Hello hello -> onHello(hello);
             case Pulse() -> {}
+            case Message.OtherHub(boolean isReached) -> peerReachesOtherHub = isReached;
             case CatalogSummary summary -> unanswered = summary;
             case CatalogListing listing -> sender.onListing(listing);
             case Definitions piece -> onPiece(piece);
@@ -172,6 +184,7 @@ public final class Session {
             throw new CorruptException("it has greeted twice");
         }
         greeting = hello;
+        peerReachesOtherHub = hello.reachesOtherHub();
         hasTheirCatalog = hello.catalogDigest() == greetedWith.digest();
         sender.onHello(hello);
     }

@@ -14,7 +14,6 @@ final class RemovalCheck {
     private final Answers answers;
     private Optional<String> declaredLost = Optional.empty();
     private long firstAskedAt = Long.MAX_VALUE;
-    private boolean hasHungUp;
 
     RemovalCheck(Links links, Answers answers) {
         this.links = links;
@@ -49,17 +48,9 @@ final class RemovalCheck {
                         .formatted(other, other));
     }
 
-    /**
-     * Whether a running hub would have shown by now. A site tells of it only in its greeting, so this hangs up once to be
-     * greeted anew. Call it in every turn from when a site has been heard.
-     */
+    /** Whether a running hub would have shown by now. Call it in every turn from when a site has been heard. */
     boolean hasListened(boolean isPatient, Now now) {
         firstAskedAt = Math.min(firstAskedAt, now.elapsed());
-        if (!hasHungUp && now.since(firstAskedAt) >= GREETING_MILLIS) {
-            hasHungUp = true;
-            links.hangUpOnSites();
-            return false;
-        }
-        return hasHungUp && !isPatient;
+        return now.since(firstAskedAt) >= GREETING_MILLIS && !isPatient;
     }
 }

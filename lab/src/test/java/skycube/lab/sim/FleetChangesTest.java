@@ -350,7 +350,10 @@ class FleetChangesTest {
         restart(EAST, _ -> founded);
         runUntil(130);
 
-        assertThat(sitesOfFinal(WEST, 25)).isEqualTo(sitesOfFinal(EAST, 25)).doesNotContain("s1");
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(hubs.read(hub, "all", 25)).isInstanceOf(Hub.Expired.class);
+            assertThat(sitesOfFinal(hub, 90)).doesNotContain("s1");
+        }
     }
 
     @Test

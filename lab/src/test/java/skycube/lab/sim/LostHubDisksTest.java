@@ -204,17 +204,50 @@ class LostHubDisksTest {
         assertThat(hubs.answer(WEST, "all", 30).isFinal()).isTrue();
     }
 
-    @Test
-    @KnownBug(
-            value = "a hub that runs cannot tell a partition from the loss of a hub and a site",
-            failsWith = "the final")
-    void aFinalThatALostHubMadeBehindAPartitionIsNotMadeAgainWithoutItsSite() {
-        hubs.cutOff(WEST);
+    @ParameterizedTest(name = "west is cut off from {0}")
+    @ValueSource(strings = {"east s1", "east s0 s1 s2"})
+    void aFinalThatTheLostHubMadeBehindAPartitionIsNotMadeAgainEither(String hidden) {
+        hubs.cut(WEST, hidden.split(" "));
         hubs.runUntil(50);
-        Answer first = hubs.answer(EAST, "all", 30);
+        assertThat(hubs.answer(EAST, "all", 30).isFinal()).isTrue();
         hubs.stopSite(1);
         hubs.restartOn(EAST, new Disk());
         hubs.reconnect(WEST);
+
+        writeOffAt(WEST);
+
+        assertOnlyLaterWindowsBecomeFinal(EAST, WEST);
+    }
+
+    @Test
+    void aSiteThatWasLostLongBeforeBothHubsRebootedCostsNoWindow() {
+        hubs.runUntil(30);
+        hubs.stopSite(1);
+        hubs.run(30);
+        hubs.world().hubs().forEach(SimulatedHub::kill);
+        hubs.run(90);
+        for (SimulatedHub hub : hubs.world().hubs()) {
+            hub.replaceDisk(hub.copyOfDisk());
+            hub.start();
+        }
+
+        writeOffAt(WEST);
+
+        assertThat(hubs.answer(WEST, "all", 30).isFinal()).isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "a site's return while a hub is away leaves no trace at that hub", failsWith = "the final")
+    void aFinalWithASiteThatCameAndWentWhileAHubWasAwayIsNotMadeAgainWithoutIt() {
+        hubs.separate("s1", "east", "west");
+        hubs.runUntil(40);
+        hubs.machine(WEST).kill();
+        hubs.join("s1", "east");
+        hubs.runUntil(70);
+        Answer first = hubs.answer(EAST, "all", 30);
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, new Disk());
+        hubs.machine(WEST).start();
 
         writeOffAt(WEST);
 

@@ -60,12 +60,15 @@ public final class FleetJudge {
     private final Map<SimulatedHub, Fleet> lastSeen = new HashMap<>();
     private final List<Replaced> replaced = new ArrayList<>();
     private final DiskLosses diskLosses = new DiskLosses();
+    private final HubAbsences absences;
     private @Nullable Fleet newest;
 
     /** @param histories grows when a site is added */
     public FleetJudge(World world, List<History> histories) {
         this.world = world;
         this.histories = histories;
+        absences = new HubAbsences(world);
+        world.timeline().every(LOOK_MILLIS, () -> world.hubs().forEach(hub -> absences.look(hub, LOOK_MILLIS)));
         permitted = Setting.allOf(world.layout());
         world.timeline().every(LOOK_MILLIS, this::look);
     }
@@ -204,18 +207,23 @@ public final class FleetJudge {
     }
 
     /**
-     * Whether the window may be 410: both hubs have lost a disk since it ended, neither has kept a final answer of it, and
-     * one of its sites could have been in such an answer with records that no longer count.
+     * Whether the window may be 410: neither hub has kept a final answer of it, and one of its sites could have been in such an
+     * answer with records that no longer count. Since it ended, both hubs must have lost a disk, or one has and the other was away.
      */
     public boolean mayBeForgotten(long query, Question question, Span window) {
         Final known = finals.get(new Key(query, window));
-        return world.hubs().stream().allMatch(hub -> diskLosses.hasLostDiskSince(hub, window.end()))
-                && (known == null || isOnNoDisk(known))
+        List<SimulatedHub> intact = world.hubs().stream()
+                .filter(hub -> !diskLosses.hasLostDiskSince(hub, window.end()))
+                .toList();
+        boolean wasOnlyIntactHubAway = intact.size() < world.hubs().size()
+                && intact.stream().allMatch(hub -> absences.wasAwaySince(hub, window.end()));
+        return (known == null || isOnNoDisk(known))
                 && newest().stream()
                         .flatMap(fleet -> fleet.sites().stream())
                         .filter(site -> isBetweenTimes(site, window)
                                 && question.where().covers().test(site.placeAt(window.start())))
-                        .anyMatch(site -> hasWithdrawnRecords(site, window));
+                        .anyMatch(site -> (intact.isEmpty() && hasWithdrawnRecords(site, window))
+                                || (wasOnlyIntactHubAway && window.end() <= site.finalsLostUpTo(window)));
     }
 
     private static boolean hasWithdrawnRecords(FleetSite site, Span window) {
