@@ -17,6 +17,6 @@ would if the site had been dead all along. To assume the worst would turn every 
 of both hubs, where a write-off promises finals. An accepted loss of records is not covered either, and its answers carry `data_loss`.
 
 **Cost.** If a site dies during such an absence, the windows from then to its end are 410 and not final without the site. One new message,
-two new keys, a write every 5 s, and an optional field in the fleet. The earlier format is still read. Speed was not measured.
+two new keys, a small write each second, and an optional field in the fleet. The earlier format is still read. Speed was not measured.
 
 **Tests.** `LostHubDisksTest.aFinalThatOnlyTheLostHubHadIsNotMadeAgainWithoutItsSite`, and the seven after it.

@@ -8,6 +8,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.Store;
+import skycube.wire.Dialing;
 
 /**
  * Notes for each site up to when it may have reported to the other hub unknown to this one, which was stopped, paused or cut
@@ -21,13 +22,13 @@ import skycube.hub.Store;
 final class Absences {
     private static final byte[] LAST_RUN_KEY = {'A'};
     private static final char MISSED = 'M';
-    private static final long SAVE_MILLIS = 5_000;
+    private static final long SAVE_MILLIS = 1_000;
 
     /** If the other hub was down before a shorter absence, it is taken not to have come and gone again within it. */
     private static final long HUB_RETURN_MILLIS = 60_000;
 
-    /** A site that runs sends a frame more often, and notices sooner that a hub has died. */
-    private static final long GONE_MILLIS = 10_000;
+    /** A site that runs sends a frame more often. */
+    private static final long GONE_MILLIS = 15_000;
 
     /** A plain restart takes less. To count it would turn windows into 410 after every replacement of a hub. */
     private static final long BRIEF_MILLIS = 15_000;
@@ -81,7 +82,8 @@ final class Absences {
     /** This hub does not hear the other, and no site bears out that the other is down. */
     void onCutOff(Now now) {
         if (!isCatchingUp && absence.isEmpty()) {
-            absence = Optional.of(new Departure(now.wall(), true));
+            // It takes this long to notice.
+            absence = Optional.of(new Departure(now.wall() - Dialing.HUB_SILENCE_MILLIS, true));
         }
     }
 

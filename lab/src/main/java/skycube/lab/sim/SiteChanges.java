@@ -151,7 +151,8 @@ final class SiteChanges {
                         hub.machine().now())
                 .getNow(new Hub.NotYet("it is being evaluated"));
         Promise.RETIRED_SITES_ARE_NOT_NEEDED.require(
-                lookup instanceof Hub.Found(Answer answer) && answer.isFinal(),
+                (lookup instanceof Hub.Found(Answer answer) && answer.isFinal())
+                        || (lookup instanceof Hub.Expired && query.mayBeForgotten(window)),
                 "%s from %s is not final at %s",
                 query.definition().name(),
                 Timeline.format(window.start()),

@@ -62,10 +62,14 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
         }
     }
 
+    boolean mayBeForgotten(Span window) {
+        return simulation.judge().mayBeForgotten(definition.id(), query.question(), window);
+    }
+
     /** Whether that hub says 410 of the window, and may. */
     boolean isForgotten(Span window, int number) {
         SimulatedHub hub = simulation.world().hubs().get(number);
-        return simulation.judge().mayBeForgotten(definition.id(), query.question(), window)
+        return mayBeForgotten(window)
                 && hub.serving()
                         .map(it -> it.answer(
                                         definition.name(),

@@ -9,8 +9,8 @@ import skycube.lab.sim.world.World;
 
 /** Knows for each hub when it last spent a while stopped, or apart from the other hub although that one ran. */
 final class HubAbsences {
-    /** The hubs must not count a shorter one, such as a plain restart. */
-    private static final long LONG_MILLIS = 9_000;
+    /** The hubs count 15 s or more, from a note that is up to 1 s old, and that a crash can set back by a refresh of 10 s. */
+    private static final long LONG_MILLIS = 4_000;
 
     /** Hubs that are connected speak more often. */
     private static final long SILENCE_MILLIS = 2_000;
