@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import skycube.app.http.Call;
@@ -86,7 +87,7 @@ record QueryHandlers(Desk desk, Schema schema) {
         }
     }
 
-    private static OptionalLong id(Call call) {
+    static OptionalLong id(Call call) {
         String text = call.parameter("id");
         if (text != null && !text.matches("[0-9a-f]{16}")) {
             throw new Problem(400, "id: expected the 16 hexadecimal digits of a query's id, found \"" + text + "\"");
@@ -117,6 +118,13 @@ record QueryHandlers(Desk desk, Schema schema) {
 
     static Hub.Standing find(Hub hub, String name) {
         return hub.query(name).orElseThrow(() -> unknown(name));
+    }
+
+    /** With an id, a reader is never given the answers of another query that has taken the name. */
+    static void requireId(Hub hub, String name, OptionalLong id) {
+        if (id.isPresent() && find(hub, name).definition().id() != id.getAsLong()) {
+            throw new Problem(404, "the name \"" + name + "\" now stands for another query than the one with that id");
+        }
     }
 
     static Problem unknown(String name) {
@@ -172,6 +180,14 @@ record QueryHandlers(Desk desk, Schema schema) {
                 .put("created_at", definition.createdAt())
                 .put("view", query.view())
                 .put("shared_with", query.sharerCount())
-                .putPOJO("bytes_per_minute", query.bytesPerMinute());
+                .putPOJO("bytes_per_minute", query.bytesPerMinute())
+                .put(
+                        "state",
+                        query.suspension()
+                                .map(why -> "suspended: " + why.reason())
+                                .orElse("running"))
+                .putPOJO(
+                        "lacking_windows",
+                        query.suspension().map(Hub.Suspension::lackingWindows).orElse(List.of()));
     }
 }
