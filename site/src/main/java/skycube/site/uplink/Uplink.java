@@ -382,7 +382,8 @@ public final class Uplink implements Endpoint {
                     SchemaFormat.digest(parts.layout().schema(), parts.site().name()),
                     history.abridged(Origin.EPOCHS),
                     storedCheckedEpoch);
-            broadcast = new Broadcast(new Feed(parts), new Delivery(chain, origin, lines, budget, now), now.elapsed());
+            broadcast =
+                    new Broadcast(new Feed(parts, now), new Delivery(chain, origin, lines, budget, now), now.elapsed());
             broadcast.feed().demand(demandsByView(), now);
         }
     }
