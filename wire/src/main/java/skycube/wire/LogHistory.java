@@ -121,7 +121,7 @@ public record LogHistory(long logId, long createdMillis, List<Epoch> epochs) {
     }
 
     public static LogHistory read(ByteReader in) {
-        return new LogHistory(in.fixed(), in.signed(), in.list(() -> Epoch.read(in)));
+        return new LogHistory(in.fixed(), in.signed(), in.list(MAX_EPOCHS, () -> Epoch.read(in)));
     }
 
     private int startOfUnbrokenRun() {

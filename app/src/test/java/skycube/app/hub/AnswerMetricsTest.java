@@ -7,7 +7,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import skycube.app.answers.Answers;
 import skycube.app.http.Metrics;
 import skycube.cube.Span;
@@ -47,6 +49,21 @@ class AnswerMetricsTest {
                         "skycube_answer_low" + labels + ",column=\"count(*)\"} 5\n",
                         "skycube_answer_high" + labels + ",column=\"count(*)\"} +Inf\n",
                         "skycube_answer_value" + labels + ",repeat=\"2\",column=\"count(*)\"} 0.5\n");
+    }
+
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void labelsWithEqualHashesDoNotMakeAScrapeEndless() {
+        Row[] rows = IntStream.range(1 << 17, 1 << 18)
+                .mapToObj(n -> Integer.toBinaryString(n).replace("0", "Aa").replace("1", "BB"))
+                .map(domain -> new Row(List.of(new Row.Exact(domain)), false))
+                .toArray(Row[]::new);
+        var metrics = new Metrics();
+
+        new AnswerMetrics("q", List.of("n"), Answers.of(0, "r", true, Answers.listing(rows)))
+                .report(rows.length, Long.MAX_VALUE, metrics);
+
+        assertThat(new String(metrics.toBytes(), UTF_8)).contains("skycube_answer_rows_omitted{query=\"q\"} 0");
     }
 
     @Test

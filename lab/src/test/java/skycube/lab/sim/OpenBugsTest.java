@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
 
-import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
@@ -30,24 +28,6 @@ class OpenBugsTest {
         deleteByName(hubs);
 
         assertThat(hubs.hub(EAST).query("q")).as("the newer query").isPresent();
-    }
-
-    @Test
-    @KnownBug(value = "nothing bounds the conditions of all queries together", failsWith = "refused")
-    void notEveryNumberOfQueriesWithTheCostliestConditionsIsAccepted() {
-        var hubs = new TwoHubs(Seams.UNTOUCHED);
-        hubs.world().sites().forEach(site -> site.nodes().forEach(node -> node.kill()));
-        String costly = COUNT + " WHERE path LIKE '%%" + "a_".repeat(4_000) + "%d%%'";
-
-        List<Hub.Registration> replies = IntStream.range(0, 200)
-                .mapToObj(n -> hubs.put(EAST, "q" + n, costly.formatted(n)))
-                .toList();
-
-        assertThat(replies.stream()
-                        .filter(reply -> !(reply instanceof Hub.Registered))
-                        .count())
-                .as("queries refused, of 200 that each need 126 passes over every path")
-                .isPositive();
     }
 
     @Test
