@@ -35,6 +35,10 @@ public final class Session {
     private @Nullable CatalogSummary unanswered;
     private boolean hasTheirCatalogArrived;
     private boolean hasTheirCatalog;
+    private boolean reachesOtherHub;
+    private boolean peerReachesOtherHub;
+    private boolean hasSummarized;
+    private long unstoredBytes;
     private long storedMessages;
     private long sentAt;
     private long toldTimeAt = Now.LONG_AGO;
@@ -52,6 +56,7 @@ public final class Session {
         this.connection = connection;
         this.openedAt = now.elapsed();
         this.greetedWith = catalog;
+        this.reachesOtherHub = reachesOtherHub;
         this.sender = new CatalogSender(catalog);
         send(new Hello(self, term, catalog.digest(), catalog.fleetDigest(), reachesOtherHub), now);
     }
@@ -69,7 +74,15 @@ public final class Session {
     }
 
     public boolean peerReachesOtherHub() {
-        return greeting != null && greeting.reachesOtherHub();
+        return peerReachesOtherHub;
+    }
+
+    /** For a site: tells the hub if that has changed. */
+    public void setReachesOtherHub(boolean isReached, Now now) {
+        if (isReached != reachesOtherHub) {
+            reachesOtherHub = isReached;
+            send(new Message.OtherHub(isReached), now);
+        }
     }
 
     /** Whether all that the peer had at the start has arrived, and is on this end's disk. */
@@ -105,6 +118,11 @@ public final class Session {
         return unstored.stream().flatMap(piece -> piece.entries().stream()).toList();
     }
 
+    /** About what it holds of the entries that the peer has sent, or more. */
+    public long heapBytes() {
+        return Math.max(sender.heapBytes(), unstoredBytes);
+    }
+
     public long silentMillis(Now now) {
         return now.since(Math.max(openedAt, connection.heardAt()));
     }
@@ -118,10 +136,11 @@ public final class Session {
         switch (message) {
             case Hello hello -> onHello(hello);
             case Pulse() -> {}
+            case Message.OtherHub(boolean isReached) -> peerReachesOtherHub = isReached;
             case Message.ElapsedTime(long millis) -> peersTime.onReading(millis, connection.heardAt());
             case Message.Padding _ -> owesPaddingHeard = true;
             case Message.PaddingHeard() -> isPaddingUnderWay = false;
-            case CatalogSummary summary -> unanswered = summary;
+            case CatalogSummary summary -> onSummary(summary);
             case CatalogListing listing -> sender.onListing(listing);
             case Definitions piece -> onPiece(piece);
             case Stored(long messages) -> sender.onStored(messages);
@@ -138,7 +157,9 @@ public final class Session {
     public void confirm(Predicate<SignedEntry> isStored, Now now) {
         long before = storedMessages;
         for (; !unstored.isEmpty() && unstored.element().entries().stream().allMatch(isStored); storedMessages++) {
-            hasTheirCatalog |= unstored.remove().isLast();
+            Definitions piece = unstored.remove();
+            unstoredBytes -= SignedEntry.heapBytesOf(piece.entries());
+            hasTheirCatalog |= piece.isLast();
         }
         if (storedMessages > before) {
             send(new Stored(storedMessages), now);
@@ -212,9 +233,18 @@ public final class Session {
             throw new CorruptException("it has greeted twice");
         }
         greeting = hello;
+        peerReachesOtherHub = hello.reachesOtherHub();
         hasTheirCatalog = hello.catalogDigest() == greetedWith.digest();
         hasTheirCatalogArrived = hasTheirCatalog;
         sender.onHello(hello);
+    }
+
+    private void onSummary(CatalogSummary summary) {
+        if (hasSummarized) {
+            throw new CorruptException("it has summarized its catalog twice");
+        }
+        hasSummarized = true;
+        unanswered = summary;
     }
 
     private void onPiece(Definitions piece) {
@@ -223,6 +253,7 @@ public final class Session {
         }
         sender.onPeerHas(piece.entries());
         unstored.add(piece);
+        unstoredBytes += SignedEntry.heapBytesOf(piece.entries());
         hasTheirCatalogArrived |= piece.isLast();
     }
 }

@@ -1,6 +1,8 @@
 package skycube.app.hub;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -21,12 +23,16 @@ import skycube.app.security.HubKeys;
 import skycube.cube.CorruptException;
 import skycube.hub.Hub;
 import skycube.hub.Store;
-import skycube.wire.FrameCodec;
 import skycube.wire.TopologyRefusedException;
+import skycube.wire.codec.DecodingLimit;
+import skycube.wire.codec.LearningCodec;
 
 /** The parts of a running hub. It ends only with its process: a hub may be killed at any moment. */
 record HubProcess(HttpServer http) {
     private static final Logger LOG = LoggerFactory.getLogger(HubProcess.class);
+
+    /** Coding takes a site as long, and its own links would not outlast that. */
+    private static final long MAX_DECODING_MILLIS = 3_000;
 
     static HubProcess start(Node node, WarmUp warmUp, Consumer<Hub> applyOptions)
             throws IOException, InterruptedException {
@@ -88,7 +94,7 @@ record HubProcess(HttpServer http) {
                 store,
                 new HubKeys(node.secrets(), node.name()),
                 node.dialer(loop),
-                FrameCodec.STANDARD,
+                new LearningCodec(LearningCodec.DEFAULT_MEMORY_BYTES, decodingLimit(runtime.maxMemory())),
                 threadsNamed("answers-"),
                 new SplittableRandom(new SecureRandom().nextLong()),
                 runtime.maxMemory() / 4,
@@ -101,5 +107,11 @@ record HubProcess(HttpServer http) {
         return Executors.newFixedThreadPool(
                 Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 2, 15),
                 Thread.ofPlatform().name(prefix, 0).daemon().factory());
+    }
+
+    private static DecodingLimit decodingLimit(long heapBytes) {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        return new DecodingLimit(
+                heapBytes / 4, MAX_DECODING_MILLIS, () -> threads.getCurrentThreadCpuTime() / 1_000_000);
     }
 }

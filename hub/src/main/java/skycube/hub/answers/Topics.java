@@ -19,17 +19,19 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Series;
+import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.Store;
 import skycube.hub.ledger.BoardId;
+import skycube.hub.links.KnownViews;
 import skycube.sql.Plan;
 import skycube.wire.Definition;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 
 /** The catalog's queries, compiled and sorted by plan and view. It notes on disk how far each has become final. */
-final class Topics {
+final class Topics implements KnownViews {
     private static final Logger LOG = LoggerFactory.getLogger(Topics.class);
     private static final char PROGRESS = 'p';
 
@@ -68,6 +70,16 @@ final class Topics {
 
     Stream<Topic> ofBoard(BoardId board) {
         return ofView(board.view()).stream().filter(topic -> topic.restsOn(board));
+    }
+
+    @Override
+    public Optional<Shape> shapeOf(long view) {
+        return ofView(view).stream().findFirst().map(topic -> topic.shapeOf(view));
+    }
+
+    @Override
+    public int queriesOf(long view) {
+        return ofView(view).stream().mapToInt(topic -> topic.queries().size()).sum();
     }
 
     int views() {
