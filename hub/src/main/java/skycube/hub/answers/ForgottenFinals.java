@@ -7,13 +7,14 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.Store;
+import skycube.hub.links.Announcement;
 import skycube.hub.links.Peer;
 import skycube.wire.Message.ForgottenUpTo;
-import skycube.wire.Session;
 
 /**
  * Tells which final answers may have been lost with both hubs' disks, and cannot be made the same again: those with a site that
  * has since been written off, or has lost records. Each hub knows up to when its own disk may lack finals, and tells the other.
+ * One lost disk is enough if the other hub was away before, which the site's write-off then records.
  *
  * <pre>
  * 'G'     the time up to which this disk may lack finals that were given
@@ -25,17 +26,17 @@ final class ForgottenFinals {
     private static final byte[] OTHER_HUBS_KEY = {'G', 'o'};
 
     private final Store store;
+    private final Announcement<ForgottenUpTo> announcement;
     private final Peer peer;
     private long upTo;
     private long otherHubsUpTo;
     private long fleetVersion;
 
     private @Nullable ForgottenUpTo heard;
-    private @Nullable ForgottenUpTo told;
-    private @Nullable Session toldOn;
 
     ForgottenFinals(Store store, Peer peer) {
         this.store = store;
+        announcement = new Announcement<>(peer);
         this.peer = peer;
         upTo = load(KEY);
         otherHubsUpTo = load(OTHER_HUBS_KEY);
@@ -74,18 +75,16 @@ final class ForgottenFinals {
     }
 
     void poll(Now now) {
-        var word = new ForgottenUpTo(fleetVersion, upTo);
-        if (peer.session() != toldOn || !word.equals(told)) {
-            peer.send(word, now);
-            told = word;
-            toldOn = peer.session();
-        }
+        announcement.keepTold(new ForgottenUpTo(fleetVersion, upTo), now);
     }
 
     /** Whether the window may have had another final than it would get now, for all that this hub has heard. */
     boolean mayInclude(Question question) {
         if (!question.needsPeersWord()) {
             return false;
+        }
+        if (question.topic().mayHaveLostFinal(question.window())) {
+            return true;
         }
         long bothUpTo = Math.min(upTo, peersUpTo().orElse(Long.MAX_VALUE));
         return question.window().end() <= bothUpTo
