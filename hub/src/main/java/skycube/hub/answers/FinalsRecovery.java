@@ -134,7 +134,7 @@ final class FinalsRecovery {
         if (!isUnderWay) {
             return false;
         }
-        if (links.peer().name().isEmpty() || hasNothingLeft(queries)) {
+        if (links.peer().name().isEmpty() || hasNothingLeft(queries, now)) {
             finish();
             return true;
         }
@@ -172,8 +172,8 @@ final class FinalsRecovery {
                 && query.windows().window(query.neededFrom()).end() < time - LONG_BEHIND_MILLIS;
     }
 
-    private boolean hasNothingLeft(Collection<Query> queries) {
-        return (hasPeersQueries || (!isKnownToLack && !links.peer().isUp()))
+    private boolean hasNothingLeft(Collection<Query> queries, Now now) {
+        return (hasPeersQueries || (!links.peer().isUp() && (!isKnownToLack || links.hasAllQueries(now))))
                 && walks.isEmpty()
                 && unanswered.isEmpty()
                 && (heldHours.areAllTaken() || queries.stream().noneMatch(this::keepsOlderWindows));
