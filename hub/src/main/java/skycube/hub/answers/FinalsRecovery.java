@@ -122,6 +122,10 @@ final class FinalsRecovery {
                 hasBegun = false;
             }
         }
+        if (links.hasPeersCatalog() && links.missedReports().takeNeedOfCopying()) {
+            isUnderWay = true;
+            hasBegun = false;
+        }
         if (isUnderWay && (!hasBegun || (links.hasPeersCatalog() && !hasPeersQueries))) {
             begin(queries, time);
             hasPeersQueries = links.hasPeersCatalog();
@@ -136,6 +140,7 @@ final class FinalsRecovery {
         }
         if (links.peer().name().isEmpty() || hasNothingLeft(queries, now)) {
             finish();
+            links.missedReports().onFinalsCopied();
             return true;
         }
         if (links.peer().isUp()) {

@@ -2,8 +2,7 @@ package skycube.hub.links;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.OptionalLong;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
@@ -11,18 +10,19 @@ import skycube.hub.Store;
 import skycube.wire.Dialing;
 
 /**
- * Notes for each site up to when it may have reported to the other hub unknown to this one, which was stopped, paused or cut
- * off. The other hub may have made finals from those reports, which are gone if its disk and the site are lost too.
+ * Finds out when this hub was stopped, paused or cut off while the other may have run, and notes in {@link MissedReports}
+ * which sites may have reported meanwhile. Times are by this machine's clock.
  *
  * <pre>
- * 'A'          wallTime wasPeerUp: when this hub last ran
- * 'M' site     the end of the newest absence in which the site may have reported
+ * 'A'     time wasPeerUp isCutOff [cutOffAt]: when this hub last ran
  * </pre>
  */
 final class Absences {
-    private static final byte[] LAST_RUN_KEY = {'A'};
-    private static final char MISSED = 'M';
+    private static final byte[] KEY = {'A'};
     private static final long SAVE_MILLIS = 1_000;
+
+    /** A plain restart takes less. To count it would turn windows into 410 after every replacement of a hub. */
+    private static final long BRIEF_MILLIS = 15_000;
 
     /** If the other hub was down before a shorter absence, it is taken not to have come and gone again within it. */
     private static final long HUB_RETURN_MILLIS = 60_000;
@@ -30,109 +30,89 @@ final class Absences {
     /** A site that runs sends a frame more often. */
     private static final long GONE_MILLIS = 15_000;
 
-    /** A plain restart takes less. To count it would turn windows into 410 after every replacement of a hub. */
-    private static final long BRIEF_MILLIS = 15_000;
-
-    private record Departure(long wallTime, boolean wasPeerUp) {}
-
     private final Store store;
-    private final DiskLosses diskLosses;
-    private final Predicate<SiteLine> hasPeerHeardNoMore;
-    private Optional<Departure> lastRun;
-    /** When the absence began, if one is under way. */
-    private Optional<Departure> absence;
+    private final MissedReports missed;
+    private OptionalLong ranAt = OptionalLong.empty();
+    private boolean wasPeerUp;
+    private boolean isCatchingUp;
+    /** When the hub was stopped or paused, if that counts, until it has caught up. */
+    private OptionalLong stoppedAt = OptionalLong.empty();
 
-    private boolean isCatchingUp = true;
+    private OptionalLong cutOffAt = OptionalLong.empty();
 
-    /** @param hasPeerHeardNoMore whether the other hub is connected, and knows no more of that site's log than this one */
-    Absences(Store store, DiskLosses diskLosses, Predicate<SiteLine> hasPeerHeardNoMore, Now start) {
+    Absences(Store store, MissedReports missed, Now start) {
         this.store = store;
-        this.diskLosses = diskLosses;
-        this.hasPeerHeardNoMore = hasPeerHeardNoMore;
-        lastRun = Optional.ofNullable(store.get(LAST_RUN_KEY))
-                .map(ByteReader::new)
-                .map(in -> new Departure(in.signed(), in.flag()));
-        absence = lastRun.filter(run -> isLong(run, start));
+        this.missed = missed;
+        if (store.get(KEY) instanceof byte[] stored) {
+            var in = new ByteReader(stored);
+            ranAt = OptionalLong.of(in.signed());
+            wasPeerUp = in.flag();
+            cutOffAt = in.flag() ? OptionalLong.of(in.signed()) : OptionalLong.empty();
+        }
+        onResumed(start);
     }
 
-    /** The hub has been paused. Like a start, that is an absence until {@link #onCaughtUp}. */
+    /** The hub has started, or has been paused. */
     void onResumed(Now now) {
         isCatchingUp = true;
-        absence = absence.or(() -> lastRun.filter(run -> isLong(run, now)));
+        long awayMillis = now.wall() - ranAt.orElse(now.wall());
+        if (awayMillis >= (wasPeerUp ? BRIEF_MILLIS : HUB_RETURN_MILLIS)) {
+            stoppedAt = ranAt;
+        }
     }
 
     void onCaughtUp(Collection<SiteLine> lines, long time, Now now) {
+        noteStop(lines, time, now);
+        stoppedAt = OptionalLong.empty();
         isCatchingUp = false;
-        end(lines, time, now);
     }
 
-    /** @param isPeerUp whether this hub or any site that it hears is connected to the other hub */
-    void poll(boolean isPeerUp, Now now) {
-        boolean isSaved = lastRun.filter(
-                        run -> run.wasPeerUp == isPeerUp && Math.abs(now.wall() - run.wallTime) < SAVE_MILLIS)
-                .isPresent();
-        if (!isCatchingUp && !isSaved) {
-            lastRun = Optional.of(new Departure(now.wall(), isPeerUp));
-            store.write(List.of(new Store.Put(
-                    LAST_RUN_KEY,
-                    new ByteWriter().signed(now.wall()).flag(isPeerUp).toArray())));
-        }
+    /** Notes the stop that the hub is catching up from, if there is one, as if it ended at that time. */
+    void noteStop(Collection<SiteLine> lines, long time, Now now) {
+        stoppedAt.ifPresent(leftAt -> note(lines, leftAt, time, now));
     }
 
     /** This hub does not hear the other, and no site bears out that the other is down. */
     void onCutOff(Now now) {
-        if (!isCatchingUp && absence.isEmpty()) {
+        if (!isCatchingUp && cutOffAt.isEmpty()) {
             // It takes this long to notice.
-            absence = Optional.of(new Departure(now.wall() - Dialing.HUB_SILENCE_MILLIS, true));
+            cutOffAt = OptionalLong.of(now.wall() - Dialing.HUB_SILENCE_MILLIS);
         }
     }
 
     boolean isCutOff() {
-        return !isCatchingUp && absence.isPresent();
+        return cutOffAt.isPresent();
     }
 
     /** That absence is noted only when a site is heard again, since until then all the others may simply be dead. */
     void onInTouchAgain(Collection<SiteLine> lines, long time, Now now) {
-        end(isLong(absence.orElseThrow(), now) ? lines : List.of(), time, now);
-    }
-
-    /** The other hub may have lost finals with that site, unknown to this one, of windows that end by the time returned. */
-    long finalsLostUpTo(SiteLine line, Now now) {
-        if (isCatchingUp && mayHaveMissedReports(line, now)) {
-            return diskLosses.atOtherHub();
+        long leftAt = cutOffAt.orElseThrow();
+        if (now.wall() - leftAt >= BRIEF_MILLIS) {
+            note(lines, leftAt, time, now);
         }
-        return store.get(key(line)) instanceof byte[] missed
-                ? Math.min(new ByteReader(missed).signed(), diskLosses.atOtherHub())
-                : Long.MIN_VALUE;
+        cutOffAt = OptionalLong.empty();
     }
 
-    private void end(Collection<SiteLine> lines, long time, Now now) {
-        store.write(lines.stream()
-                .filter(line -> mayHaveMissedReports(line, now))
-                .<Store.Change>map(line ->
-                        new Store.Put(key(line), new ByteWriter().signed(time).toArray()))
-                .toList());
-        absence = Optional.empty();
-    }
-
-    private boolean mayHaveMissedReports(SiteLine line, Now now) {
-        if (!(absence.orElse(null) instanceof Departure(long leftAt, boolean wasPeerUp))) {
-            return false;
+    /** @param isPeerUp whether this hub or any site that it hears is connected to the other hub */
+    void poll(boolean isPeerUp, Now now) {
+        boolean isSaved = isPeerUp == wasPeerUp && Math.abs(now.wall() - ranAt.orElse(0)) < SAVE_MILLIS;
+        if (isCatchingUp || isSaved) {
+            return;
         }
+        ranAt = OptionalLong.of(now.wall());
+        wasPeerUp = isPeerUp;
+        var out = new ByteWriter().signed(now.wall()).flag(isPeerUp).flag(cutOffAt.isPresent());
+        cutOffAt.ifPresent(out::signed);
+        store.write(List.of(new Store.Put(KEY, out.toArray())));
+    }
+
+    /** A site that fell silent earlier is left out, or one that has been lost for days would cost all their windows. */
+    private void note(Collection<SiteLine> lines, long leftAt, long time, Now now) {
         long awayMillis = now.wall() - leftAt;
-        // Otherwise a site that has been lost for days would cost all the windows of those days.
-        boolean wasSiteGone = line.silentMillis(now) > awayMillis + GONE_MILLIS;
-        boolean doesPeerVouch = diskLosses.atOtherHub() < leftAt
-                && line.silentMillis(now) > GONE_MILLIS
-                && hasPeerHeardNoMore.test(line);
-        return (wasPeerUp || awayMillis >= HUB_RETURN_MILLIS) && !wasSiteGone && !doesPeerVouch;
-    }
-
-    private static boolean isLong(Departure departure, Now end) {
-        return end.wall() - departure.wallTime >= BRIEF_MILLIS;
-    }
-
-    private static byte[] key(SiteLine line) {
-        return new ByteWriter().oneByte(MISSED).text(line.site().name()).toArray();
+        List<String> sites = lines.stream()
+                .filter(line -> line.silentMillis(now) <= awayMillis + GONE_MILLIS)
+                .map(line -> line.site().name())
+                .toList();
+        missed.add(sites, Math.min(leftAt, time - awayMillis), time);
     }
 }

@@ -190,10 +190,9 @@ class LostHubDisksTest {
 
     @Test
     void anAbsenceThatTheOtherHubHasAccountedForCostsNoWindow() {
+        hubs.machine(WEST).kill();
         hubs.runUntil(30);
         hubs.stopSite(1);
-        hubs.run(2);
-        hubs.machine(WEST).kill();
         hubs.runUntil(120);
         hubs.machine(WEST).start();
         hubs.run(20);
@@ -211,6 +210,21 @@ class LostHubDisksTest {
         hubs.runUntil(50);
         assertThat(hubs.answer(EAST, "all", 30).isFinal()).isTrue();
         hubs.stopSite(1);
+        hubs.restartOn(EAST, new Disk());
+        hubs.reconnect(WEST);
+
+        writeOffAt(WEST);
+
+        assertOnlyLaterWindowsBecomeFinal(EAST, WEST);
+    }
+
+    @Test
+    void aRestartDoesNotMakeAHubForgetThatItIsCutOff() {
+        hubs.cutOff(WEST);
+        hubs.runUntil(50);
+        hubs.stopSite(1);
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
         hubs.restartOn(EAST, new Disk());
         hubs.reconnect(WEST);
 
