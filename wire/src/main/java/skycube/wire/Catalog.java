@@ -123,6 +123,14 @@ public final class Catalog {
         return signed.equals(copyOf(signed.entry()));
     }
 
+    /** This catalog's own copies of those entries, where it has one under the same authority. */
+    List<SignedEntry> copiesOf(List<SignedEntry> entries) {
+        return entries.stream()
+                .filter(this::has)
+                .flatMap(signed -> Stream.ofNullable(copyOf(signed.entry())))
+                .toList();
+    }
+
     /** What that catalog lacks of this one. */
     public List<SignedEntry> beyond(Catalog other) {
         Excess excess = lastExcess;

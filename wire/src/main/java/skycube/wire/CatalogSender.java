@@ -156,7 +156,8 @@ final class CatalogSender {
         while (!unsent.isEmpty()) {
             SignedEntry next = unsent.element();
             if (!storedBesides.has(next)) {
-                bytes += next.bytes();
+                bytes += next.bytesAfter(
+                        entries.isEmpty() ? Proof.NONE : entries.getLast().proof());
                 if (bytes > PIECE_BYTES && !entries.isEmpty()) {
                     send(entries, null, link);
                     return;
@@ -178,8 +179,6 @@ final class CatalogSender {
 
     private void onPeerHasAll(Catalog whole) {
         storedInFull = whole;
-        storedBesides = Catalog.EMPTY.with(storedBesides.signedEntries().stream()
-                .filter(one -> !whole.has(one.entry()))
-                .toList());
+        storedBesides = Catalog.EMPTY.with(storedBesides.beyond(whole));
     }
 }

@@ -22,6 +22,9 @@ import skycube.wire.Message.Stored;
  * each end lacks, and {@link CatalogSender} sends that and all later changes.
  */
 public final class Session {
+    /** A full window of the longest queries, and the largest fleet. A hub holds an unproved piece while the session lasts. */
+    private static final int MAX_UNSTORED_BYTES = 5 << 20;
+
     private final Connection connection;
     private final long openedAt;
     private final Catalog greetedWith;
@@ -34,6 +37,7 @@ public final class Session {
     private @Nullable CatalogSummary unanswered;
     private boolean hasTheirCatalogArrived;
     private boolean hasTheirCatalog;
+    private long unstoredBytes;
     private long storedMessages;
     private long sentAt;
 
@@ -127,11 +131,24 @@ public final class Session {
         return true;
     }
 
-    /** Confirms the peer's pieces, in their order, as far as all their entries are on this end's disk. */
-    public void confirm(Predicate<SignedEntry> isStored, Now now) {
+    /** Confirms what this catalog, which must be on disk, has of the peer's entries. */
+    public void confirm(Catalog durable, Now now) {
+        confirm(durable, durable::has, now);
+    }
+
+    /** The same for a hub, which signs anew what has no proof under its own secrets. */
+    public void confirmWithAnyProof(Catalog durable, Now now) {
+        confirm(durable, signed -> durable.has(signed.entry()), now);
+    }
+
+    private void confirm(Catalog durable, Predicate<SignedEntry> isStored, Now now) {
         long before = storedMessages;
         for (; !unstored.isEmpty() && unstored.element().entries().stream().allMatch(isStored); storedMessages++) {
-            hasTheirCatalog |= unstored.remove().isLast();
+            Definitions piece = unstored.remove();
+            unstoredBytes -= SignedEntry.bytesOf(piece.entries());
+            hasTheirCatalog |= piece.isLast();
+            // What the peer has sent is not kept, since it may be anything that the catalog has no need of.
+            sender.onPeerHas(durable.copiesOf(piece.entries()));
         }
         if (storedMessages > before) {
             send(new Stored(storedMessages), now);
@@ -186,7 +203,11 @@ public final class Session {
         if (unstored.size() >= CatalogSender.WINDOW_PIECES) {
             throw new CorruptException("it has sent over " + unstored.size() + " unconfirmed pieces of its catalog");
         }
-        sender.onPeerHas(piece.entries());
+        int bytes = SignedEntry.bytesOf(piece.entries());
+        unstoredBytes += bytes;
+        if (unstoredBytes > MAX_UNSTORED_BYTES || (piece.entries().size() > 1 && bytes > CatalogSender.PIECE_BYTES)) {
+            throw new CorruptException("it has sent more of its catalog at once than a node does");
+        }
         unstored.add(piece);
         hasTheirCatalogArrived |= piece.isLast();
     }

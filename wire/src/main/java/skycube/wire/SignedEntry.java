@@ -48,9 +48,19 @@ public record SignedEntry(Catalog.Entry entry, Proof proof) {
         return scramble(ofEntry + proof.authority());
     }
 
-    /** Its greatest length before compression. */
-    int bytes() {
-        return entry.bytes() + proof.signer().length + proof.signature().length;
+    /** About its length before compression, in a list in which it follows an entry with that proof. */
+    int bytesAfter(Proof previous) {
+        return entry.bytes() + proof.signature().length + (proof.hasSignerOf(previous) ? 0 : proof.signer().length);
+    }
+
+    static int bytesOf(List<SignedEntry> entries) {
+        int bytes = 0;
+        Proof previous = Proof.NONE;
+        for (SignedEntry one : entries) {
+            bytes += one.bytesAfter(previous);
+            previous = one.proof;
+        }
+        return bytes;
     }
 
     public static ByteWriter write(List<SignedEntry> entries, ByteWriter out) {

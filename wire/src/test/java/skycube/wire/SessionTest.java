@@ -108,6 +108,17 @@ final class SessionTest {
         assertThat(site.catalog.live()).hasSize(100);
     }
 
+    @Test
+    void aPeerCannotMakeAnEndHoldMuchThatItDoesNotStore() {
+        Session session = new End(Catalog.EMPTY).session;
+        var large = new Message.Definitions(queries(0, 1, 3_000_000).signedEntries(), false);
+        var crowded = new Message.Definitions(queries(0, 2_000, 1).signedEntries(), false);
+
+        assertThatThrownBy(() -> session.handle(crowded)).isInstanceOf(CorruptException.class);
+        session.handle(large);
+        assertThatThrownBy(() -> session.handle(large)).isInstanceOf(CorruptException.class);
+    }
+
     private Catalog changed(Catalog common, long firstId) {
         var changes = new ArrayList<Catalog.Entry>(
                 queries(firstId, 1 + common.live().size() / 10, 10).entries());
@@ -159,7 +170,7 @@ final class SessionTest {
                 session.handle(Messages.decode(other.sent.remove().message()));
             }
             catalog = stores ? catalog.with(session.unstored()) : catalog;
-            session.confirm(catalog::has, new Now(time, time));
+            session.confirm(catalog, new Now(time, time));
             session.offer(catalog, true, new Now(time, time));
         }
 

@@ -100,8 +100,7 @@ public final class SiteEntryCheck {
     List<SignedEntry> provedNews(List<Session> sessions, Catalog catalog, Now now) {
         var proved = new LinkedHashMap<Catalog.Entry, SignedEntry>();
         for (Session session : sessions) {
-            String site = session.connection().peer();
-            if (now.since(failedAt.getOrDefault(site, Now.LONG_AGO)) < PAUSE_MILLIS) {
+            if (isPaused(session.connection().peer(), now)) {
                 continue;
             }
             List<SignedEntry> news = session.unstored().stream()
@@ -113,12 +112,20 @@ public final class SiteEntryCheck {
         return List.copyOf(proved.values());
     }
 
-    /** All of that site's catalog is on this hub's disk. */
-    void onCatalogStored(String site) {
-        if (vetted.add(site)) {
+    /** Tells a site which of its entries that catalog has, which must be on disk. */
+    void confirm(Session session, Catalog catalog, Now now) {
+        String site = session.connection().peer();
+        if (!isPaused(site, now)) {
+            session.confirmWithAnyProof(catalog, now);
+        }
+        if (session.hasTheirCatalog() && vetted.add(site)) {
             store.write(List.of(new Store.Put((VETTED + site).getBytes(UTF_8), authority)));
             doubts.remove(site);
         }
+    }
+
+    private boolean isPaused(String site, Now now) {
+        return now.since(failedAt.getOrDefault(site, Now.LONG_AGO)) < PAUSE_MILLIS;
     }
 
     /** Returns those that pass. One that is only trusted loses its proof, so that this hub gives it a valid one. */

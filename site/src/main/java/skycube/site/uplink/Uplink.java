@@ -311,7 +311,7 @@ public final class Uplink implements Endpoint {
         for (HubLine line : lines) {
             Session session = line.dialing().session();
             if (session != null) {
-                session.confirm(catalog::has, now);
+                session.confirm(catalog, now);
                 unstored.addAll(session.unstored());
                 session.offer(catalog, now.since(catalogChangedAt) >= ECHO_MILLIS, now);
             }
