@@ -11,6 +11,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
@@ -26,7 +27,6 @@ import skycube.hub.ledger.Board;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.sql.Row;
-import skycube.testing.KnownBug;
 import skycube.wire.Report;
 
 /** One hub gets totals of one window that pass its checks, and that it then fails on. */
@@ -77,7 +77,6 @@ class WindowFailureTest {
     }
 
     @Test
-    @KnownBug(value = "a window that no hub can evaluate is never suspended", failsWith = "kept from")
     void aWindowThatNoHubCanEvaluateKeepsNoRecordsFromExpiring() {
         begin(WindowFailureTest::withWideHistogram);
         hubs.machine(WEST).kill();
@@ -86,6 +85,42 @@ class WindowFailureTest {
         assertThat(hubs.status(EAST).sites().getFirst().keeping().neededFrom())
                 .as("kept from")
                 .isGreaterThan(spoilt.start());
+    }
+
+    @Test
+    void aQueryWhoseEvaluationGoesOnFailingIsSuspendedWithTheReasonAndIsTriedAgainLessOften() {
+        begin(WindowFailureTest::withWideHistogram);
+        hubs.machine(WEST).kill();
+        hubs.run(30);
+        assertThat(suspension()).isEmpty();
+
+        hubs.run(200);
+        failures.clear();
+        hubs.run(300);
+
+        assertThat(failures).hasSizeBetween(1, 3);
+        assertThat(suspension().orElseThrow().reason()).contains("Exception");
+        assertThat(suspension().orElseThrow().lackingWindows()).containsExactly(spoilt.start());
+        assertThat(read(EAST, spoilt.start())).isInstanceOf(Hub.NotYet.class);
+        assertThat(((Hub.Found) read(EAST, spoilt.end())).answer().isFinal()).isTrue();
+    }
+
+    @Test
+    void aSuspensionEndsOnceTheOtherHubHasSuppliedTheWindow() {
+        begin(WindowFailureTest::withWideHistogram);
+        hubs.machine(WEST).kill();
+        hubs.run(100);
+        assertThat(suspension()).isPresent();
+
+        hubs.machine(WEST).start();
+        hubs.run(100);
+
+        assertThat(suspension()).isEmpty();
+        assertSameFinals(spoilt.start());
+    }
+
+    private Optional<Hub.Suspension> suspension() {
+        return hubs.hub(EAST).query("p90").orElseThrow().suspension();
     }
 
     @Test
