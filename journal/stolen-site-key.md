@@ -17,6 +17,7 @@ schema stopped both hubs, also after new secrets. The independent check of secur
 be a new file to hand out before an upgrade. One signature over the whole catalog does not fit a site's copy, which merges two hubs' pieces.
 
 **Cost.** The link's protocol is 16, the folders' format 6 and the checkpoint's 9. An entry gains 72 bytes, and a message of entries about 350 for the
-certificate. After an upgrade or new secrets the whole catalog crosses each link once in each direction.
+certificate. After an upgrade or new secrets the whole catalog crosses each link once in each direction. On a busy machine, one thread signed 20,000 entries
+in 6 s and checked them in 16 s. A hub signs them all at its first start under new secrets. It checks only what it lacks and the other hub has not sent, 512 in a turn, on all its workers.
 
 **Tests.** `StolenSiteKeyTest` over TLS, `CatalogProofsTest` in the simulator, and `ClusterIdTest` for the former authorities.

@@ -9,6 +9,9 @@ public interface CatalogKeys {
     /** Names the secrets that this hub runs with. It is never that of {@link Proof#NONE}. */
     long authority();
 
+    /** Whether the cluster is known to have had other secrets before, and so is not new. */
+    boolean followsEarlierSecrets();
+
     SignedEntry sign(Catalog.Entry entry);
 
     /** Whether a hub of this cluster signed that entry, under these secrets or under earlier ones that this hub knows. */

@@ -24,16 +24,22 @@ final class CatchUp {
     private static final String ANYONE = "the other hub or any site, none of which it has heard since it started, so it"
             + " cannot tell what its folder lacks. Start them, or mend the links. They do not link with a hub that was removed";
 
+    private static final String ANY_SITE =
+            "any site. The cluster has had other secrets, so it is not new, but neither hub"
+                    + " has its queries. Start a site's nodes with the present secrets";
+
     private final Links links;
     private final FleetKeeper keeper;
+    private final CatalogKeys keys;
     /** Whether the folder was current at the start, or another node has since sent its catalog. */
     private boolean hasCatalog;
     /** When it first had a catalog to go by, moved forward by the time that the hub has not run since. */
     private long startedAt;
 
-    CatchUp(Links links, FleetKeeper keeper, boolean isStoreCurrent, Now start) {
+    CatchUp(Links links, FleetKeeper keeper, CatalogKeys keys, boolean isStoreCurrent, Now start) {
         this.links = links;
         this.keeper = keeper;
+        this.keys = keys;
         hasCatalog = isStoreCurrent;
         startedAt = start.elapsed();
     }
@@ -61,6 +67,11 @@ final class CatchUp {
     Optional<String> waitingFor(Now now) {
         if (!hasCatalog) {
             return Optional.of(ANYONE);
+        }
+        if (!keeper.hasFleet()
+                && keys.followsEarlierSecrets()
+                && !links.linesInService(now).isEmpty()) {
+            return Optional.of(ANY_SITE);
         }
         boolean patient = isPatient(now);
         if (links.peer().name().isPresent()

@@ -53,6 +53,11 @@ public final class HubKeys implements CatalogKeys {
     }
 
     @Override
+    public boolean followsEarlierSecrets() {
+        return authorities.size() > 1;
+    }
+
+    @Override
     public SignedEntry sign(Catalog.Entry entry) {
         try {
             var signature = Signature.getInstance(Credential.SIGNATURE_ALGORITHM);

@@ -69,6 +69,7 @@ class ClusterIdTest {
         assertThat(keysOf("east").authority()).isNotEqualTo(byHub.proof().authority());
         assertThat(keysOf("east").verifies(byHub)).isTrue();
         assertThat(keysOf("east").verifies(bySite)).isFalse();
+        assertThat(keysOf("east").followsEarlierSecrets()).isTrue();
     }
 
     @Test
@@ -78,6 +79,7 @@ class ClusterIdTest {
         init(cluster.file(), "--renew");
 
         assertThat(keysOf("east").authority()).isEqualTo(before.proof().authority());
+        assertThat(keysOf("east").followsEarlierSecrets()).isFalse();
         assertThat(keysOf("east").verifies(before)).isTrue();
     }
 

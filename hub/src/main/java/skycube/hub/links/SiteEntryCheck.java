@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
@@ -46,7 +47,10 @@ public final class SiteEntryCheck {
     private static final char VETTED = 'V';
 
     /** A signature takes up to a millisecond to check. */
-    private static final int CHECKS_AT_ONCE = 128;
+    private static final int CHECKS_IN_A_TURN = 512;
+
+    /** A site that fails one of these gets no more until its pause is over. */
+    private static final int CHECKS_AT_ONCE = 64;
 
     /** After a failed check, so that a thief cannot keep the hub busy. */
     private static final long PAUSE_MILLIS = 1_000;
@@ -100,14 +104,15 @@ public final class SiteEntryCheck {
     List<SignedEntry> provedNews(List<Session> sessions, Catalog catalog, Now now) {
         var proved = new LinkedHashMap<Catalog.Entry, SignedEntry>();
         for (Session session : sessions) {
-            if (isPaused(session.connection().peer(), now)) {
-                continue;
+            String site = session.connection().peer();
+            if (!isPaused(site, now)) {
+                session.unstored().stream()
+                        .filter(one -> !catalog.has(one.entry()) && !proved.containsKey(one.entry()))
+                        .limit(CHECKS_IN_A_TURN - proved.size())
+                        .gather(Gatherers.windowFixed(CHECKS_AT_ONCE))
+                        .takeWhile(_ -> !isPaused(site, now))
+                        .forEach(news -> check(news, session, now).forEach(one -> proved.put(one.entry(), one)));
             }
-            List<SignedEntry> news = session.unstored().stream()
-                    .filter(one -> !catalog.has(one.entry()) && !proved.containsKey(one.entry()))
-                    .limit(CHECKS_AT_ONCE - proved.size())
-                    .toList();
-            check(news, session, now).forEach(one -> proved.put(one.entry(), one));
         }
         return List.copyOf(proved.values());
     }

@@ -12,6 +12,11 @@ final class UnusedKeys implements CatalogKeys {
     }
 
     @Override
+    public boolean followsEarlierSecrets() {
+        return false;
+    }
+
+    @Override
     public SignedEntry sign(Catalog.Entry entry) {
         throw new AssertionError("there is no entry to sign");
     }

@@ -59,7 +59,7 @@ class CatalogBoundsTest {
                         id -> new Definition(id, "q" + id, COUNT, tomorrow, 5_000, false, "test", time, false))
                 .toList();
         site(0).nodes().forEach(node -> node.remember(SimulatedKeys.FIRST.signed(known)));
-        for (int second = 0; second < 60 && names(EAST).size() < known.size(); second++) {
+        for (int second = 0; second < 60 && hubs.status(EAST).queries() < known.size(); second++) {
             hubs.run(1);
         }
 

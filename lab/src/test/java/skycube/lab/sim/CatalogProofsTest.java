@@ -87,6 +87,10 @@ class CatalogProofsTest {
         hubs.run(5);
 
         restartBoth(NEW, true);
+        hubs.run(30);
+        assertThat(hubs.machine(EAST).serving())
+                .as("a hub with an empty catalog")
+                .isEmpty();
         site(1).nodes().forEach(SimulatedNode::start);
         hubs.run(30);
 
@@ -251,6 +255,11 @@ class CatalogProofsTest {
         @Override
         public long authority() {
             return Proof.NONE.authority();
+        }
+
+        @Override
+        public boolean followsEarlierSecrets() {
+            return false;
         }
 
         @Override

@@ -22,6 +22,11 @@ public record SimulatedKeys(long authority, Set<Long> former) implements Catalog
     private static final int SIGNATURE_BYTES = 71;
 
     @Override
+    public boolean followsEarlierSecrets() {
+        return !former.isEmpty();
+    }
+
+    @Override
     public SignedEntry sign(Catalog.Entry entry) {
         return signedUnder(authority, entry);
     }
