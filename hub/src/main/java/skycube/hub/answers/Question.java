@@ -98,8 +98,8 @@ final class Question {
     private boolean isBeingAssembled;
     /** Why the {@link AnswerGate} kept back the result of its last evaluation. */
     private @Nullable String objection;
-    /** Whether its last evaluation named a site as missing whose frames are coming. */
-    private boolean lacksReports;
+    /** False if its last evaluation since the hub woke named no site as missing whose frames are coming. */
+    private boolean mayLackReports = true;
     /** Whether the evaluation that is under way began before the hub was paused. */
     private boolean isEvaluationOutdated;
 
@@ -250,6 +250,7 @@ final class Question {
     void onHubResumed() {
         forgetAnswers();
         isEvaluationOutdated = true;
+        mayLackReports = true;
         askPeerAnew();
     }
 
@@ -257,12 +258,12 @@ final class Question {
         return isEvaluationOutdated;
     }
 
-    boolean lacksReports() {
-        return lacksReports;
+    boolean mayLackReports() {
+        return mayLackReports;
     }
 
-    void setLacksReports(boolean isLacking) {
-        lacksReports = isLacking;
+    void setMayLackReports(boolean isLacking) {
+        mayLackReports = isLacking;
     }
 
     /** It was evaluated, but the result must not be shown, for that reason. */
@@ -350,7 +351,11 @@ final class Question {
         Shown latest = held != null ? held : shown;
         held = latest == null ? result : result.remembering(latest);
         heldBytes = result.memoryBytes();
-        if (holding.isOver(now)) {
+        // The 15 s come before narrow bounds.
+        boolean endsDelay = shown != null
+                && shown.freshness().hasNamedSites()
+                && !result.freshness().hasEnded(now);
+        if (endsDelay || holding.isOver(now)) {
             release(now);
         }
     }
@@ -360,8 +365,9 @@ final class Question {
             mergesFrom = Now.LONG_AGO;
             touch();
         }
-        if (objection != null && hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {
-            close(new Hub.NotYet(objection));
+        nameOverdueSites(now);
+        while (objection != null && hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {
+            readers.removeFirst().reply.complete(new Hub.NotYet(objection));
         }
         if (holding != null && (holding.isOver(now) || (shown == null && hasReaders() && holding.hasWaited(now)))) {
             release(now);
@@ -379,6 +385,7 @@ final class Question {
         if (evaluationFailures.lastingCause().isPresent()) {
             return CompletableFuture.completedFuture(EVALUATION_FAILED);
         }
+        nameOverdueSites(now);
         var reader = new Reader(after, now.elapsed(), new CompletableFuture<>());
         boolean fresh = current().isPresent() || topic.isFollowed(window);
         if (shown != null && (current().isPresent() || (fresh && shown.follows(after)))) {
@@ -524,8 +531,21 @@ final class Question {
         tricklesUntil = now.elapsed() + Math.clamp(TRICKLE_FACTOR * workMillis, LEAST_GAP_MILLIS, FORGET_MILLIS / 2);
     }
 
+    /** An answer that has grown too old makes way for the one that is held, or else says so. */
+    private void nameOverdueSites(Now now) {
+        if (shown == null || !shown.freshness().hasEnded(now)) {
+            return;
+        }
+        if (held != null) {
+            release(now);
+        } else {
+            shown = shown.asOf(now);
+            topic.publish(shown);
+        }
+    }
+
     private void release(Now now) {
-        Shown result = requireNonNull(held);
+        Shown result = requireNonNull(held).asOf(now);
         shown = result;
         shownBytes = heldBytes;
         held = null;

@@ -62,7 +62,7 @@ final class DecodeQueueTest {
     private void sendFirstFrame(SiteLine line, Chain chain) {
         byte[] frame = FrameCodec.STANDARD.encoder().finish();
         line.onFacts(
-                new Facts(chain, 0, Role.LEAD, new Progress(0, true, 0, 0, 0, 0), Optional.empty(), frame),
+                new Facts(chain, 0, Role.LEAD, new Progress(0, 0, 0, 0, 0, 0), Optional.empty(), frame),
                 false,
                 0,
                 0,
