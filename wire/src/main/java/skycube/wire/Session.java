@@ -22,9 +22,6 @@ import skycube.wire.Message.Stored;
  * each end lacks, and {@link CatalogSender} sends that and all later changes.
  */
 public final class Session {
-    /** A full window of the longest queries, and the largest fleet. A hub holds an unproved piece while the session lasts. */
-    private static final int MAX_UNSTORED_BYTES = 5 << 20;
-
     private final Connection connection;
     private final long openedAt;
     private final Catalog greetedWith;
@@ -38,6 +35,7 @@ public final class Session {
     private @Nullable CatalogSummary unanswered;
     private boolean hasTheirCatalogArrived;
     private boolean hasTheirCatalog;
+    private boolean hasSummarized;
     private long unstoredBytes;
     private long storedMessages;
     private long sentAt;
@@ -109,6 +107,11 @@ public final class Session {
         return unstored.stream().flatMap(piece -> piece.entries().stream()).toList();
     }
 
+    /** About what it holds of the entries that the peer has sent, or more. */
+    public long heapBytes() {
+        return unstoredBytes;
+    }
+
     public long silentMillis(Now now) {
         return now.since(Math.max(openedAt, connection.heardAt()));
     }
@@ -125,7 +128,7 @@ public final class Session {
             case Message.ElapsedTime(long millis) -> peersTime.onReading(millis, connection.heardAt());
             case Message.Padding _ -> owesPaddingHeard = true;
             case Message.PaddingHeard() -> isPaddingUnderWay = false;
-            case CatalogSummary summary -> unanswered = summary;
+            case CatalogSummary summary -> onSummary(summary);
             case CatalogListing listing -> sender.onListing(listing);
             case Definitions piece -> onPiece(piece);
             case Stored(long messages) -> sender.onStored(messages);
@@ -152,7 +155,7 @@ public final class Session {
         long before = storedMessages;
         for (; !unstored.isEmpty() && unstored.element().entries().stream().allMatch(isStored); storedMessages++) {
             Definitions piece = unstored.remove();
-            unstoredBytes -= SignedEntry.bytesOf(piece.entries());
+            unstoredBytes -= SignedEntry.heapBytesOf(piece.entries());
             hasTheirCatalog |= piece.isLast();
             // What the peer has sent is not kept, since it may be anything that the catalog has no need of.
             sender.onPeerHas(durable.copiesOf(piece.entries()));
@@ -234,16 +237,23 @@ public final class Session {
         sender.onHello(hello);
     }
 
+    private void onSummary(CatalogSummary summary) {
+        if (hasSummarized) {
+            throw new CorruptException("it has summarized its catalog twice");
+        }
+        hasSummarized = true;
+        unanswered = summary;
+    }
+
     private void onPiece(Definitions piece) {
         if (unstored.size() >= CatalogSender.WINDOW_PIECES) {
             throw new CorruptException("it has sent over " + unstored.size() + " unconfirmed pieces of its catalog");
         }
-        int bytes = SignedEntry.bytesOf(piece.entries());
-        unstoredBytes += bytes;
-        if (unstoredBytes > MAX_UNSTORED_BYTES || (piece.entries().size() > 1 && bytes > CatalogSender.PIECE_BYTES)) {
-            throw new CorruptException("it has sent more of its catalog at once than a node does");
+        if (piece.entries().size() > 1 && SignedEntry.bytesOf(piece.entries()) > CatalogSender.PIECE_BYTES) {
+            throw new CorruptException("it has sent more entries in one piece than a node does");
         }
         unstored.add(piece);
+        unstoredBytes += SignedEntry.heapBytesOf(piece.entries());
         hasTheirCatalogArrived |= piece.isLast();
     }
 }

@@ -109,14 +109,11 @@ final class SessionTest {
     }
 
     @Test
-    void aPeerCannotMakeAnEndHoldMuchThatItDoesNotStore() {
+    void aPieceThatWouldTakeLongToLookThroughIsRefused() {
         Session session = new End(Catalog.EMPTY).session;
-        var large = new Message.Definitions(queries(0, 1, 3_000_000).signedEntries(), false);
         var crowded = new Message.Definitions(queries(0, 2_000, 1).signedEntries(), false);
 
         assertThatThrownBy(() -> session.handle(crowded)).isInstanceOf(CorruptException.class);
-        session.handle(large);
-        assertThatThrownBy(() -> session.handle(large)).isInstanceOf(CorruptException.class);
     }
 
     private Catalog changed(Catalog common, long firstId) {

@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.Clock;
@@ -139,15 +140,23 @@ final class AnswerHandlers {
 
     void lookBack(Call call) throws IOException, InterruptedException {
         SiteHeader.requireNone(call);
-        pages.reply(call, null, () -> answer(LookBack.read(call)), this::answer);
+        pages.reply(call, null, () -> answer(LookBack.read(call), call::hasHungUp), this::answer);
     }
 
     private Answer answer(LookBack request) throws InterruptedException {
+        return answer(request, () -> false);
+    }
+
+    private Answer answer(LookBack request, BooleanSupplier hasHungUp) throws InterruptedException {
         Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
         long timeout = request.timeoutMillis();
         enter(looksBack, "looks back");
         try {
-            return found(desk.await(timeout, (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, now)));
+            return found(HangUpWatch.await(
+                    hasHungUp,
+                    isAbandoned -> desk.await(
+                            timeout,
+                            (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, isAbandoned, now))));
         } finally {
             looksBack.release();
         }

@@ -15,12 +15,11 @@ import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Seams;
-import skycube.lab.sim.world.SimulatedNode;
 import skycube.wire.Endpoint;
 import skycube.wire.Message;
 import skycube.wire.Messages;
 
-/** The only site in reach dates every frame three years ahead. */
+/** The cluster's only site dates every frame three years ahead. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SiteFarAheadTest {
     private static final long YEARS = Duration.ofDays(3 * 365).toMillis();
@@ -29,28 +28,33 @@ class SiteFarAheadTest {
     private long aheadMillis;
     private long finalStart;
 
-    private final TwoHubs hubs = new TwoHubs(new Seams() {
-        @Override
-        public Endpoint endpoint(Endpoint real) {
-            return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
-                if (Messages.decode((byte[]) arguments[1]) instanceof Message.Facts facts && aheadMillis > 0) {
-                    Message.Progress was = facts.progress();
-                    var ahead = new Message.Progress(
-                            was.position(), 0, was.sealedBefore() + aheadMillis, now().wall() + aheadMillis, 250, 0);
-                    arguments[1] = Messages.encode(Tampering.replace(facts, Message.Progress.class, ahead));
+    private final TwoHubs hubs = new TwoHubs(
+            new Seams() {
+                @Override
+                public Endpoint endpoint(Endpoint real) {
+                    return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
+                        if (Messages.decode((byte[]) arguments[1]) instanceof Message.Facts facts && aheadMillis > 0) {
+                            Message.Progress was = facts.progress();
+                            var ahead = new Message.Progress(
+                                    was.position(),
+                                    0,
+                                    was.sealedBefore() + aheadMillis,
+                                    now().wall() + aheadMillis,
+                                    250,
+                                    0);
+                            arguments[1] = Messages.encode(Tampering.replace(facts, Message.Progress.class, ahead));
+                        }
+                        return deliver.get();
+                    });
                 }
-                return deliver.get();
-            });
-        }
-    });
+            },
+            1);
 
     @BeforeEach
-    void makeAFinalAnswerAndStopTheOtherSites() {
+    void makeAFinalAnswer() {
         hubs.put(EAST, "all", "SELECT count(*) AS n FROM requests");
         finalStart = Span.sliceOf(now().wall()) + 5_000;
-        hubs.run(25);
-        hubs.world().sites().stream().skip(1).forEach(site -> site.nodes().forEach(SimulatedNode::kill));
-        hubs.run(20);
+        hubs.run(45);
     }
 
     @Test
