@@ -103,7 +103,7 @@ class FalseClaimsTest {
                     Message.Role.LEAD,
                     facts.progress(),
                     Optional.of(new Message.Origin(
-                            SchemaFormat.digest(Schema.CDN, LyingSite.NAME), LogHistory.EMPTY.with(loss))),
+                            SchemaFormat.digest(Schema.CDN, LyingSite.NAME), LogHistory.EMPTY.with(loss), 0)),
                     facts.frame());
         });
         hubs.run(120);

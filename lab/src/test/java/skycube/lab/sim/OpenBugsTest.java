@@ -3,14 +3,12 @@ package skycube.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import static skycube.lab.sim.TwoHubs.EAST;
-import static skycube.lab.sim.TwoHubs.WEST;
 
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
 import skycube.hub.Hub;
-import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
 
@@ -18,30 +16,6 @@ import skycube.testing.KnownBug;
 @Execution(CONCURRENT)
 class OpenBugsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
-
-    @Test
-    @KnownBug(value = "a hub on an empty disk does not know which deletions it lacks", failsWith = "the query")
-    void anAcknowledgedQueryOutlivesADeletionThatOnlyAnAbsentSiteRemembers() {
-        var hubs = new TwoHubs(Seams.UNTOUCHED);
-        hubs.put(EAST, "q", COUNT);
-        hubs.run(5);
-        hubs.cut(EAST, "west", "s1", "s2");
-        hubs.cut(WEST, "s0");
-        hubs.run(20);
-        assertThat(deleteByName(hubs)).isEqualTo(Hub.Deletion.DELETED);
-        hubs.cut(EAST, "s0");
-        hubs.join("east", "west", "s1", "s2");
-        hubs.restartOn(EAST, new Disk());
-        hubs.run(30);
-
-        boolean isAcknowledged = hubs.put(WEST, "q", COUNT) instanceof Hub.Registered;
-        hubs.join("s0", "east", "west");
-        hubs.run(30);
-
-        assertThat(hubs.hub(WEST).query("q").isPresent())
-                .as("the query is there")
-                .isEqualTo(isAcknowledged);
-    }
 
     @Test
     @KnownBug(value = "a repeated DELETE without an id looks like a new one", failsWith = "the newer query")
