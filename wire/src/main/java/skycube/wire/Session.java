@@ -120,7 +120,7 @@ public final class Session {
 
     /** About what it holds of the entries that the peer has sent, or more. */
     public long heapBytes() {
-        return Math.max(sender.heapBytes(), unstoredBytes);
+        return unstoredBytes;
     }
 
     public long silentMillis(Now now) {
@@ -153,13 +153,24 @@ public final class Session {
         return true;
     }
 
-    /** Confirms the peer's pieces, in their order, as far as all their entries are on this end's disk. */
-    public void confirm(Predicate<SignedEntry> isStored, Now now) {
+    /** Confirms what this catalog, which must be on disk, has of the peer's entries. */
+    public void confirm(Catalog durable, Now now) {
+        confirm(durable, durable::has, now);
+    }
+
+    /** The same for a hub, which signs anew what has no proof under its own secrets. */
+    public void confirmWithAnyProof(Catalog durable, Now now) {
+        confirm(durable, signed -> durable.has(signed.entry()), now);
+    }
+
+    private void confirm(Catalog durable, Predicate<SignedEntry> isStored, Now now) {
         long before = storedMessages;
         for (; !unstored.isEmpty() && unstored.element().entries().stream().allMatch(isStored); storedMessages++) {
             Definitions piece = unstored.remove();
             unstoredBytes -= SignedEntry.heapBytesOf(piece.entries());
             hasTheirCatalog |= piece.isLast();
+            // What the peer has sent is not kept, since it may be anything that the catalog has no need of.
+            sender.onPeerHas(durable.copiesOf(piece.entries()));
         }
         if (storedMessages > before) {
             send(new Stored(storedMessages), now);
@@ -251,7 +262,9 @@ public final class Session {
         if (unstored.size() >= CatalogSender.WINDOW_PIECES) {
             throw new CorruptException("it has sent over " + unstored.size() + " unconfirmed pieces of its catalog");
         }
-        sender.onPeerHas(piece.entries());
+        if (piece.entries().size() > 1 && SignedEntry.bytesOf(piece.entries()) > CatalogSender.PIECE_BYTES) {
+            throw new CorruptException("it has sent more entries in one piece than a node does");
+        }
         unstored.add(piece);
         unstoredBytes += SignedEntry.heapBytesOf(piece.entries());
         hasTheirCatalogArrived |= piece.isLast();

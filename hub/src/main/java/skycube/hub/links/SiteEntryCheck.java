@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
@@ -46,7 +47,10 @@ public final class SiteEntryCheck {
     private static final char VETTED = 'V';
 
     /** A signature takes up to a millisecond to check. */
-    private static final int CHECKS_AT_ONCE = 128;
+    private static final int CHECKS_IN_A_TURN = 512;
+
+    /** A site that fails one of these gets no more until its pause is over. */
+    private static final int CHECKS_AT_ONCE = 64;
 
     /** After a failed check, so that a thief cannot keep the hub busy. */
     private static final long PAUSE_MILLIS = 1_000;
@@ -101,24 +105,32 @@ public final class SiteEntryCheck {
         var proved = new LinkedHashMap<Catalog.Entry, SignedEntry>();
         for (Session session : sessions) {
             String site = session.connection().peer();
-            if (now.since(failedAt.getOrDefault(site, Now.LONG_AGO)) < PAUSE_MILLIS) {
-                continue;
+            if (!isPaused(site, now)) {
+                session.unstored().stream()
+                        .filter(one -> !catalog.has(one.entry()) && !proved.containsKey(one.entry()))
+                        .limit(CHECKS_IN_A_TURN - proved.size())
+                        .gather(Gatherers.windowFixed(CHECKS_AT_ONCE))
+                        .takeWhile(_ -> !isPaused(site, now))
+                        .forEach(news -> check(news, session, now).forEach(one -> proved.put(one.entry(), one)));
             }
-            List<SignedEntry> news = session.unstored().stream()
-                    .filter(one -> !catalog.has(one.entry()) && !proved.containsKey(one.entry()))
-                    .limit(CHECKS_AT_ONCE - proved.size())
-                    .toList();
-            check(news, session, now).forEach(one -> proved.put(one.entry(), one));
         }
         return List.copyOf(proved.values());
     }
 
-    /** All of that site's catalog is on this hub's disk. */
-    void onCatalogStored(String site) {
-        if (vetted.add(site)) {
+    /** Tells a site which of its entries that catalog has, which must be on disk. */
+    void confirm(Session session, Catalog catalog, Now now) {
+        String site = session.connection().peer();
+        if (!isPaused(site, now)) {
+            session.confirmWithAnyProof(catalog, now);
+        }
+        if (session.hasTheirCatalog() && vetted.add(site)) {
             store.write(List.of(new Store.Put((VETTED + site).getBytes(UTF_8), authority)));
             doubts.remove(site);
         }
+    }
+
+    private boolean isPaused(String site, Now now) {
+        return now.since(failedAt.getOrDefault(site, Now.LONG_AGO)) < PAUSE_MILLIS;
     }
 
     /** Returns those that pass. One that is only trusted loses its proof, so that this hub gives it a valid one. */
