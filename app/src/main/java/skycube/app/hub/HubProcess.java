@@ -100,7 +100,15 @@ record HubProcess(HttpServer http) {
                 runtime.maxMemory() / 4,
                 Hub.Capacity.USUAL.within(runtime.maxMemory()),
                 node.topology().retention().finalsMillis(),
-                threadsNamed("decoder-"));
+                wakingUp(loop, threadsNamed("decoder-")));
+    }
+
+    /** The loop takes a turn after each task, instead of waiting for its next. */
+    private static Executor wakingUp(LinkLoop loop, Executor threads) {
+        return task -> threads.execute(() -> {
+            task.run();
+            var _ = loop.submit(now -> now);
+        });
     }
 
     private static Executor threadsNamed(String prefix) {

@@ -4,9 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Has the sites' frames decoded in the background, one from each site in turn. A frame of a flood's names takes most of a
@@ -18,9 +16,6 @@ final class DecodeQueue {
 
     /** It bounds the heap that decoded frames take until they are applied. */
     private static final int BYTES_IN_HAND = 3 * BYTES_IN_TURN;
-
-    /** A turn waits this long for the frames in hand, so that the usual ones are applied at once and synced together. */
-    private static final long WAIT_MILLIS = 25;
 
     private final Executor decoders;
     private final Deque<SiteLine> waiting = new ArrayDeque<>();
@@ -40,10 +35,17 @@ final class DecodeQueue {
         return waiting.isEmpty() && inHand.isEmpty();
     }
 
+    /** Whether {@link #takeDecoded} would get anywhere now, rather than only once some decoding has ended. */
+    boolean hasWork() {
+        return (!waiting.isEmpty() && room() > 0)
+                || inHand.stream()
+                        .anyMatch(line ->
+                                !line.hasFrames() || line.decoding(decoders).isDone());
+    }
+
     /** Takes out the lines whose next frame is decoded. The caller adds them again once it has taken those frames. */
     List<SiteLine> takeDecoded() {
         beginSome();
-        awaitBriefly();
         List<SiteLine> decoded =
                 inHand.stream().filter(line -> line.decoding(decoders).isDone()).toList();
         inHand.removeAll(decoded);
@@ -53,23 +55,18 @@ final class DecodeQueue {
     private void beginSome() {
         waiting.removeIf(line -> !line.hasFrames());
         inHand.removeIf(line -> !line.hasFrames());
-        long room = Math.min(
-                BYTES_IN_TURN,
-                BYTES_IN_HAND
-                        - inHand.stream().mapToLong(SiteLine::nextFrameBytes).sum());
+        long room = Math.min(BYTES_IN_TURN, room());
         while (room > 0 && !waiting.isEmpty()) {
             inHand.add(waiting.remove());
             room -= inHand.getLast().nextFrameBytes();
         }
     }
 
-    private void awaitBriefly() {
-        CompletableFuture<?>[] frames =
-                inHand.stream().map(line -> line.decoding(decoders)).toArray(CompletableFuture[]::new);
-        // A line deals with its own failure when its frame is taken.
-        CompletableFuture.allOf(frames)
-                .exceptionally(_ -> null)
-                .completeOnTimeout(null, WAIT_MILLIS, TimeUnit.MILLISECONDS)
-                .join();
+    private long room() {
+        return BYTES_IN_HAND
+                - inHand.stream()
+                        .filter(SiteLine::hasFrames)
+                        .mapToLong(SiteLine::nextFrameBytes)
+                        .sum();
     }
 }

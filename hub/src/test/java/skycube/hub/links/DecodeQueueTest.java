@@ -29,7 +29,10 @@ final class DecodeQueueTest {
         SiteLine quick = lineWithFrame("gru");
         assertThat(queue.takeDecoded()).isEmpty();
 
+        assertThat(queue.hasWork()).isFalse();
+
         tasks.getLast().run();
+        assertThat(queue.hasWork()).isTrue();
         assertThat(queue.takeDecoded()).containsExactly(quick);
 
         tasks.getFirst().run();
