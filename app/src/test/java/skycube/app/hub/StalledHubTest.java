@@ -60,7 +60,10 @@ class StalledHubTest {
                 Web web = Web.of(cluster, "east");
                 web.get("/v1/status");
                 // This turn never ends, and the hub does not come to count as stalled.
-                stopForGood(loop, () -> hub.noticePause(new Now(Clock.elapsed() + 600_000, 0)));
+                stopForGood(
+                        loop,
+                        () -> hub.noticePause(
+                                new Now(Clock.elapsed() + 600_000, Clock.now().wall() + 600_000)));
 
                 assertThat(web.get("/health").body()).contains("catching up");
                 assertThat(web.get("/metrics").body()).contains("skycube_queries 0");

@@ -31,6 +31,7 @@ import skycube.hub.Hub;
 import skycube.hub.asks.OrderBook;
 import skycube.hub.ledger.KnownLog;
 import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.Witness;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
@@ -103,6 +104,7 @@ public final class SiteLine {
     /** The time of the newest cut or, if that is later, that of {@link #expectReports}. The greatest long before that. */
     private long currentAt = Long.MAX_VALUE;
 
+    private long distrustedUpTo = Now.LONG_AGO;
     private long backlogBefore = Long.MIN_VALUE;
     private boolean relayed;
     private boolean leads;
@@ -234,9 +236,19 @@ public final class SiteLine {
         return window.end() <= backlogBefore;
     }
 
-    /** The time of the site's newest cut as {@link LastHeard} has it. Once the site is heard, its frames tell instead. */
-    public long storedCutAt() {
-        return hasBeenHeard ? Now.LONG_AGO : heardAt - earlierSilenceMillis;
+    /**
+     * A time until which that part of an answer surely has all the site's batches. Of the times from before the hub's start,
+     * {@link LastHeard} has only that of the newest cut.
+     *
+     * @param knownPosition the furthest that the site has reported
+     */
+    public long cutTimeOf(Witness part, long knownPosition) {
+        long time = !hasBeenHeard && part.through() >= knownPosition ? heardAt - earlierSilenceMillis : part.cutAt();
+        return time <= distrustedUpTo ? Now.LONG_AGO : time;
+    }
+
+    void distrustTimesUpTo(Now now) {
+        distrustedUpTo = now.elapsed();
     }
 
     /** At most this long ago, the site had no batch beyond its newest cut. */

@@ -153,6 +153,24 @@ class ReturningHubTest implements Seams {
     }
 
     @Test
+    void afterItsMachineWasSuspendedItHasWhatWasSavedMeanwhileOrNamesTheSite() {
+        hubs.follow(WEST, "long", OptionalLong.empty());
+        west.pause();
+        hubs.run(20);
+        hubs.stopSite(2);
+        long saved = hubs.world().sites().get(1).log().position();
+        hubs.run(20);
+
+        west.resumeUnaware(40_000);
+        hubs.awaitServing(WEST);
+
+        assertThat(readOften("long", 30)).isNotEmpty().allSatisfy(answer -> {
+            assertThat(answer.missing()).containsExactly("s2");
+            assertThat(answer.sites().get(1).through()).isGreaterThanOrEqualTo(saved);
+        });
+    }
+
+    @Test
     void aWindowThatBeganDuringALongTurnIsAnswered() {
         Hub hub = hubs.hub(WEST);
         hubs.runUntil(44);

@@ -71,6 +71,12 @@ public final class Machine {
         paused = true;
     }
 
+    /** Resumes as a machine does that was suspended for that long: its elapsed time has stood still. */
+    public void resumeUnaware(long suspendedMillis) {
+        bornAt += suspendedMillis;
+        resume();
+    }
+
     public void resume() {
         paused = false;
         while (!paused && !overdue.isEmpty()) {
