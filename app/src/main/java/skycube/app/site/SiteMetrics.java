@@ -1,7 +1,5 @@
 package skycube.app.site;
 
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import skycube.app.http.Metrics;
 import skycube.app.link.LinkLoop;
 import skycube.site.Horizon;
@@ -13,21 +11,15 @@ import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.SiteCube;
 
-/** What a site node adds to {@code /metrics}. */
+/** What a site node adds to {@code /metrics}. It waits neither for the link loop nor for the cube, whose turns can take seconds. */
 record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loop, Uplink uplink) {
-    /** A link loop that is stuck must not take the other metrics with it. */
-    private static final long LOOP_WAIT_MILLIS = 2_000;
-
     void report(Metrics metrics) {
         reportLog(metrics);
         reportIntake(metrics);
         reportCube(metrics);
         reportHorizon(metrics);
         loop.report(metrics);
-        loop.submit(_ -> Optional.of(uplink.stats()))
-                .completeOnTimeout(Optional.empty(), LOOP_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-                .join()
-                .ifPresent(stats -> reportUplink(stats, metrics));
+        reportUplink(uplink.stats(), metrics);
     }
 
     private void reportLog(Metrics metrics) {

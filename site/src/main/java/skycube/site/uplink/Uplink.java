@@ -105,6 +105,7 @@ public final class Uplink implements Endpoint {
     private long chainsBegun;
     private long framesSent;
     private long bytesSent;
+    private volatile Stats stats = new Stats(0, 0, 0, 0, 0);
     private volatile HubNeeds needs = HubNeeds.UNKNOWN;
     private volatile boolean knowsAllQueries;
     private volatile long sealedBefore;
@@ -149,6 +150,7 @@ public final class Uplink implements Endpoint {
 
     @Override
     public void poll(Now now) {
+        publishStats();
         LogHistory written = parts.history().get();
         OptionalLong leading = parts.leadingTerm().get();
         if (written != parts.history().get()) {
@@ -205,8 +207,13 @@ public final class Uplink implements Endpoint {
         return hadOrders;
     }
 
+    /** As of the start of the last poll. Any thread may ask. */
     public Stats stats() {
-        return new Stats(
+        return stats;
+    }
+
+    private void publishStats() {
+        stats = new Stats(
                 bytesSent,
                 framesSent,
                 chainsBegun,

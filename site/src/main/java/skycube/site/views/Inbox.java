@@ -72,6 +72,18 @@ final class Inbox {
         }
     }
 
+    /** As {@link #inTurn}, but it does nothing while an event or a cut is under way. */
+    void inTurnIfFree(Runnable action) {
+        if (turn.tryLock()) {
+            try {
+                requireIntact();
+                action.run();
+            } finally {
+                turn.unlock();
+            }
+        }
+    }
+
     /** Returns once the events that wait now have run. */
     void catchUp() {
         var reached = new AtomicBoolean();

@@ -89,6 +89,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private final AtomicLong feedSerials = new AtomicLong();
     private volatile BooleanSupplier knowsAllQueries = () -> false;
     private volatile long logPosition;
+    private volatile long memoryBytes;
     private volatile KeptViews kept = KeptViews.NONE;
     private volatile Optional<PaneSource> leader = Optional.empty();
 
@@ -303,11 +304,13 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         }
     }
 
+    /** While the totals are being worked on, their memory is given as it was last seen. */
     public Stats stats() {
+        inbox.inTurnIfFree(() -> memoryBytes = live.memoryBytes());
         return new Stats(
                 kept.distinct().size(),
                 inbox.bytes(),
-                inbox.inTurn(() -> live.memoryBytes()),
+                memoryBytes,
                 panes.files().bytes() + rollUp.panes().bytes(),
                 panes.files().lost()
                         + rollUp.panes().lost()

@@ -1,0 +1,54 @@
+package skycube.site.views;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Filter;
+import skycube.cube.Span;
+import skycube.testing.KnownBug;
+
+/** A cube whose threads get too little of the CPU, as in a node's first minute. */
+class BusyCubeTest {
+    private final Draws draws = new Draws(new SplittableRandom(1));
+    private final Rig rig = new Rig(Rig.plain());
+
+    BusyCubeTest() {
+        rig.cube.keep(Set.of(Draws.speedBy(Filter.ALL, "domain")));
+        rig.runTasks();
+        rig.cube.cut();
+    }
+
+    @Test
+    void itsFiguresDoNotWaitForALongEvent() throws Exception {
+        var inbox = new Inbox(Thread::startVirtualThread, 1, () -> {});
+        var hasBegun = new CompletableFuture<Void>();
+        var mayEnd = new CompletableFuture<Void>();
+        var readings = new AtomicInteger();
+        inbox.post(() -> {
+            hasBegun.complete(null);
+            mayEnd.completeOnTimeout(null, 10, TimeUnit.SECONDS).join();
+        });
+        hasBegun.get();
+
+        inbox.inTurnIfFree(readings::incrementAndGet);
+
+        assertThat(mayEnd.complete(null)).as("the event was still under way").isTrue();
+        assertThat(readings).hasValue(0);
+    }
+
+    @Test
+    @KnownBug(value = "only its bytes bound what waits to be totalled, and not its age", failsWith = "the cut's seal")
+    void aCutIsUnderFifteenSecondsBehindTheLog() {
+        for (int slice = 0; slice < 6; slice++) {
+            rig.add(draws.batch(20, () -> rig.sealedBefore));
+            rig.seal(rig.sealedBefore + Span.SLICE_MILLIS, rig.records.keptFrom());
+        }
+
+        assertThat(rig.cube.cut().sealedBefore()).as("the cut's seal").isGreaterThan(rig.sealedBefore - 15_000);
+    }
+}
