@@ -44,6 +44,9 @@ final class CatalogSender {
     private Catalog storedInFull = Catalog.EMPTY;
 
     private Catalog storedBesides = Catalog.EMPTY;
+    /** No less than what {@link #storedBesides} takes of the heap. */
+    private long besidesBytes;
+
     private @Nullable CatalogListing listing;
     private boolean owesSummary;
     private boolean owesFleet;
@@ -72,6 +75,7 @@ final class CatalogSender {
     }
 
     void onPeerHas(List<SignedEntry> entries) {
+        besidesBytes += SignedEntry.heapBytesOf(entries);
         storedBesides = storedBesides.with(entries);
     }
 
@@ -88,6 +92,10 @@ final class CatalogSender {
 
     boolean peerHasStoredAll(Catalog catalog) {
         return storedInFull == catalog;
+    }
+
+    long heapBytes() {
+        return besidesBytes;
     }
 
     boolean hasSentAll(Catalog catalog) {
@@ -181,5 +189,6 @@ final class CatalogSender {
         storedBesides = Catalog.EMPTY.with(storedBesides.signedEntries().stream()
                 .filter(one -> !whole.has(one.entry()))
                 .toList());
+        besidesBytes = SignedEntry.heapBytesOf(storedBesides.signedEntries());
     }
 }

@@ -35,6 +35,8 @@ public final class Session {
     private @Nullable CatalogSummary unanswered;
     private boolean hasTheirCatalogArrived;
     private boolean hasTheirCatalog;
+    private boolean hasSummarized;
+    private long unstoredBytes;
     private long storedMessages;
     private long sentAt;
     private long toldTimeAt = Now.LONG_AGO;
@@ -105,6 +107,11 @@ public final class Session {
         return unstored.stream().flatMap(piece -> piece.entries().stream()).toList();
     }
 
+    /** About what it holds of the entries that the peer has sent, or more. */
+    public long heapBytes() {
+        return Math.max(sender.heapBytes(), unstoredBytes);
+    }
+
     public long silentMillis(Now now) {
         return now.since(Math.max(openedAt, connection.heardAt()));
     }
@@ -121,7 +128,7 @@ public final class Session {
             case Message.ElapsedTime(long millis) -> peersTime.onReading(millis, connection.heardAt());
             case Message.Padding _ -> owesPaddingHeard = true;
             case Message.PaddingHeard() -> isPaddingUnderWay = false;
-            case CatalogSummary summary -> unanswered = summary;
+            case CatalogSummary summary -> onSummary(summary);
             case CatalogListing listing -> sender.onListing(listing);
             case Definitions piece -> onPiece(piece);
             case Stored(long messages) -> sender.onStored(messages);
@@ -138,7 +145,9 @@ public final class Session {
     public void confirm(Predicate<SignedEntry> isStored, Now now) {
         long before = storedMessages;
         for (; !unstored.isEmpty() && unstored.element().entries().stream().allMatch(isStored); storedMessages++) {
-            hasTheirCatalog |= unstored.remove().isLast();
+            Definitions piece = unstored.remove();
+            unstoredBytes -= SignedEntry.heapBytesOf(piece.entries());
+            hasTheirCatalog |= piece.isLast();
         }
         if (storedMessages > before) {
             send(new Stored(storedMessages), now);
@@ -217,12 +226,21 @@ public final class Session {
         sender.onHello(hello);
     }
 
+    private void onSummary(CatalogSummary summary) {
+        if (hasSummarized) {
+            throw new CorruptException("it has summarized its catalog twice");
+        }
+        hasSummarized = true;
+        unanswered = summary;
+    }
+
     private void onPiece(Definitions piece) {
         if (unstored.size() >= CatalogSender.WINDOW_PIECES) {
             throw new CorruptException("it has sent over " + unstored.size() + " unconfirmed pieces of its catalog");
         }
         sender.onPeerHas(piece.entries());
         unstored.add(piece);
+        unstoredBytes += SignedEntry.heapBytesOf(piece.entries());
         hasTheirCatalogArrived |= piece.isLast();
     }
 }

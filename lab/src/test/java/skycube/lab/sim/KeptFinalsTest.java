@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
@@ -60,6 +62,29 @@ class KeptFinalsTest {
         assertBothHubsStillGive(first);
     }
 
+    @ParameterizedTest(name = "the other hub is away meanwhile: {0}")
+    @ValueSource(booleans = {false, true})
+    void suchAFinalReachesTheHubAtWhichNobodyHasReadIt(boolean isAway) {
+        hubs.keepFinalsFor(Duration.ofHours(1));
+        leapTo(3 * HOUR);
+        if (isAway) {
+            hubs.machine(WEST).kill();
+        }
+        put("q", COUNT, WINDOW_SECONDS);
+        hubs.read(EAST, "q", WINDOW_SECONDS);
+        hubs.run(30);
+        Answer first = hubs.answer(EAST, "q", WINDOW_SECONDS);
+        if (isAway) {
+            hubs.machine(WEST).start();
+        }
+        writeOffS1();
+
+        hubs.restartOn(EAST, new Disk());
+        hubs.run(30);
+
+        assertBothHubsStillGive(first);
+    }
+
     @Test
     void aFinalIsNotMadeAgainBecauseAnotherQueryStillOwesAnOlderWindow() {
         hubs.keepFinalsFor(Duration.ofHours(1));
@@ -88,6 +113,29 @@ class KeptFinalsTest {
         hubs.run(30);
 
         assertBothHubsStillGive(first);
+    }
+
+    @Test
+    void aHubThatWasLongAwaySaysThatItIsCopyingUntilItHasTheFinalsThatItMissed() {
+        var request = new Hub.Request("q", COUNT, 5_000, 5_000, 5_000, false, OptionalLong.of(at(0)), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(request, now));
+        hubs.machine(WEST).kill();
+        leapTo(2 * HOUR);
+        assertThat(hubs.answer(EAST, "q", HOUR).isFinal()).isTrue();
+        hubs.stopSite(1);
+
+        hubs.machine(WEST).start();
+        hubs.awaitServing(WEST);
+        for (int tenths = 0; tenths < 600 && hubs.status(WEST).isCopyingFinals(); tenths++) {
+            hubs.world().timeline().runFor(100);
+        }
+        hubs.machine(EAST).kill();
+
+        assertThat(hubs.status(WEST).isCopyingFinals()).isFalse();
+        assertThat(hubs.read(WEST, "q", 0))
+                .isInstanceOfSatisfying(
+                        Hub.Found.class,
+                        found -> assertThat(found.answer().isFinal()).isTrue());
     }
 
     private Answer putAndAwaitFinal(String name, String sql) {
