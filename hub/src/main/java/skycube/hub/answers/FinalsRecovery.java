@@ -65,7 +65,9 @@ final class FinalsRecovery {
     private final HeldHoursExchange heldHours;
 
     private boolean isUnderWay;
+    /** False after a mere reboot, until the other hub has been in reach: nothing then shows that it has more. */
     private boolean isKnownToLack;
+
     private boolean hasBegun;
     /** Whether the queries of the other hub have been among those that it goes through. */
     private boolean hasPeersQueries;
@@ -100,11 +102,6 @@ final class FinalsRecovery {
 
     boolean isUnderWay() {
         return isUnderWay;
-    }
-
-    /** False after a mere reboot, until the other hub has been in reach: nothing then shows that it has more. */
-    boolean isKnownToLackFinals() {
-        return isKnownToLack;
     }
 
     void onCopyEnded(Copier.Outcome outcome) {

@@ -39,6 +39,7 @@ public final class FleetKeeper {
     private final Links links;
     private final FleetAgreement agreement;
     private final SiteCopies copies;
+    private final UnconfirmedChange unconfirmed;
     private final FleetChanges changes;
     private final RemovalCheck removal;
     private final FleetProof proof;
@@ -49,6 +50,7 @@ public final class FleetKeeper {
     private boolean isHistoryNoted;
     private boolean isRequestSettled;
     private boolean isRequestAsked;
+    private boolean isPostponing;
     private Optional<String> refusal = Optional.empty();
 
     /** @param file the topology file, as a draft */
@@ -58,9 +60,10 @@ public final class FleetKeeper {
         this.store = store;
         this.active = active;
         this.links = links;
-        agreement = new FleetAgreement(self, store, active, links, answers);
         copies = new SiteCopies(store, active, links);
-        changes = new FleetChanges(active, links, agreement, copies);
+        unconfirmed = new UnconfirmedChange(store, active, links, copies, answers);
+        agreement = new FleetAgreement(self, store, active, links, answers, unconfirmed);
+        changes = new FleetChanges(active, links, agreement, copies, unconfirmed);
         this.answers = answers;
         removal = new RemovalCheck(links, answers);
         proof = new FleetProof(store, links, active.get());
@@ -87,12 +90,15 @@ public final class FleetKeeper {
      * outcome of its own proposal, the disk is empty or old, or the hub was no member.
      */
     public void learn(Fleet fleet, Now now) {
-        if (fleet.supersedes(active.get())) {
-            if (!agreement.isInDoubt() || fleet.version() > active.get().version() + 1) {
-                proof.onDiskFoundOld();
-                answers.onDiskFoundOld(now);
-            }
-            active.adopt(fleet, now);
+        if (!fleet.supersedes(active.get())) {
+            return;
+        }
+        if (agreement.isInDoubt() && fleet.version() <= active.get().version() + 1) {
+            unconfirmed.adoptAgreed(fleet, now);
+        } else {
+            proof.onDiskInDoubt();
+            answers.onDiskFoundOld(now);
+            unconfirmed.adoptMissed(fleet, now);
         }
     }
 
@@ -117,12 +123,19 @@ public final class FleetKeeper {
     /** Whether a change is a round trip from being confirmed, by the other hub or by a site within reach. */
     public boolean awaitsConfirmation(Now now) {
         return !active.get().isDraft()
-                && ((agreement.isInDoubt() && links.peer().isUp()) || !copies.isAtSiteIfPossible(now));
+                && (((agreement.isInDoubt() || unconfirmed.awaitsOtherHub())
+                                && links.peer().isUp())
+                        || !copies.isAtSiteIfPossible(now));
     }
 
-    /** Whether the other hub may have committed a version that this one has not heard of. */
+    /** Whether the other hub may have committed a version that this one has not heard of, or a change may yet be put off. */
     public boolean isInDoubt() {
-        return agreement.isInDoubt();
+        return agreement.isInDoubt() || unconfirmed.base().isPresent();
+    }
+
+    /** A sentence for an operator, while a change of the fleet keeps windows from becoming final. */
+    public Optional<String> whyFinalsWait() {
+        return unconfirmed.whyFinalsWait();
     }
 
     /** Sentences for an operator, on everything that keeps the file and the fleet apart. */
@@ -166,7 +179,8 @@ public final class FleetKeeper {
         return changes.askByCommand(
                 (fleet, agreedBy) -> fleet.with(writtenOff(
                         siteOf(fleet, site),
-                        new FleetSite.WriteOff(Span.sliceOf(from), agreedBy, links.heardUpTo(site)))),
+                        new FleetSite.WriteOff(
+                                Span.sliceOf(from), agreedBy, links.heardUpTo(site), links.finalsLostUpTo(site, now)))),
                 now);
     }
 
@@ -210,6 +224,7 @@ public final class FleetKeeper {
             case Message.Proposal proposal -> agreement.onProposal(proposal);
             case Message.Rejection rejection -> agreement.onRejection(rejection);
             case Message.SiteCopy copy -> copies.onPeersCopy(copy);
+            case Message.Confirmation word -> unconfirmed.onPeersWord(word);
             case Message.FleetSource word -> proof.onPeersWord(word);
             case Message.Removed(Fleet fleet) -> active.adopt(fleet, now);
         }
@@ -229,9 +244,11 @@ public final class FleetKeeper {
                 settleRequest();
             }
             acceptDeclaredLosses(now);
+            postponeMissedChange(now);
         }
         proof.poll(active.get(), now);
         copies.poll(now);
+        unconfirmed.poll(now);
         changes.poll(now);
         agreement.poll(now);
         if (refusal.isPresent() && !isRequestSettled) {
@@ -293,6 +310,7 @@ public final class FleetKeeper {
         Fleet fleet = active.get();
         LOG.warn("Removing the hub {}, as the topology asks", other);
         List<Fleet.Hub> remaining = fleet.hub(self).stream().toList();
+        links.diskLosses().onOtherHubRemoved(links.latestTime(now));
         active.adopt(fleet.withHubs(remaining).succeeding(fleet, fleet.version() + 2), now);
         // What is left of the request is to add the hub that replaces it, if there is one.
         request = new TopologyRequest(request.last().withHubs(remaining), file);
@@ -315,6 +333,24 @@ public final class FleetKeeper {
                 var _ = acceptLoss(site, now).thenRun(() -> acceptingLoss.remove(site));
             }
         }
+    }
+
+    private void postponeMissedChange(Now now) {
+        if (isPostponing || !unconfirmed.contradictsOwnFinals()) {
+            return;
+        }
+        LOG.warn(
+                "This hub has made final answers without a change of the fleet, and asks that the change begin after them");
+        isPostponing = true;
+        var _ = changes.askByFile(unconfirmed::postponed, now).thenAccept(outcome -> {
+            isPostponing = false;
+            if (unconfirmed.contradictsOwnFinals()) {
+                LOG.error(
+                        "That change stays as it is, so the hubs' finals may differ from its time until now: {}",
+                        outcome);
+                unconfirmed.onPostponementRefused();
+            }
+        });
     }
 
     private boolean hasManyRecentLosses(FleetSite site, Now now) {
