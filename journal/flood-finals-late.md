@@ -19,5 +19,8 @@ merges run at once, one for each 250 MB of heap, the smallest first. A view that
 
 **Cost.** A hub has more threads, up to 2.4 MB of frames decoded ahead, and up to six sorts on its disk.
 
+**Runs.** Two sites on six cores: every window was final 181 s after the flood. Both hubs of 272 MB were killed twice each in the middle
+of a merge of 3.6 million rows with ORDER BY, and then gave the right finals.
+
 **Tests.** `DecodeQueueTest`; in `AssemblerTest`, `aReportThatOnlyLengthensATail…` and `twoPlansOfOneBoard…`;
 `CadenceTest.aViewThatWithholdsAFlood…`; `FeedTest.aLargeWindowWhoseTail…`; `HubMemoryTest.theTimeToFinalCountsAMerge…`.

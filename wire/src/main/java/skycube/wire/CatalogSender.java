@@ -44,9 +44,6 @@ final class CatalogSender {
     private Catalog storedInFull = Catalog.EMPTY;
 
     private Catalog storedBesides = Catalog.EMPTY;
-    /** No less than what {@link #storedBesides} takes of the heap. */
-    private long besidesBytes;
-
     private @Nullable CatalogListing listing;
     private boolean owesSummary;
     private boolean owesFleet;
@@ -75,7 +72,6 @@ final class CatalogSender {
     }
 
     void onPeerHas(List<SignedEntry> entries) {
-        besidesBytes += SignedEntry.heapBytesOf(entries);
         storedBesides = storedBesides.with(entries);
     }
 
@@ -92,10 +88,6 @@ final class CatalogSender {
 
     boolean peerHasStoredAll(Catalog catalog) {
         return storedInFull == catalog;
-    }
-
-    long heapBytes() {
-        return besidesBytes;
     }
 
     boolean hasSentAll(Catalog catalog) {
@@ -164,7 +156,8 @@ final class CatalogSender {
         while (!unsent.isEmpty()) {
             SignedEntry next = unsent.element();
             if (!storedBesides.has(next)) {
-                bytes += next.bytes();
+                bytes += next.bytesAfter(
+                        entries.isEmpty() ? Proof.NONE : entries.getLast().proof());
                 if (bytes > PIECE_BYTES && !entries.isEmpty()) {
                     send(entries, null, link);
                     return;
@@ -186,9 +179,6 @@ final class CatalogSender {
 
     private void onPeerHasAll(Catalog whole) {
         storedInFull = whole;
-        storedBesides = Catalog.EMPTY.with(storedBesides.signedEntries().stream()
-                .filter(one -> !whole.has(one.entry()))
-                .toList());
-        besidesBytes = SignedEntry.heapBytesOf(storedBesides.signedEntries());
+        storedBesides = Catalog.EMPTY.with(storedBesides.beyond(whole));
     }
 }
