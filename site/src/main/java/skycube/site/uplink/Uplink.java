@@ -106,6 +106,7 @@ public final class Uplink implements Endpoint {
     private long chainsBegun;
     private long framesSent;
     private long bytesSent;
+    private volatile Stats stats = new Stats(0, 0, 0, 0, 0);
     private volatile HubNeeds needs = HubNeeds.UNKNOWN;
     private volatile boolean knowsAllQueries;
     private volatile long sealedBefore;
@@ -152,6 +153,7 @@ public final class Uplink implements Endpoint {
 
     @Override
     public void poll(Now now) {
+        publishStats();
         LogHistory written = parts.history().get();
         OptionalLong leading = parts.leadingTerm().get();
         if (written != parts.history().get()) {
@@ -214,8 +216,13 @@ public final class Uplink implements Endpoint {
         return hadOrders;
     }
 
+    /** As of the start of the last poll. Any thread may ask. */
     public Stats stats() {
-        return new Stats(
+        return stats;
+    }
+
+    private void publishStats() {
+        stats = new Stats(
                 bytesSent,
                 framesSent,
                 chainsBegun,
@@ -346,7 +353,7 @@ public final class Uplink implements Endpoint {
         for (HubLine line : lines) {
             Session session = line.dialing().session();
             if (session != null) {
-                session.confirm(catalog::has, now);
+                session.confirm(catalog, now);
                 unstored.addAll(session.unstored());
                 session.offer(catalog, now.since(catalogChangedAt) >= ECHO_MILLIS, now);
             }
