@@ -352,8 +352,8 @@ class FleetChangesTest {
 
         for (int hub : List.of(EAST, WEST)) {
             assertThat(hubs.read(hub, "all", 25)).isInstanceOf(Hub.Expired.class);
-            assertThat(sitesOfFinal(hub, 90)).doesNotContain("s1");
         }
+        assertThat(sitesOfFinal(WEST, 90)).isEqualTo(sitesOfFinal(EAST, 90)).doesNotContain("s1");
     }
 
     @Test

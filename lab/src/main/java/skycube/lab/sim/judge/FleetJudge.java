@@ -68,7 +68,7 @@ public final class FleetJudge {
         this.world = world;
         this.histories = histories;
         absences = new HubAbsences(world);
-        world.timeline().every(LOOK_MILLIS, () -> world.hubs().forEach(hub -> absences.look(hub, LOOK_MILLIS)));
+        world.timeline().every(LOOK_MILLIS, () -> absences.look(LOOK_MILLIS));
         permitted = Setting.allOf(world.layout());
         world.timeline().every(LOOK_MILLIS, this::look);
     }
@@ -212,18 +212,16 @@ public final class FleetJudge {
      */
     public boolean mayBeForgotten(long query, Question question, Span window) {
         Final known = finals.get(new Key(query, window));
-        List<SimulatedHub> intact = world.hubs().stream()
-                .filter(hub -> !diskLosses.hasLostDiskSince(hub, window.end()))
-                .toList();
-        boolean wasOnlyIntactHubAway = intact.size() < world.hubs().size()
-                && intact.stream().allMatch(hub -> absences.wasAwaySince(hub, window.end()));
+        boolean haveBothLostDisks =
+                world.hubs().stream().allMatch(hub -> diskLosses.hasLostDiskSince(hub, window.end()));
         return (known == null || isOnNoDisk(known))
                 && newest().stream()
                         .flatMap(fleet -> fleet.sites().stream())
                         .filter(site -> isBetweenTimes(site, window)
                                 && question.where().covers().test(site.placeAt(window.start())))
-                        .anyMatch(site -> (intact.isEmpty() && hasWithdrawnRecords(site, window))
-                                || (wasOnlyIntactHubAway && window.end() <= site.finalsLostUpTo(window)));
+                        .anyMatch(site -> (haveBothLostDisks && hasWithdrawnRecords(site, window))
+                                || (window.end() <= site.finalsLostUpTo(window)
+                                        && absences.mayHaveHidden(site.name(), window)));
     }
 
     private static boolean hasWithdrawnRecords(FleetSite site, Span window) {
