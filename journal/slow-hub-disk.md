@@ -10,7 +10,7 @@ so those that waited there filled it, and no new frame was built.
 and they wait under 1 s at the other hub. The other then leads, and the slow hub gets what it relays. That ends at once if the
 other hub turns slow too or is lost.
 
-**Cost.** The slow hub falls further behind. If it is passed over for more than 1 MB of frames with no relay, that costs a new
+**Cost.** The slow hub falls further behind, and [names the sites as missing](stale-site-not-named.md) once that is 15 s. If it is passed over for more than 1 MB of frames with no relay, that costs a new
 chain. Not measured in a flood at sixty sites, where both hubs are busy.
 
 **Test.** `NoWaitingTest.aHubWithASlowDiskDoesNotMakeTheOtherLate`: 42 s without the fix. The simulator can now stop a hub in the

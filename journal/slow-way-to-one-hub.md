@@ -13,7 +13,7 @@ not one starved link, and the site passes the lead over for a minute, [as it doe
 and only while a frame has waited 3 s. Each minute the slow way is tried again, which delays the other hub by some 3 s.
 
 **Tests.** `NoWaitingTest.aSlowWayToTheHomeHubDoesNotMakeTheOtherLate`: 35 s without the fix. With it, 7.6 s at most, at each of
-eight rates from 50 B/s to 40 kB/s. `SpeedTestTest`.
+eight rates from 50 B/s to 40 kB/s, with an earlier form of the padding. On real processes it is now 8.1 s. `SpeedTestTest`.
 
 **Failed at first.** The site passed the lead over without a test. On a link that was starved as a whole the frame then crossed
 twice, the site learnt its rate too late, and two tests of `DegradationsTest` failed. One of them also failed
