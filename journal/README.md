@@ -94,6 +94,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [receipt-from-old-term](receipt-from-old-term.md): a candidate confirmed an entry of the leader that it had just voted out.
 - [receipt-on-one-disk](receipt-on-one-disk.md): a follower confirmed an entry that it never wrote.
 - [receipts-under-stalls](receipts-under-stalls.md): our fault tests never had a slow disk.
+- [refusing-node-makes-late](refusing-node-makes-late.md): a node that refused records made a quiet producer's records late.
 - [replaced-disks-lose-segment](replaced-disks-lose-segment.md): a node on an empty disk said 200 without one file of records.
 - [rollback-drops-log](rollback-drops-log.md): going back a release could have dropped a site's log.
 - [slow-disks-save-nothing](slow-disks-save-nothing.md): syncs of 400 ms stopped a site's receipts.
@@ -101,27 +102,33 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 **Bugs in ingest and the shipper**
 - [otlp-expansion](otlp-expansion.md): thirty small OTLP requests ended a site node.
 - [otlp-one-byte-drops-batch](otlp-one-byte-drops-batch.md): one bad value cost a whole OTLP request in JSON.
+- [paused-shipper-skips-olddir](paused-shipper-skips-olddir.md): a paused shipper skipped a whole rotated file.
 - [shipper-blind-in-outage](shipper-blind-in-outage.md): the shipper did not look at its logs during an outage.
+- [shipper-ignores-uncounted](shipper-ignores-uncounted.md): the shipper said nothing of lines that no query counts.
 - [shipper-slow-way](shipper-slow-way.md): a batch that needed over 5 s was sent for ever.
 - [shipper-spends-good-lines](shipper-spends-good-lines.md): the shipper had the site reject good lines.
 - [shipper-stops-at-rotation](shipper-stops-at-rotation.md): the shipper stopped at an ordinary rotation.
 - [shipper-takes-neighbour](shipper-takes-neighbour.md): the shipper took another log for a rotated file.
 - [shipper-two-logs-booked-late](shipper-two-logs-booked-late.md): a quiet log made a busy log's lines late.
 - [shipper-unnoticed](shipper-unnoticed.md): lines that the shipper lost or doubled without a word.
+- [shipper-waits-at-paused-node](shipper-waits-at-paused-node.md): the shipper waited 40 s at a paused node, and an outage's lines were booked late.
 - [slow-clock-rejects-records](slow-clock-rejects-records.md): a slow clock had good lines rejected for good.
 - [syslog-ng-stalls](syslog-ng-stalls.md): syslog-ng stalled on a batch of bad messages.
 - [written-off-site-takes-records](written-off-site-takes-records.md): receipts for records that no answer counts.
 - [wrong-schema-forgotten](wrong-schema-forgotten.md): a site forgot that its schema is wrong.
 
 **Bugs in expiry, and with wrong clocks**
+- [early-since-dropped](early-since-dropped.md): sites dropped totals that an absent hub still needed.
 - [expiry-before-split](expiry-before-split.md): a percentile's window was neither final nor 410.
 - [expiry-overtakes-load](expiry-overtakes-load.md): records that expired while they were being read cost a window for good.
 - [given-up-hides-older](given-up-hides-older.md): one window that was given up made all older ones 410.
+- [given-up-hides-peers-final](given-up-hides-peers-final.md): a hub kept a 410 although the other hub had the final.
 - [given-up-window-returns](given-up-window-returns.md): a window that was 410 came back as an empty answer.
 - [hub-clock-cut-off](hub-clock-cut-off.md): a hub with a wrong clock died when it was cut off.
 - [hub-starts-on-wrong-clock](hub-starts-on-wrong-clock.md): a hub that started on a wrong clock dated queries by it.
 - [leader-clock-new-query](leader-clock-new-query.md): one site leader's clock made new queries begin in a year.
 - [longer-finals-change-final](longer-finals-change-final.md): a longer retention made an expired final again, with other rows.
+- [longer-retention-keeps-old-hold](longer-retention-keeps-old-hold.md): finals were deleted before their time, and made again.
 - [minutes-expire-under-since](minutes-expire-under-since.md): the roll-up expired under a window that waited for it.
 - [old-file-shortens-retention](old-file-shortens-retention.md): an older topology file deleted records and finals.
 - [pending-file-freezes-window](pending-file-freezes-window.md): a file at a node out of reach froze an open window until its end.
@@ -132,29 +139,47 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [two-clocks-delete-finals](two-clocks-delete-finals.md): two wrong clocks deleted a hub's finals.
 
 **Bugs in what a hub answers, and in the fleet**
+- [absent-hub-hides-missed-finals](absent-hub-hides-missed-finals.md): a hub that had been long away did not say that it lacked finals.
 - [accept-loss-accepts-nothing](accept-loss-accepts-nothing.md): `accept-loss` succeeded and had done nothing.
+- [backup-removes-hub](backup-removes-hub.md): a hub on a backup removed the hub that had its finals.
 - [both-hub-disks-change-final](both-hub-disks-change-final.md): a final was made again without its written-off site.
+- [change-at-no-site](change-at-no-site.md): a change that no site had stored made the hubs' finals differ.
 - [delete-misses-newer](delete-misses-newer.md): a DELETE said 404, and the query lived on.
+- [deletion-at-absent-site](deletion-at-absent-site.md): a query vanished by a deletion that only an absent site had.
+- [elections-end-the-wait](elections-end-the-wait.md): 32 changes of leader ended the wait after a site's restore.
+- [final-only-at-lost-hub](final-only-at-lost-hub.md): a final that only a lost hub had was made again without its site.
+- [healthy-hub-refuses-windows](healthy-hub-refuses-windows.md): a healthy hub refused windows.
 - [held-for-absent-site](held-for-absent-site.md): a top list was held for replies that could not come.
 - [hub-answers-too-soon](hub-answers-too-soon.md): a hub answered before it knew.
 - [hub-moved-and-back](hub-moved-and-back.md): a hub's old folder passed for current.
 - [hubs-moved-in-turn](hubs-moved-in-turn.md): finals were lost when both hubs were moved in turn.
 - [lost-hub-returns](lost-hub-returns.md): two processes took part as one hub.
+- [moved-hubs-drop-old-finals](moved-hubs-drop-old-finals.md): moving a hub lost finals of windows that were older than the retention.
 - [old-hub-misses-change](old-hub-misses-change.md): a hub on a lost disk made finals under an old fleet.
+- [old-reboot-holds-finals](old-reboot-holds-finals.md): an emptied hub waited for a check that was long done.
 - [old-windows-stuck](old-windows-stuck.md): old windows were never opened while a site was away.
 - [one-backup-two-empty](one-backup-two-empty.md): a restore of one folder was not noticed.
 - [put-after-delete](put-after-delete.md): an acknowledged query vanished.
 - [restored-site-regresses](restored-site-regresses.md): an answer fell to the other hub's final, without the mark.
 - [running-hub-removed](running-hub-removed.md): a running hub was removed, with no partition.
 - [slow-hub-disk](slow-hub-disk.md): a hub with a slow disk made the other hub late.
-- [slow-way-to-one-hub](slow-way-to-one-hub.md): a slow way to the home hub makes the other hub late (open).
+- [slow-way-to-one-hub](slow-way-to-one-hub.md): a slow way to the home hub made the other hub late.
 - [snapshot-finals-differ](snapshot-finals-differ.md): a site that went back to snapshots made the hubs' finals differ.
+- [stale-site-not-named](stale-site-not-named.md): a stale answer named no site as missing.
 - [stalled-hub-looks-alive](stalled-hub-looks-alive.md): a hub with a stalled disk looked alive.
 - [stream-from-long-ago](stream-from-long-ago.md): a stream from long ago took hours to reach the present.
+- [suspended-hub-hides-missing](suspended-hub-hides-missing.md): a hub whose machine was suspended did not know that it had been away.
+- [two-backups-miss-change](two-backups-miss-change.md): two hubs on backups proved an old fleet to each other.
 
 **Bugs under floods and costly requests**
 - [costly-compile](costly-compile.md): one legal query froze both hubs.
+- [costly-queries-together](costly-queries-together.md): many costly queries together could starve the sites.
+- [coverage-waits-for-tails](coverage-waits-for-tails.md): a flooded window's last records waited for minutes behind older tails.
 - [failed-spill-regresses](failed-spill-regresses.md): a failure in one window made its answer regress, or cost the whole store.
+- [failing-query-not-suspended](failing-query-not-suspended.md): a query whose evaluation failed was never suspended.
+- [first-minute](first-minute.md): a node's first minute is late (open).
+- [flood-finals-late](flood-finals-late.md): a flood at every site left windows open for over seven minutes.
+- [flood-names-block-acknowledgements](flood-names-block-acknowledgements.md): a low threshold's orders kept a flooded site from hearing its hub.
 - [hub-damage-while-running](hub-damage-while-running.md): one flipped bit made an answer 500 for good.
 - [hub-memory-percentile](hub-memory-percentile.md): percentiles over a flood's keys.
 - [hub-memory](hub-memory.md): a flood put both hubs in a crash loop.
@@ -163,19 +188,31 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [long-paths-readers](long-paths-readers.md): eleven slow readers of long rows stopped a hub.
 - [long-stop-kills-leader](long-stop-kills-leader.md): a site that was off for three days ran its leader out of memory.
 - [panes-keep-disk-full](panes-keep-disk-full.md): panes kept a site's disks full for good.
+- [site-metrics-wait](site-metrics-wait.md): a site's metrics waited for its busiest threads.
 - [sliding-flood-kills-hubs](sliding-flood-kills-hubs.md): a sliding window multiplied a small flood.
 - [sliding-spill-stops-site](sliding-spill-stops-site.md): one sliding query filled a site's disks and killed its leaders.
 - [spill-is-not-freed](spill-is-not-freed.md): deleting a query did not free its spill.
 - [spill-pauses-hubs](spill-pauses-hubs.md): a flood filled both hubs' disks with spill.
+- [status-waits-for-turn](status-waits-for-turn.md): health, metrics and status waited for the hub's thread.
 - [stranger-fills-log](stranger-fills-log.md): a stranger could fill a hub's log.
+
+**Bugs of security**
+- [false-claims](false-claims.md): one site could move a hub's time.
+- [false-reports](false-reports.md): one site's false reports stopped hubs, and kept other sites out of windows.
+- [request-leads](request-leads.md): five small ways to burden a node over HTTP.
+- [site-fills-hub](site-fills-hub.md): one site could fill a hub's heap and disk.
+- [stolen-site-key](stolen-site-key.md): one site node's key could destroy the cluster.
 
 **Bugs in clients, a site's own answers and tests**
 - [aged-cluster-race](aged-cluster-race.md): the test of an old cluster failed now and then.
 - [cli-changes-values](cli-changes-values.md): the command line changed exact values.
 - [cut-export-looks-whole](cut-export-looks-whole.md): a broken export looked whole.
+- [export-hides-marks](export-hides-marks.md): an export and a scrape dropped an answer's marks.
+- [replaced-query](replaced-query.md): readers went on with another query that had taken the name.
 - [scrape-counts-twice](scrape-counts-twice.md): the example scrape job counted everything twice.
 - [scrape-lacks-high](scrape-lacks-high.md): a scrape lacked a bound.
 - [site-final-by-old-region](site-final-by-old-region.md): a site's own final changed with its region.
 - [site-option-ignored](site-option-ignored.md): `--site` was ignored when a URL was set.
 - [site-sql-hides-loss](site-sql-hides-loss.md): a site's own answer hid an accepted loss.
+- [stream-shows-earlier-windows](stream-shows-earlier-windows.md): a resumed stream showed an open revision after the final.
 - [watch-skips-finals](watch-skips-finals.md): `query watch` skipped finals when it changed hub.
