@@ -8,6 +8,7 @@ import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,6 +30,7 @@ import skycube.wire.LogHistory;
 import skycube.wire.Message;
 import skycube.wire.Message.Facts;
 import skycube.wire.Message.Progress;
+import skycube.wire.Messages;
 import skycube.wire.SchemaFormat;
 import skycube.wire.SignedEntry;
 
@@ -120,9 +122,12 @@ class FalseClaimsTest {
             case Facts facts -> List.of(facts);
             default -> List.of();
         });
+        hubs.machine(WEST).kill();
         hubs.machine(EAST).kill();
         hubs.machine(EAST).start();
-        hubs.run(320);
+        hubs.run(60);
+        assertThat(hubs.machine(EAST).waitingFor()).contains("the rest of a site's catalog");
+        hubs.run(260);
 
         assertThat(hubs.machine(EAST).waitingFor()).isEmpty();
     }
@@ -130,7 +135,6 @@ class FalseClaimsTest {
     @Test
     void aSiteThatSendsEntriesWithoutEndIsHungUpOn() {
         var hubs = new TwoHubs(liar, 1);
-        var greetings = new AtomicLong();
         var ids = new AtomicLong();
         Supplier<Message> piece = () -> new Message.Definitions(
                 SignedEntry.unsigned(List.of(new Definition(
@@ -144,15 +148,19 @@ class FalseClaimsTest {
                         0,
                         false))),
                 false);
-        liar.replaceMessages(message -> {
-            greetings.addAndGet(message instanceof Message.Hello ? 1 : 0);
-            return ids.get() > 0
-                    ? List.of(message)
-                    : Stream.generate(piece).limit(30).toList();
+        var heard = new ArrayList<Message>();
+        hubs.world().network().addTap((_, to, message, _) -> {
+            if (to.equals(LyingSite.NAME) && ids.get() > 0) {
+                heard.add(Messages.decode(message));
+            }
         });
+        liar.replaceMessages(message -> ids.get() > 0
+                ? List.of(message)
+                : Stream.generate(piece).limit(30).toList());
         hubs.run(20);
 
-        assertThat(greetings).hasPositiveValue();
+        // The pieces that follow the hang-up meet a new session, which greets before the hub has checked any of them.
+        assertThat(heard.getFirst()).isInstanceOf(Message.Hello.class);
     }
 
     private void shiftTime(long millis) {

@@ -152,6 +152,7 @@ class FalseReportsTest {
         liar.changeHubs(parts -> Tampering.replace(parts, Hub.Capacity.class, Hub.Capacity.USUAL.within(512 << 20)));
         hubs.machine(WEST).kill();
         hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
+        hubs.run(20);
         liar.replaceReports(_ -> {
             liar.stopLying();
             return List.of(new Report(1, OTHER_SHAPE, 0, List.of(), false, List.of(block), List.of()));
