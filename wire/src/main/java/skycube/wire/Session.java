@@ -35,6 +35,8 @@ public final class Session {
     private @Nullable CatalogSummary unanswered;
     private boolean hasTheirCatalogArrived;
     private boolean hasTheirCatalog;
+    private boolean reachesOtherHub;
+    private boolean peerReachesOtherHub;
     private boolean hasSummarized;
     private long unstoredBytes;
     private long storedMessages;
@@ -54,6 +56,7 @@ public final class Session {
         this.connection = connection;
         this.openedAt = now.elapsed();
         this.greetedWith = catalog;
+        this.reachesOtherHub = reachesOtherHub;
         this.sender = new CatalogSender(catalog);
         send(new Hello(self, term, catalog.digest(), catalog.fleetDigest(), reachesOtherHub), now);
     }
@@ -71,7 +74,15 @@ public final class Session {
     }
 
     public boolean peerReachesOtherHub() {
-        return greeting != null && greeting.reachesOtherHub();
+        return peerReachesOtherHub;
+    }
+
+    /** For a site: tells the hub if that has changed. */
+    public void setReachesOtherHub(boolean isReached, Now now) {
+        if (isReached != reachesOtherHub) {
+            reachesOtherHub = isReached;
+            send(new Message.OtherHub(isReached), now);
+        }
     }
 
     /** Whether all that the peer had at the start has arrived, and is on this end's disk. */
@@ -125,6 +136,7 @@ public final class Session {
         switch (message) {
             case Hello hello -> onHello(hello);
             case Pulse() -> {}
+            case Message.OtherHub(boolean isReached) -> peerReachesOtherHub = isReached;
             case Message.ElapsedTime(long millis) -> peersTime.onReading(millis, connection.heardAt());
             case Message.Padding _ -> owesPaddingHeard = true;
             case Message.PaddingHeard() -> isPaddingUnderWay = false;
@@ -221,6 +233,7 @@ public final class Session {
             throw new CorruptException("it has greeted twice");
         }
         greeting = hello;
+        peerReachesOtherHub = hello.reachesOtherHub();
         hasTheirCatalog = hello.catalogDigest() == greetedWith.digest();
         hasTheirCatalogArrived = hasTheirCatalog;
         sender.onHello(hello);
