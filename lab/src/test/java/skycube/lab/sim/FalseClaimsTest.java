@@ -159,8 +159,8 @@ class FalseClaimsTest {
                 : Stream.generate(piece).limit(30).toList());
         hubs.run(20);
 
-        // The pieces that follow the hang-up meet a new session, which greets before the hub has checked any of them.
-        assertThat(heard.getFirst()).isInstanceOf(Message.Hello.class);
+        // A hub that had kept the pieces would have gone on to check their proofs.
+        assertThat(heard).anyMatch(Message.Hello.class::isInstance).noneMatch(Message.Unproved.class::isInstance);
     }
 
     private void shiftTime(long millis) {
