@@ -24,7 +24,7 @@ final class BookmarksTest {
     }
 
     @Test
-    void aReportAtAnUnchangedPositionIsFresherOnlyIfTheSiteIsStillThere() {
+    void aReportAtAnUnchangedPositionIsNewsOnlyIfItsCutIsLater() {
         var chain = new Chain(1, 0);
         marks.advance(chain, report(0, 107), 1_000);
 
