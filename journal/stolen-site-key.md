@@ -7,7 +7,8 @@ schema stopped both hubs, also after new secrets. The independent check of secur
 
 **Fix.** A hub signs each entry with the key of its own certificate, and takes news from a site only with a valid proof (`SiteEntryCheck`).
 - A site cannot sign a joined range of deleted ids, so it only drops ranges that lie within another. Hubs join them and sign the result.
-- A replayed entry is harmless, because merging never undoes a deletion or goes back a version.
+- A replayed entry is harmless, because merging never undoes a deletion or goes back a version. My own attack found one exception: an emptied hub
+  took an old fleet with the thief's site alone for proved, and made finals without the others. It now also waits for the sites in its topology file.
 - A forged entry in a site's log hides genuine ones there, so the hub tells the site to drop it.
 - Hubs sign anew after an upgrade or new secrets, and sites replace their copies. For a site that was away, `init` keeps the former authorities' public
   keys. A hub honours those for each site only until it has had that site's whole catalog.

@@ -66,7 +66,7 @@ public final class FleetKeeper {
         changes = new FleetChanges(active, links, agreement, copies, unconfirmed);
         this.answers = answers;
         removal = new RemovalCheck(links, answers);
-        proof = new FleetProof(store, links, active.get());
+        proof = new FleetProof(store, links, file, active.get());
         // An emptied folder has no earlier file to compare with, so its file asks for nothing.
         Optional<Fleet> last = active.get().isDraft() ? Optional.empty() : ActiveFleet.read(store, LAST_FILE_KEY);
         request = new TopologyRequest(last.orElse(file), file);

@@ -10,12 +10,14 @@ import skycube.hub.answers.FleetCertainty;
 import skycube.hub.links.Announcement;
 import skycube.hub.links.Links;
 import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
 import skycube.wire.Message.FleetSource;
 
 /**
  * Decides whether this hub can have missed a change of the fleet. A change is stored at both hubs and at one site, which may
  * be any. So a hub on a disk that may be old must hear the other hub, or every site in service. Two hubs whose disks may
- * both be old prove nothing to each other.
+ * both be old prove nothing to each other. The sites that only its topology file has count too, or a thief could hand it a genuine
+ * old fleet in which no other site is left to contradict.
  *
  * <pre>
  * 'U'     no value: the disk may be old, and its fleet is not yet proved
@@ -27,16 +29,18 @@ final class FleetProof {
     private final Store store;
     private final Announcement<FleetSource> announcement;
     private final Links links;
+    private final Fleet file;
     private final Set<String> sitesHeard = new HashSet<>();
     private boolean isKnown;
     private boolean isSecondHand;
 
     private @Nullable FleetSource heard;
 
-    FleetProof(Store store, Links links, Fleet stored) {
+    FleetProof(Store store, Links links, Fleet file, Fleet stored) {
         this.store = store;
         announcement = new Announcement<>(links.peer());
         this.links = links;
+        this.file = file;
         isKnown = store.isKnownCurrent() && !stored.isDraft();
         isSecondHand = store.get(KEY) != null;
         if (!isKnown && !stored.isDraft()) {
@@ -61,7 +65,7 @@ final class FleetProof {
     /** Call it when the catalogs that have arrived have been learnt, since they may add a site. */
     void poll(Fleet fleet, Now now) {
         if (certainty() != FleetCertainty.PROVED) {
-            boolean hasHeardSites = hasHeardEverySite(now);
+            boolean hasHeardSites = hasHeardEverySite(fleet, now);
             isKnown |= hasHeardSites || links.hasPeersCatalog();
             if (isSecondHand && (hasHeardSites || new FleetSource(fleet.version(), false).equals(heard))) {
                 isSecondHand = false;
@@ -72,7 +76,7 @@ final class FleetProof {
     }
 
     /** With no site in service, it takes the catalog of any other node, if there is another hub. */
-    private boolean hasHeardEverySite(Now now) {
+    private boolean hasHeardEverySite(Fleet fleet, Now now) {
         List<String> sites = links.linesInService(now).stream()
                 .map(line -> line.site().name())
                 .toList();
@@ -80,7 +84,15 @@ final class FleetProof {
                 .map(line -> line.site().name())
                 .filter(links::hasCatalogOf)
                 .forEach(sitesHeard::add);
+        long time = links.latestTime(now);
+        List<String> onlyInFile = file.sites().stream()
+                .filter(site ->
+                        site.isInServiceAt(time) && fleet.site(site.name()).isEmpty())
+                .map(FleetSite::name)
+                .toList();
+        onlyInFile.stream().filter(links::hasCatalogOf).forEach(sitesHeard::add);
         return sitesHeard.containsAll(sites)
+                && sitesHeard.containsAll(onlyInFile)
                 && (!sitesHeard.isEmpty()
                         || links.hasPeersCatalog()
                         || links.peer().name().isEmpty());

@@ -14,6 +14,7 @@ import skycube.cube.ByteWriter;
 import skycube.hub.CatalogKeys;
 import skycube.hub.Hub;
 import skycube.hub.Store;
+import skycube.hub.fleet.ChangeOutcome;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedKeys;
@@ -23,6 +24,7 @@ import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.DeletedIds;
 import skycube.wire.Fleet;
+import skycube.wire.Layout;
 import skycube.wire.Proof;
 import skycube.wire.SignedEntry;
 
@@ -140,10 +142,7 @@ class CatalogProofsTest {
     void aNewSiteDoesNotMakeHubsThatCanProveNothingFoundANewCluster() {
         hubs.run(5);
         restartBoth(NEW_WITHOUT_FORMER, true);
-        List<Long> all = site(2).catalog().signedEntries().stream()
-                .map(SignedEntry::digest)
-                .toList();
-        site(2).nodes().forEach(node -> node.forget(all));
+        emptyCatalogOf(2);
 
         hubs.run(60);
 
@@ -200,14 +199,32 @@ class CatalogProofsTest {
         hubs.<Hub.Deletion>call(EAST, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
         hubs.run(5);
         restartBoth(SimulatedKeys.FIRST, true);
-        List<Long> all = site(0).catalog().signedEntries().stream()
-                .map(SignedEntry::digest)
-                .toList();
-        site(0).nodes().forEach(node -> node.forget(all));
+        emptyCatalogOf(0);
 
         forge(recorded);
 
         assertThatAllGoOnWith("other");
+    }
+
+    @Test
+    void aReplayedFleetFromWhenTheThiefsSiteWasTheOnlyOneMakesNoFinalWithoutTheOthers() {
+        Fleet present = hubs.hub(EAST).fleet();
+        Layout alone = Topologies.without(Topologies.without(hubs.world().layout(), "s1"), "s2");
+        Fleet first = Fleet.draft(alone, present.finalsMillis()).founded(present.foundedAt());
+        hubs.<ChangeOutcome>call(EAST, (hub, now) -> hub.writeOff("s2", TwoHubs.at(9_000), now));
+        hubs.machine(EAST).kill();
+        hubs.cutOff(WEST);
+        emptyCatalogOf(0);
+        forge(SimulatedKeys.FIRST.signed(List.of(first, query)));
+
+        hubs.restartOn(WEST, new Disk());
+        hubs.join("west", "s0");
+        hubs.runUntil(100);
+        assertThat(hubs.answer(WEST, "q", 60).isFinal()).isFalse();
+
+        hubs.reconnect(WEST);
+        assertThat(hubs.answer(WEST, "q", 60).isFinal()).isTrue();
+        assertThat(hubs.answer(WEST, "q", 60).sites()).hasSize(3);
     }
 
     @Test
@@ -291,6 +308,14 @@ class CatalogProofsTest {
     private void forge(List<SignedEntry> entries) {
         site(0).nodes().forEach(node -> node.remember(entries));
         hubs.run(10);
+    }
+
+    private void emptyCatalogOf(int site) {
+        List<Long> all = site(site).catalog().signedEntries().stream()
+                .map(SignedEntry::digest)
+                .toList();
+        site(site).nodes().forEach(node -> node.forget(all));
+        hubs.world().timeline().runFor(60);
     }
 
     private void restartBoth(CatalogKeys keys, boolean loseDisks) {
