@@ -14,6 +14,9 @@ schema stopped both hubs, also after new secrets. The independent check of secur
   keys. A hub honours those for each site only until it has had that site's whole catalog.
 - Until then an unproved entry may be the only copy of a genuine one. It is neither believed nor dropped, and [an operator decides](../docs/operations.md#a-site-has-entries-without-a-proof).
 
+The independent attempt to break the fix stalled both hubs for minutes with one piece of 340,000 overlapping ranges, which were merged into the
+session's notes before they were checked. A session now notes only what is stored, and refuses a piece that is larger than a node sends.
+
 **Not chosen.** A MAC is far cheaper, but its key is gone with the secrets, so emptied hubs could check nothing after the cure. A key of its own would
 be a new file to hand out before an upgrade. One signature over the whole catalog does not fit a site's copy, which merges two hubs' pieces.
 
@@ -21,4 +24,5 @@ be a new file to hand out before an upgrade. One signature over the whole catalo
 certificate. After an upgrade or new secrets the whole catalog crosses each link once in each direction. On a busy machine, one thread signed 20,000 entries
 in 6 s and checked them in 16 s. A hub signs them all at its first start under new secrets. It checks only what it lacks and the other hub has not sent, 512 in a turn, on all its workers.
 
-**Tests.** `StolenSiteKeyTest` over TLS, `CatalogProofsTest` in the simulator, and `ClusterIdTest` for the former authorities.
+**Tests.** `StolenSiteKeyTest` over TLS, `CatalogProofsTest` in the simulator, `ClusterIdTest` for the former authorities, and `SessionTest`.
+With the check switched off, all that forge or alter an entry fail.

@@ -265,6 +265,10 @@ public final class Session {
         if (piece.entries().size() > 1 && SignedEntry.bytesOf(piece.entries()) > CatalogSender.PIECE_BYTES) {
             throw new CorruptException("it has sent more entries in one piece than a node does");
         }
+        // Two fleets of one version are told apart by their digests, which take long to work out.
+        if (piece.entries().stream().filter(one -> one.entry() instanceof Fleet).count() > 1) {
+            throw new CorruptException("it has sent several fleets in one piece");
+        }
         unstored.add(piece);
         unstoredBytes += SignedEntry.heapBytesOf(piece.entries());
         hasTheirCatalogArrived |= piece.isLast();

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
+import skycube.cube.Schema;
 
 /** Two sessions on a link of 2 Mbit/s with a round trip of 200 ms. */
 final class SessionTest {
@@ -112,8 +113,11 @@ final class SessionTest {
     void aPieceThatWouldTakeLongToLookThroughIsRefused() {
         Session session = new End(Catalog.EMPTY).session;
         var crowded = new Message.Definitions(queries(0, 2_000, 1).signedEntries(), false);
+        Fleet fleet = Fleet.draft(new Layout(Schema.CDN, List.of(), List.of()), 1);
+        var fleets = new Message.Definitions(SignedEntry.unsigned(List.of(fleet, fleet)), false);
 
         assertThatThrownBy(() -> session.handle(crowded)).isInstanceOf(CorruptException.class);
+        assertThatThrownBy(() -> session.handle(fleets)).isInstanceOf(CorruptException.class);
     }
 
     private Catalog changed(Catalog common, long firstId) {
