@@ -17,6 +17,10 @@ Costly messages queued in front of all other sites', and empty frames were relay
 | `DecodingLimit`, `FrameLimit` | a quarter of the heap and 3 s of CPU to decode a frame, half of the heap to apply it |
 | `Shelf`, `SiteQuota` | boards leave a full heap at once. A site is refused when its windows would soon stop the hub |
 
+**A first attempt fell short.** The independent attack on it stopped both hubs with one frame of 60,000 reports of one view, each of which stored all
+the view's bookmarks again. They are now stored once for each commit, and `FrameLimit` counts the work on them. A frame may also start a window only once,
+and hold no name that a record cannot have.
+
 **Left.** Within those limits a thief can load a hub as a flood does, and make answers late. A hub cannot tell the two apart.
 
 **Cost.** Not measured. A sound site that takes three quarters of a hub's room on disk is now refused, where the hub would soon have paused.

@@ -153,6 +153,10 @@ final class Bookmarks {
         return reported.contains(mark.series) && mark.chain.equals(reporter);
     }
 
+    int size() {
+        return marks.size();
+    }
+
     long heapBytes() {
         return MARK_BYTES * (marks.size() + 2);
     }

@@ -1,5 +1,7 @@
 package skycube.hub.links;
 
+import java.util.HashMap;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -7,11 +9,13 @@ import skycube.cube.Cells;
 import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Partial;
+import skycube.cube.Series;
+import skycube.hub.ledger.Ledger;
 import skycube.wire.Frame;
 import skycube.wire.Report;
 
 /**
- * Bounds what applying one frame takes of the heap. The codec bounds only what a frame decodes to, but a block is copied into
+ * Bounds what applying one frame takes of the heap, and so of the time. The codec bounds only what a frame decodes to, but a block is copied into
  * each window that it names, and each window may need a new board.
  */
 final class FrameLimit {
@@ -26,19 +30,44 @@ final class FrameLimit {
 
     private static final long LONG_KEY_COPIES = 4;
 
+    /** Comparing a series with one of the site's bookmarks takes as long as copying this much. */
+    private static final long COMPARISON_BYTES = 20;
+
+    /** Hundreds of queries can share a view, each with its own windows, and must not make its reports too costly to take. */
+    private static final int MAX_COUNTED_SERIES = 16;
+
+    private final Ledger ledger;
     private final long maxBytes;
 
-    FrameLimit(long heapBytes) {
+    FrameLimit(long heapBytes, Ledger ledger) {
+        this.ledger = ledger;
         maxBytes = Math.clamp(heapBytes / 2, 256 << 20, 1 << 30);
     }
 
     /** @throws CorruptException if the frame is over the limit. A site begins its next chain with small reports. */
-    void check(Frame frame) {
-        long bytes = frame.reports().stream().mapToLong(FrameLimit::bytesOf).reduce(0, Fold::add);
+    void check(String site, Frame frame) {
+        long bytes = frame.reports().stream()
+                .mapToLong(FrameLimit::bytesOf)
+                .reduce(COMPARISON_BYTES * comparisonsOf(site, frame), Fold::add);
         if (bytes > maxBytes) {
             throw new CorruptException(
                     "the frame would take " + bytes + " bytes to apply, and the limit is " + maxBytes);
         }
+    }
+
+    /** A report that names other series than the one before it may add as many bookmarks. */
+    private long comparisonsOf(String site, Frame frame) {
+        var lastSeries = new HashMap<Long, List<Series>>();
+        var addedSeries = new HashMap<Long, Long>();
+        long comparisons = 0;
+        for (Report report : frame.reports()) {
+            boolean isSame = report.series().equals(lastSeries.put(report.view(), report.series()));
+            long added = addedSeries.merge(
+                    report.view(), isSame ? 0L : report.series().size(), Long::sum);
+            comparisons += (ledger.bookmarkedSeries(site, report.view()) + added)
+                    * (Math.min(report.series().size(), MAX_COUNTED_SERIES) + 1);
+        }
+        return comparisons;
     }
 
     private static long bytesOf(Report report) {

@@ -99,6 +99,7 @@ public final class SiteLine {
     private final RateLimit newChains = new RateLimit(100, 1_000);
 
     private final RateLimit relays = new RateLimit(2_000, 10);
+    private final RateLimit firstFrameRelays = new RateLimit(100, 1_000);
     private final RateLimit refusalLog = new RateLimit(10, 60_000);
     private long inboxBytes;
     private long metersPrunedAt;
@@ -354,7 +355,8 @@ public final class SiteLine {
     }
 
     boolean mayRelay(Facts facts, Now now) {
-        return facts.frame().length <= MAX_RELAYED_BYTES && relays.admits(now);
+        return facts.frame().length <= MAX_RELAYED_BYTES
+                && (facts.origin().isPresent() ? firstFrameRelays : relays).admits(now);
     }
 
     /**
@@ -507,7 +509,7 @@ public final class SiteLine {
         Facts facts = next.facts;
         try {
             Frame frame = Vetting.check(decodedFrame(), facts.progress(), views);
-            limit.check(frame);
+            limit.check(site.name(), frame);
             account(frame, facts.frame().length, now);
             noteProgress(next, now);
             backlog.onFrame(progress, facts.frame().length, now);

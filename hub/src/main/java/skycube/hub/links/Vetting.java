@@ -1,6 +1,7 @@
 package skycube.hub.links;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import skycube.cube.Buckets;
@@ -14,6 +15,7 @@ import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.Split;
+import skycube.hub.ledger.BoardId;
 import skycube.wire.Definition;
 import skycube.wire.Frame;
 import skycube.wire.LogHistory.Epoch;
@@ -40,6 +42,9 @@ final class Vetting {
 
     private static final int SPARE_SERIES = 64;
 
+    /** A record's text has 16 KiB at most, and twice that in a key. The hub would ask other sites about a longer one. */
+    private static final int MAX_TEXT_BYTES = 1 << 16;
+
     private Vetting() {}
 
     /** Checks all but the coded frame. */
@@ -54,6 +59,7 @@ final class Vetting {
     }
 
     static Frame check(Frame frame, Progress progress, KnownViews views) {
+        var begun = new HashSet<BoardId>();
         for (Report report : frame.reports()) {
             Shape shape = report.shape();
             require(views.shapeOf(report.view()).map(shape::equals).orElseGet(() -> isPossible(shape)), "a shape");
@@ -67,7 +73,12 @@ final class Vetting {
                 check(block.totals().groups(), shape, false);
                 block.totals().histograms().forEach(histogram -> check(histogram, shape, true));
             }
-            report.statuses().forEach(status -> check(status, shape));
+            for (Status status : report.statuses()) {
+                check(status, shape);
+                require(
+                        !status.fresh() || begun.add(new BoardId(report.view(), status.window())),
+                        "a second start of a window");
+            }
         }
         return frame;
     }
@@ -173,7 +184,7 @@ final class Vetting {
         while (at < length && key[at] != 0) {
             at += key[at] == 1 ? 2 : 1;
         }
-        require(at < length, "a key");
+        require(at < length && at - from <= MAX_TEXT_BYTES, "a key");
         return at + 1;
     }
 

@@ -6,6 +6,8 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,8 +21,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.ByteWriter;
+import skycube.cube.Cells;
 import skycube.cube.Column;
 import skycube.cube.Fold;
+import skycube.cube.Key;
 import skycube.cube.Partial;
 import skycube.cube.Schema;
 import skycube.cube.Series;
@@ -217,6 +221,65 @@ class FalseReportsTest {
         hubs.run(40);
 
         assertThat(storedEntriesOf(span)).isZero();
+    }
+
+    @ParameterizedTest(name = "{0} reports")
+    @ValueSource(ints = {2_000, 60_000})
+    void manyReportsOfOneViewInAFrameStoreItsBookmarksOnceAtMost(int reports) {
+        hubs.put(EAST, "all", COUNT);
+        hubs.run(5);
+        long writtenBefore = hubs.machine(EAST).disk().writtenBytes();
+        liar.replaceReports(real -> {
+            liar.stopLying();
+            return IntStream.range(0, reports)
+                    .mapToObj(n -> new Report(
+                            1,
+                            OTHER_SHAPE,
+                            real.position(),
+                            List.of(Series.once(new Span(at(5 * n), at(5 * n + 5)))),
+                            false,
+                            List.of(),
+                            List.of()))
+                    .toList();
+        });
+        hubs.run(15);
+
+        assertThat(hubs.machine(EAST).disk().writtenBytes() - writtenBefore).isLessThan(1 << 20);
+    }
+
+    @Test
+    void aNameThatNoRecordCanHaveIsNotShownNorAskedOfOtherSites() {
+        hubs.put(EAST, "domains", "SELECT domain, count(*) AS n FROM requests GROUP BY domain");
+        var rows = new ArrayList<Row>();
+        hubs.follow(
+                EAST,
+                "domains",
+                OptionalLong.empty(),
+                answer -> rows.addAll(answer.rows().page(0, 100)));
+        liar.replaceReports(report -> {
+            for (Report.Block block : report.blocks()) {
+                Cells groups = block.totals().groups();
+                groups.set(groups.row(new Key().text("x".repeat(100_000))), 0, 1);
+            }
+            return List.of(report);
+        });
+        hubs.run(25);
+
+        assertThat(rows.stream().map(row -> row.values().getFirst().toString().length()))
+                .isNotEmpty()
+                .allMatch(length -> length < 100);
+    }
+
+    @Test
+    void aFrameCannotStartOneWindowOverAgainAndAgain() {
+        hubs.put(EAST, "all", COUNT);
+        var status = new Report.Status(new Span(at(60), at(65)), true, Report.Status.OPEN, 0, null, List.of());
+        liar.replaceReports(real -> Collections.nCopies(
+                2,
+                new Report(real.view(), real.shape(), real.position(), List.of(), false, List.of(), List.of(status))));
+        hubs.run(15);
+
+        assertThat(storedEntriesOf(status.window())).isZero();
     }
 
     private long storedEntriesOf(Span window) {
