@@ -7,11 +7,15 @@ schema stopped both hubs, also after new secrets. The independent check of secur
 
 **Fix.** A hub signs each entry with the key of its own certificate, and takes news from a site only with a valid proof (`SiteEntryCheck`).
 - A site cannot sign a joined range of deleted ids, so it only drops ranges that lie within another. Hubs join them and sign the result.
-- A replayed entry is harmless, because merging never undoes a deletion or goes back a version.
+- A replayed entry is harmless, because merging never undoes a deletion or goes back a version. My own attack found one exception: an emptied hub
+  took an old fleet with the thief's site alone for proved, and made finals without the others. It now also waits for the sites in its topology file.
 - A forged entry in a site's log hides genuine ones there, so the hub tells the site to drop it.
 - Hubs sign anew after an upgrade or new secrets, and sites replace their copies. For a site that was away, `init` keeps the former authorities' public
   keys. A hub honours those for each site only until it has had that site's whole catalog.
 - Until then an unproved entry may be the only copy of a genuine one. It is neither believed nor dropped, and [an operator decides](../docs/operations.md#a-site-has-entries-without-a-proof).
+
+The independent attempt to break the fix stalled both hubs for minutes with one piece of 340,000 overlapping ranges, which were merged into the
+session's notes before they were checked. A session now notes only what is stored, and refuses a piece that is larger than a node sends.
 
 **Not chosen.** A MAC is far cheaper, but its key is gone with the secrets, so emptied hubs could check nothing after the cure. A key of its own would
 be a new file to hand out before an upgrade. One signature over the whole catalog does not fit a site's copy, which merges two hubs' pieces.
@@ -20,4 +24,5 @@ be a new file to hand out before an upgrade. One signature over the whole catalo
 certificate. After an upgrade or new secrets the whole catalog crosses each link once in each direction. On a busy machine, one thread signed 20,000 entries
 in 6 s and checked them in 16 s. A hub signs them all at its first start under new secrets. It checks only what it lacks and the other hub has not sent, 512 in a turn, on all its workers.
 
-**Tests.** `StolenSiteKeyTest` over TLS, `CatalogProofsTest` in the simulator, and `ClusterIdTest` for the former authorities.
+**Tests.** `StolenSiteKeyTest` over TLS, `CatalogProofsTest` in the simulator, `ClusterIdTest` for the former authorities, and `SessionTest`.
+With the check switched off, all that forge or alter an entry fail.
