@@ -14,3 +14,4 @@ A query that the hub cannot compile says so in its `state` too.
 suspension, and finds it again in a minute. Totals that a hub fails to *apply* are fetched again without end, as before.
 
 **Tests.** In `WindowFailureTest`, `aWindowThatNoHubCanEvaluateKeepsNoRecordsFromExpiring` and the two on suspension.
+`HubMemoryTest.aQueryWhoseMergeGoesOnFailingIsSuspendedUntilAMergeSucceeds`.

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Keys;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.hub.Store;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
@@ -40,6 +42,7 @@ class HubMemoryTest {
     private static final Question HAVING = LISTING.havingAtLeast(1);
     private static final Question PERCENTILES = Question.by("domain", Value.P99, Value.P50, Value.P90_ERROR_BYTES);
     private static final Hub.Capacity FEW_GROUPS = new Hub.Capacity(5_000, 2_000_000);
+    private static final Hub.Capacity NO_BOARD_FITS = new Hub.Capacity(6_000_000, 2_000_000, 600);
 
     static Stream<Question> plans() {
         return Stream.of(
@@ -91,12 +94,11 @@ class HubMemoryTest {
         var capacity = new AtomicReference<>(Hub.Capacity.USUAL);
         var hubs = new TwoHubs(hubs(parts -> Tampering.replace(parts, Hub.Capacity.class, capacity.get())));
         String sql = "SELECT domain, " + value + " AS v FROM requests GROUP BY domain ORDER BY v";
-        var request = new Hub.Request("q", sql, 60_000, 60_000, 5_000, false, OptionalLong.of(Timeline.EPOCH), "test");
-        hubs.call(TwoHubs.EAST, (hub, now) -> hub.register(request, now));
+        putByTheMinute(hubs, sql);
         hubs.run(10);
         assertThat(read(hubs, TwoHubs.EAST)).isInstanceOf(Hub.Found.class);
 
-        capacity.set(new Hub.Capacity(6_000_000, 2_000_000, 600));
+        capacity.set(NO_BOARD_FITS);
         hubs.machine(TwoHubs.EAST).kill();
         hubs.machine(TwoHubs.EAST).start();
         hubs.run(15);
@@ -115,19 +117,8 @@ class HubMemoryTest {
     void theTimeToFinalCountsAMergeThatIsStillUnderWay() {
         Executor neverDone = _ -> {};
         var hubs = new TwoHubs(hubs(parts -> Tampering.replace(
-                Tampering.replace(parts, Hub.Capacity.class, new Hub.Capacity(6_000_000, 2_000_000, 600)),
-                Executor.class,
-                neverDone)));
-        var request = new Hub.Request(
-                "q",
-                "SELECT domain, count(*) FROM requests GROUP BY domain",
-                60_000,
-                60_000,
-                5_000,
-                false,
-                OptionalLong.of(Timeline.EPOCH),
-                "test");
-        hubs.call(TwoHubs.EAST, (hub, now) -> hub.register(request, now));
+                Tampering.replace(parts, Hub.Capacity.class, NO_BOARD_FITS), Executor.class, neverDone)));
+        putByTheMinute(hubs, "SELECT domain, count(*) FROM requests GROUP BY domain");
 
         hubs.runUntil(95);
 
@@ -135,6 +126,41 @@ class HubMemoryTest {
             assertThat(site.windowsOwed()).isZero();
             assertThat(site.millisToFinal()).isPositive();
         });
+    }
+
+    @Test
+    void aQueryWhoseMergeGoesOnFailingIsSuspendedUntilAMergeSucceeds() {
+        var fails = new AtomicBoolean(true);
+        var hubs = new TwoHubs(hubs(parts -> {
+            Store store = Tampering.around(Store.class, parts.store(), "get", (arguments, get) -> {
+                if (fails.get() && ((byte[]) arguments[0])[0] == 't') {
+                    throw new IllegalStateException("a bug in merging");
+                }
+                return get.get();
+            });
+            return Tampering.replace(Tampering.replace(parts, Store.class, store), Hub.Capacity.class, NO_BOARD_FITS);
+        }));
+        hubs.world().hubs().forEach(hub -> hub.onWindowFailure((_, _) -> {}));
+        putByTheMinute(hubs, "SELECT domain, count(*) AS n FROM requests GROUP BY domain ORDER BY n");
+
+        hubs.runUntil(150);
+        assertThat(hubs.hub(TwoHubs.EAST)
+                        .query("q")
+                        .orElseThrow()
+                        .suspension()
+                        .orElseThrow()
+                        .reason())
+                .contains("a bug in merging");
+
+        fails.set(false);
+        hubs.run(60);
+        assertThat(hubs.hub(TwoHubs.EAST).query("q").orElseThrow().suspension()).isEmpty();
+        assertThat(hubs.answer(TwoHubs.EAST, "q", 0).isFinal()).isTrue();
+    }
+
+    private static void putByTheMinute(TwoHubs hubs, String sql) {
+        var request = new Hub.Request("q", sql, 60_000, 60_000, 5_000, false, OptionalLong.of(Timeline.EPOCH), "test");
+        hubs.call(TwoHubs.EAST, (hub, now) -> hub.register(request, now));
     }
 
     private static Hub.Lookup read(TwoHubs hubs, int at) {
