@@ -8,6 +8,7 @@ import static skycube.lab.sim.Fault.Kind.SQUEEZE;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
@@ -18,8 +19,19 @@ import skycube.testing.KnownBug;
 class FloodedLinksTest {
     private static final int SQUEEZED_SECONDS = 35;
 
+    /** The hub returns during the flood. It needs minutes, and more heap than the build gives: see CONTRIBUTING.md. */
     @Test
+    @EnabledIfSystemProperty(named = "test.long", matches = "true")
     void thresholdsOverAFloodOnThinLinksStayFreshThroughTheLossOfAHub() {
+        assertThresholdsStayFreshInAFloodOf(35);
+    }
+
+    @Test
+    void thresholdsStayFreshWhenAHubIsLostInTheLastSecondsOfAFlood() {
+        assertThresholdsStayFreshInAFloodOf(15);
+    }
+
+    private static void assertThresholdsStayFreshInAFloodOf(int seconds) {
         StandingQuery[] queries = IntStream.range(0, 8)
                 .mapToObj(
                         n -> StandingQuery.of(Question.by("domain", Value.HITS).havingAtLeast(1 + n % 2), 5 + 5 * n))
@@ -27,7 +39,8 @@ class FloodedLinksTest {
         var scenario =
                 Scenario.calm(new Load(30, 5_000, 1.1, false, 170), queries).with(KILL_HUB, 0, 30, 10, 0);
 
-        assertThat(Simulation.run(floodedOnThinLinks(scenario, 20, 15, 1_000)).report())
+        assertThat(Simulation.run(floodedOnThinLinks(scenario, 20, seconds, 1_000))
+                        .report())
                 .isEmpty();
     }
 
