@@ -19,7 +19,12 @@ merges run at once, one for each 250 MB of heap, the smallest first. A view that
 
 **Cost.** A hub has more threads, up to 2.4 MB of frames decoded ahead, and up to six sorts on its disk.
 
-**Runs.** Two sites on six cores: every window was final 181 s after the flood. Both hubs of 272 MB were killed twice each in the middle
+**What remains.** Answers are still late while the cores are overloaded. The threads of the links then waited for a core one to
+three times as long as they ran. After the flood, the hubs' pace of 2 MB/s is what finals wait for.
+
+**Runs.** One each, on a machine that others used too. The ten sites, on 25 cores: every window was final 340 s after the flood, and none of
+the 64 finals that were checked was wrong. Freshness was 6.5 s at the median, 36 s at p99 and 66 s at worst, where it had been 36, 371 and 685 s.
+Two sites on six cores: every window was final after 181 s, and answers were up to 19 s stale. Both hubs of 272 MB were killed twice each in the middle
 of a merge of 3.6 million rows with ORDER BY, and then gave the right finals.
 
 **Tests.** `DecodeQueueTest`; in `AssemblerTest`, `aReportThatOnlyLengthensATail…` and `twoPlansOfOneBoard…`;
