@@ -349,6 +349,8 @@ components:
         view: {type: string}
         shared_with: {type: integer, description: How many other queries use its view.}
         bytes_per_minute: {type: object, additionalProperties: {type: integer}, description: What the view costs; by site.}
+        state: {type: string, description: "`running`, or `suspended: ` and the reason."}
+        lacking_windows: {type: array, items: {type: integer}, description: The starts of the first 100 windows that it lacks while suspended.}
     Bounds:
       type: object
       description: By column, the least and the most that the truth can be. Null is no limit.
