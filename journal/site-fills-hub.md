@@ -14,15 +14,20 @@ Costly messages queued in front of all other sites', and empty frames were relay
 | `FairQueue` | peers share the loop's time equally |
 | `Messages.decodeFromSite`, `Links` | 4 MB for a piece of the catalog, 96 MB for all, 64 kB for anything else but frames |
 | `SiteLine` | 32 MB of waiting frames, a new chain a second, 100 relayed frames a second |
-| `DecodingLimit`, `FrameLimit` | a quarter of the heap and 3 s of CPU to decode a frame, half of the heap to apply it |
+| `DecodingLimit`, `FrameLimit` | a quarter of the heap and 3 s of CPU to decode a frame, the whole heap to apply it |
 | `Shelf`, `SiteQuota` | boards leave a full heap at once. A site is refused when its windows would soon stop the hub |
 
 **A first attempt fell short.** The independent attack on it stopped both hubs with one frame of 60,000 reports of one view, each of which stored all
 the view's bookmarks again. They are now stored once for each commit, and `FrameLimit` counts the work on them. A frame may also start a window only once,
 and hold no name that a record cannot have.
 
-**Left.** Within those limits a thief can load a hub as a flood does, and make answers late. A hub cannot tell the two apart.
+**It also refused sound sites,** as the independent check of freshness found. 32 paths of 16 KB in six sliding top lists made frames that counted as 700 MB, in
+each new chain. And in another site's outage, well-compressed totals counted as 200 times their room on disk. Now a site ends a frame at 16 MB of names, a
+frame may count as much as the whole heap, and nobody is refused for the disk until that is really nearly full.
 
-**Cost.** Not measured. A sound site that takes three quarters of a hub's room on disk is now refused, where the hub would soon have paused.
+**Left.** Nothing bounds one report of a sound site by construction, so the hub's limit on a frame cannot be tight. A frame just within it can exhaust the heap, and so
+can one that names many large windows which lie on disk. To close that, a hub would have to apply a frame in parts. A thief can also load a hub as a flood does.
 
-**Tests.** `OversizedInputTest`, `SiteLineTest`, `SiteQuotaTest`, and the newest of `FalseReportsTest`, `FalseClaimsTest`, `LinkLoopTest` and `LinkSecurityTest`.
+**Cost.** Not measured. A sound site that has filled fifteen sixteenths of a hub's room on disk is now refused, where the hub would soon have paused.
+
+**Tests.** `OversizedInputTest`, `SiteLineTest`, `SiteQuotaTest`, `FrameLimitTest`, `DraftTest`, and the newest of `FalseReportsTest`, `FalseClaimsTest`, `LinkLoopTest` and `LinkSecurityTest`.

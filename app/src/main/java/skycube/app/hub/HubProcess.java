@@ -34,6 +34,9 @@ record HubProcess(HttpServer http) {
     /** Coding takes a site as long, and its own links would not outlast that. */
     private static final long MAX_DECODING_MILLIS = 3_000;
 
+    /** Several times what the largest first report of a new chain takes. */
+    private static final long LEAST_DECODING_BYTES = 256 << 20;
+
     static HubProcess start(Node node, WarmUp warmUp, Consumer<Hub> applyOptions)
             throws IOException, InterruptedException {
         var loop = new LinkLoop(cause -> {
@@ -120,6 +123,8 @@ record HubProcess(HttpServer http) {
     private static DecodingLimit decodingLimit(long heapBytes) {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         return new DecodingLimit(
-                heapBytes / 4, MAX_DECODING_MILLIS, () -> threads.getCurrentThreadCpuTime() / 1_000_000);
+                Math.max(heapBytes / 4, LEAST_DECODING_BYTES),
+                MAX_DECODING_MILLIS,
+                () -> threads.getCurrentThreadCpuTime() / 1_000_000);
     }
 }

@@ -3,6 +3,7 @@ package skycube.hub.ledger;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import skycube.hub.Store;
 
 /**
@@ -10,8 +11,14 @@ import skycube.hub.Store;
  * {@link BoardBudget} comes near that only on a hub that is far too small. Safe for any thread.
  */
 final class SiteQuota {
-    /** A site's facts may take this many times the room that is left on the disk. */
-    private static final long DISK_FACTOR = 3;
+    /** The disk is nearly full once only this fraction is left of the most room that it has had since the hub started. */
+    private static final long FULL_DIVISOR = 16;
+
+    /** A site is then refused if its facts are this many times the room that is left. The store compresses them. */
+    private static final long DISK_FACTOR = 8;
+
+    /** A smaller heap is given its limit as if it were this large. */
+    private static final long LEAST_HEAP_BYTES = 16 << 20;
 
     /** A site that takes no more than this is not why a disk is full. */
     private static final long SMALL_BYTES = 64 << 20;
@@ -35,10 +42,11 @@ final class SiteQuota {
     private final long maxHeapBytes;
     private final Map<String, Usage> usages = new ConcurrentHashMap<>();
     private final Store store;
+    private final AtomicLong mostFreeBytes = new AtomicLong();
 
     SiteQuota(long heapBytes, Store store) {
         this.store = store;
-        maxHeapBytes = heapBytes / 4;
+        maxHeapBytes = Math.max(heapBytes, LEAST_HEAP_BYTES) / 2;
     }
 
     void add(String site, Usage more) {
@@ -51,11 +59,13 @@ final class SiteQuota {
     }
 
     Optional<String> excessOf(String site) {
+        long freeBytes = store.freeBytes();
+        boolean isDiskFull = freeBytes < mostFreeBytes.accumulateAndGet(freeBytes, Math::max) / FULL_DIVISOR;
         Usage usage = usages.getOrDefault(site, Usage.NONE);
         if (usage.heapBytes > maxHeapBytes) {
-            return Optional.of("its windows that are not final take a quarter of this hub's heap" + REMEDY);
+            return Optional.of("its windows that are not final take half of this hub's heap" + REMEDY);
         }
-        return usage.diskBytes > SMALL_BYTES && usage.diskBytes / DISK_FACTOR > store.freeBytes()
+        return isDiskFull && usage.diskBytes > SMALL_BYTES && usage.diskBytes / DISK_FACTOR > freeBytes
                 ? Optional.of("its windows that are not final take most of the room on this hub's disk" + REMEDY)
                 : Optional.empty();
     }

@@ -16,7 +16,8 @@ import skycube.wire.Report;
 
 /**
  * Bounds what applying one frame takes of the heap, and so of the time. The codec bounds only what a frame decodes to, but a block is copied into
- * each window that it names, and each window may need a new board.
+ * each window that it names, and each window may need a new board. The limit is the whole heap, because a sound site must
+ * not be refused for a frame that the hub could have taken.
  */
 final class FrameLimit {
     private static final long REPORT_BYTES = 1_000;
@@ -24,11 +25,6 @@ final class FrameLimit {
     private static final long HISTOGRAM_BYTES = 500;
     private static final long CELL_BYTES = 8;
     private static final long TOTAL_BYTES = 4;
-
-    /** Keys of a usual length have mostly come before. Longer ones are taken to be new, and are then copied several times. */
-    private static final long USUAL_KEY_BYTES = 32;
-
-    private static final long LONG_KEY_COPIES = 4;
 
     /** Comparing a series with one of the site's bookmarks takes as long as copying this much. */
     private static final long COMPARISON_BYTES = 20;
@@ -41,10 +37,10 @@ final class FrameLimit {
 
     FrameLimit(long heapBytes, Ledger ledger) {
         this.ledger = ledger;
-        maxBytes = Math.clamp(heapBytes / 2, 256 << 20, 1 << 30);
+        maxBytes = Math.max(heapBytes, 256 << 20);
     }
 
-    /** @throws CorruptException if the frame is over the limit. A site begins its next chain with small reports. */
+    /** @throws CorruptException if the frame is over the limit.  */
     void check(String site, Frame frame) {
         long bytes = frame.reports().stream()
                 .mapToLong(FrameLimit::bytesOf)
@@ -97,7 +93,7 @@ final class FrameLimit {
     }
 
     private static long bytesOf(Cells cells) {
-        long excessKeyBytes = Math.max(0, cells.keys().keyBytes() - USUAL_KEY_BYTES * cells.size());
-        return cells.size() * (CELL_BYTES + TOTAL_BYTES * cells.width()) + (LONG_KEY_COPIES - 1) * excessKeyBytes;
+
+        return cells.size() * (CELL_BYTES + TOTAL_BYTES * cells.width());
     }
 }

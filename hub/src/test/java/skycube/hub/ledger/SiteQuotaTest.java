@@ -36,7 +36,7 @@ import skycube.wire.Report;
 class SiteQuotaTest {
     private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 1);
     private static final Now START = new Now(0, 0);
-    private static final Hub.Capacity CAPACITY = new Hub.Capacity(6_000_000, 0, 64 << 20);
+    private static final Hub.Capacity CAPACITY = new Hub.Capacity(6_000_000, 0, 16 << 20);
 
     private final MemoryStore store = new MemoryStore();
     private final Ledger ledger = new Ledger(store, Crew.NONE, CAPACITY, START);
@@ -44,14 +44,23 @@ class SiteQuotaTest {
 
     @Test
     void endlessNamesAreChargedToTheSiteThatSendsThemAndNotToOthersInThatWindow() {
-        store.setFreeBytes(1 << 20);
         commit("honest", names(0, 1));
+        assertThat(ledger.excessOf("honest")).isEmpty();
+        store.setFreeBytes(1 << 20);
         sendUntilRefused(round -> names(round, 500));
         commit("honest", names(-1, 1));
 
         assertThat(ledger.excessOf("honest")).isEmpty();
         store.setFreeBytes(1 << 30);
         assertThat(ledger.excessOf("thief")).isEmpty();
+    }
+
+    @Test
+    void namesThatCompressWellDoNotGetASiteRefusedWhileTheDiskStaysEmpty() {
+        store.setFreeBytes(10 << 20);
+        IntStream.range(0, 12).forEach(round -> commit("honest", names(round, 500)));
+
+        assertThat(ledger.excessOf("honest")).isEmpty();
     }
 
     @Test

@@ -153,7 +153,7 @@ class FalseReportsTest {
                 .mapToObj(n -> new Span(5_000L * n, 5_000L * n + 5_000))
                 .toList();
         var block = new Report.Block(windows, Partial.empty(OTHER_SHAPE));
-        liar.changeHubs(parts -> Tampering.replace(parts, Hub.Capacity.class, Hub.Capacity.USUAL.within(512 << 20)));
+        liar.changeHubs(parts -> Tampering.replace(parts, Hub.Capacity.class, Hub.Capacity.USUAL.within(256 << 20)));
         hubs.machine(WEST).kill();
         hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
         hubs.run(20);
@@ -169,7 +169,7 @@ class FalseReportsTest {
     @Test
     void aSiteThatSendsWindowsWithoutEndIsRefusedAndTheOthersGoOn() {
         hubs.put(EAST, "all", COUNT);
-        liar.changeHubs(parts -> Tampering.replace(parts, Hub.Capacity.class, Hub.Capacity.USUAL.within(64 << 20)));
+        liar.changeHubs(parts -> Tampering.replace(parts, Hub.Capacity.class, Hub.Capacity.USUAL.within(16 << 20)));
         hubs.machine(WEST).kill();
         hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
         var views = new AtomicLong();

@@ -8,12 +8,16 @@ final class Draft {
     /** Coding and applying take time by the cell, however few bytes it needs, and both ends' loops must stay brisk. */
     private static final int MAX_CELLS = 100_000;
 
+    /** A name that has crossed before costs the link next to nothing, but a hub decodes it and copies it for each window. */
+    private static final long MAX_KEY_BYTES = 16 << 20;
+
     private final FrameCodec.Encoder encoder;
     private final long number;
     private final long maxBytes;
     private final long riskedBytes;
     private long bytes;
     private long cells;
+    private long keyBytes;
     private boolean empty = true;
 
     Draft(FrameCodec.Encoder encoder, long number, long maxBytes, long bytesPerSecond) {
@@ -38,7 +42,7 @@ final class Draft {
 
     /** In bytes; 0 once it is full. */
     long room() {
-        return cells >= MAX_CELLS ? 0 : Math.max(0, maxBytes - bytes);
+        return cells >= MAX_CELLS || keyBytes >= MAX_KEY_BYTES ? 0 : Math.max(0, maxBytes - bytes);
     }
 
     /** Returns about how many bytes the report took. */
@@ -47,6 +51,10 @@ final class Draft {
         bytes += size;
         cells += report.blocks().stream()
                 .mapToLong(block -> block.totals().size())
+                .sum();
+        keyBytes += report.blocks().stream()
+                .mapToLong(block ->
+                        block.windows().size() * block.totals().groups().keys().keyBytes())
                 .sum();
         empty = false;
         return size;

@@ -1,0 +1,52 @@
+package skycube.hub.links;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.hub.Crew;
+import skycube.hub.Hub;
+import skycube.hub.MemoryStore;
+import skycube.hub.ledger.Ledger;
+import skycube.testing.KnownBug;
+import skycube.wire.Frame;
+import skycube.wire.Report;
+
+class FrameLimitTest {
+    private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
+
+    private final Ledger ledger = new Ledger(new MemoryStore(), Crew.NONE, Hub.Capacity.USUAL, new Now(0, 0));
+
+    @Test
+    void aSoundSitesLongNamesInManyWindowsAreTaken() {
+        new FrameLimit(512 << 20, ledger).check("sound", longNames(32, 360));
+    }
+
+    @Test
+    @KnownBug(value = "a hub cannot tell which frames it has the heap to apply", failsWith = "refused")
+    void aFrameWhoseNewNamesFillMostOfTheHeapIsRefused() {
+        assertThat(catchThrowable(() -> new FrameLimit(1 << 30, ledger).check("thief", longNames(100, 600))))
+                .as("refused")
+                .isNotNull();
+    }
+
+    private static Frame longNames(int names, int windows) {
+        Partial totals = Partial.empty(SHAPE);
+        IntStream.range(0, names).forEach(n -> totals.groups().row(new Key().text(n + "x".repeat(16_000))));
+        var block = new Report.Block(
+                IntStream.range(0, windows)
+                        .mapToObj(n -> new Span(5_000L * n, 5_000L * (n + 1)))
+                        .toList(),
+                totals);
+        return new Frame(List.of(new Report(1, SHAPE, 0, List.of(), false, List.of(block), List.of())));
+    }
+}

@@ -1,0 +1,34 @@
+package skycube.site.uplink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.wire.FrameCodec;
+import skycube.wire.Report;
+
+class DraftTest {
+    @Test
+    void namesThatAreCheapOnTheLinkAndCostlyAtTheHubFillAFrame() {
+        var shape = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
+        Partial totals = Partial.empty(shape);
+        IntStream.range(0, 32).forEach(n -> totals.groups().row(new Key().text("x".repeat(16_000) + n)));
+        var block = new Report.Block(
+                IntStream.range(0, 60)
+                        .mapToObj(n -> new Span(5_000L * n, 5_000L * n + 300_000))
+                        .toList(),
+                totals);
+        var draft = new Draft(FrameCodec.STANDARD.encoder(), 0, 500_000, 3_000_000);
+
+        assertThat(draft.add(new Report(1, shape, 0, List.of(), false, List.of(block), List.of())))
+                .isLessThan(100_000);
+        assertThat(draft.room()).isZero();
+    }
+}
