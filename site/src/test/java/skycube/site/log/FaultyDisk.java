@@ -23,15 +23,19 @@ public final class FaultyDisk {
     private static final long BRIMFUL_BYTES = BRIMFUL == null ? 0 : fileBytes(BRIMFUL);
 
     private static volatile long syncMillis;
+    private static volatile String stalledName = "";
     private static volatile CompletableFuture<?> stall = CompletableFuture.completedFuture(null);
 
     private FaultyDisk() {}
 
-    /** @param fault {@code slow MILLIS}, {@code stall}, {@code sound}, or {@code fail TEXT} for one sync of a path with that text */
+    /** @param fault {@code slow MILLIS}, {@code stall [TEXT]}, {@code sound}, or {@code fail TEXT} for one sync. TEXT is part of a path */
     static synchronized String set(String... fault) {
         switch (fault[0]) {
             case "slow" -> syncMillis = Long.parseLong(fault[1]);
-            case "stall" -> stall = stall.isDone() ? new CompletableFuture<>() : stall;
+            case "stall" -> {
+                stalledName = fault.length > 1 ? fault[1] : "";
+                stall = stall.isDone() ? new CompletableFuture<>() : stall;
+            }
             case "fail" -> FAILING_NAME.set(fault[1]);
             case "sound" -> {
                 syncMillis = 0;
@@ -50,7 +54,9 @@ public final class FaultyDisk {
                     .completeOnTimeout(null, syncMillis, TimeUnit.MILLISECONDS)
                     .join();
         }
-        stall.join();
+        if (stalledName.isEmpty() || pathOf(channel).contains(stalledName)) {
+            stall.join();
+        }
         if (BRIMFUL != null && fileBytes(BRIMFUL) > BRIMFUL_BYTES - FREED_BYTES) {
             throw new IOException("No space left on device");
         }

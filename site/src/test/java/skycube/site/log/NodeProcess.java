@@ -41,6 +41,7 @@ final class NodeProcess {
         words.addAll(List.of("-Xmx128m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2"));
         words.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "--enable-native-access=ALL-UNNAMED"));
         words.addAll(List.of("--sun-misc-unsafe-memory-access=allow", "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
+        words.add("-XX:+DisplayVMOutputToStderr"); // or the log would not say that the heap ran out
         words.addAll(options);
         words.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));
         words.addAll(List.of(String.valueOf(number), site.toString()));

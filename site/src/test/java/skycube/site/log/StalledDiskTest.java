@@ -61,6 +61,20 @@ class StalledDiskTest {
         }
     }
 
+    @Test
+    void aNodeWhoseCheckpointsFellBehindByMoreThanItsHeapStartsAgain() throws Exception {
+        try (var site = TestSite.onFaultyDisks(folder, "-Xmx96m", "-DcheckpointBytes=1000000000")) {
+            NodeProcess behind = site.others(site.leader()).getFirst();
+            behind.setDisk("stall checkpoint");
+            site.saveMegabytes(110);
+            behind.kill();
+
+            behind.start();
+
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
     /** Were each entry to travel and be synced on its own, every batch would outwait its five seconds. */
     @Test
     void manyProducersGetTheirReceiptsFromDisksThatAreAllSlow() throws Exception {

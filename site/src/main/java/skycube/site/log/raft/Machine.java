@@ -24,15 +24,23 @@ final class Machine extends BaseStateMachine {
     private final RaftFolder folder;
     private final Runnable beforeApply;
     private final Runnable beforeLeading;
+    private final Runnable onNewLeader;
     private volatile EntryId checkpoint;
     private volatile @Nullable CompletableFuture<TermIndex> wantedCheckpoint;
 
-    Machine(Raft.User user, RaftFolder folder, EntryId checkpoint, Runnable beforeApply, Runnable beforeLeading) {
+    Machine(
+            Raft.User user,
+            RaftFolder folder,
+            EntryId checkpoint,
+            Runnable beforeApply,
+            Runnable beforeLeading,
+            Runnable onNewLeader) {
         this.user = user;
         this.folder = folder;
         this.checkpoint = checkpoint;
         this.beforeApply = beforeApply;
         this.beforeLeading = beforeLeading;
+        this.onNewLeader = onNewLeader;
         setLastAppliedTermIndex(TermIndex.valueOf(checkpoint.term(), checkpoint.index()));
     }
 
@@ -83,9 +91,10 @@ final class Machine extends BaseStateMachine {
         super.notifyTermIndexUpdated(term, index);
     }
 
-    /** A new leader calls it before it writes or sends anything. */
+    /** A new leader calls it before it writes or sends anything, and a follower before it appends that leader's entries. */
     @Override
     public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+        onNewLeader.run();
         try {
             if (self.getPeerId().equals(leader)) {
                 beforeLeading.run();

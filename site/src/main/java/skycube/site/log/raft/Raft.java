@@ -73,6 +73,7 @@ public final class Raft implements Closeable {
     private final Gate gate;
     private final RaftFolder folder;
     private final Machine machine;
+    private final SegmentCache segmentCache = new SegmentCache();
     private final RaftServer server;
     private final RaftServer.Division division;
 
@@ -89,7 +90,8 @@ public final class Raft implements Closeable {
         gate = parts.gate();
         gate.beforeStart();
         folder.prepare(checkpoint, gate.floor().map(Mark::term).orElse(0L));
-        machine = new Machine(user, folder, checkpoint, this::recordMark, () -> elections.requireWon(term()));
+        machine = new Machine(
+                user, folder, checkpoint, this::recordMark, () -> elections.requireWon(term()), this::allowEviction);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(parts.self().name()))
                 .setGroup(RaftGroup.valueOf(
@@ -110,6 +112,7 @@ public final class Raft implements Closeable {
 
     public void start() throws IOException {
         server.start();
+        allowEviction();
     }
 
     /** Fails unless this node leads. Entries from one thread keep their order, though any of them may be lost. */
@@ -246,6 +249,11 @@ public final class Raft implements Closeable {
             throw new UncheckedIOException(e);
         }
         gate.willShow(new Mark(term, flushed.max(machine.checkpoint())));
+    }
+
+    /** A leader may be heard before {@link #start} returns, and entries may be read before any is heard. */
+    private void allowEviction() {
+        segmentCache.allowEviction(division.getRaftLog());
     }
 
     private static RaftPeer peer(Member member) {
