@@ -45,6 +45,7 @@ final class EmptyLogs {
     private final ProgressTable table;
     private final MovedFiles movedFiles;
     private final RotationPlaces places;
+    private final FolderSearch search;
     /** For each log, when its present file had last been changed at the latest look of this process. */
     private final Map<Path, Optional<FileTime>> lastChanged = new HashMap<>();
 
@@ -54,7 +55,9 @@ final class EmptyLogs {
             SortedMap<Path, Seen> seen,
             ProgressTable table,
             MovedFiles movedFiles,
-            RotationPlaces places) {
+            RotationPlaces places,
+            FolderSearch search) {
+        this.search = search;
         this.places = places;
         this.logs = logs;
         this.seen = seen;
@@ -70,6 +73,7 @@ final class EmptyLogs {
      */
     boolean update(List<LogFile> all, long nowMillis) throws IOException {
         boolean isFound = false;
+        FolderSearch.Pass pass = search.newPass();
         for (Path log : logs) {
             List<LogFile> files =
                     all.stream().filter(file -> file.listed().log().equals(log)).toList();
@@ -83,7 +87,7 @@ final class EmptyLogs {
             Optional<FileTime> changed = live.map(file -> file.listed().modified());
             boolean hasChanged = !changed.equals(lastChanged.put(log, changed));
             if (before != null && (hasChanged || before.inode() != now.inode())) {
-                isFound |= findSuccessors(log, before, files);
+                isFound |= findSuccessors(log, before, files, pass);
                 seen.remove(log);
             }
             if (live.isPresent() ? !hasRecordRead(live.get()) : Files.notExists(log)) {
@@ -100,13 +104,15 @@ final class EmptyLogs {
                 .anyMatch(text -> text.wasWrittenIn(file) && text.hasRecordBefore(text.end()));
     }
 
-    private boolean findSuccessors(Path log, Seen before, List<LogFile> files) throws IOException {
+    private boolean findSuccessors(Path log, Seen before, List<LogFile> files, FolderSearch.Pass pass)
+            throws IOException {
         Optional<LogFile> same =
                 files.stream().filter(file -> before.is(file.listed())).findFirst();
         if (same.filter(LogFile::hasName).isEmpty() && movedFiles.find(log, before)) {
+            pass.onPlaceLearnt();
             return true;
         }
-        boolean isFound = places.followByName(log, before.sinceMillis());
+        boolean isFound = places.followByName(log, before.sinceMillis(), pass);
         boolean mayHaveCopy = files.stream()
                 .anyMatch(file -> !file.isLive() && file.listed().modified().toMillis() >= before.sinceMillis());
         if (before.inode() != NO_FILE && same.isEmpty() && !isFound && !mayHaveCopy) {

@@ -7,10 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Disk;
 
 /** Lists the files in a log's folder and its subfolders, among which a file that has vanished may be. */
@@ -29,7 +33,7 @@ final class FolderSearch {
         }
 
         boolean hasRotatedName() {
-            return RotatedNames.logsOf(LogFinder.nameOf(file.path())).contains(LogFinder.nameOf(logFile));
+            return isRotatedName(logFile, file.path());
         }
 
         RotationPlace place(long sinceMillis) {
@@ -60,6 +64,45 @@ final class FolderSearch {
         T read(LogFile file) throws IOException;
     }
 
+    /** Serves the searches of one look. Hundreds of logs are rotated together, so it goes through each folder only once. */
+    final class Pass {
+        private final Map<Path, List<Path>> entriesByFolder = new HashMap<>();
+        private @Nullable Set<ListedFile.Id> followed;
+
+        List<Hit> filesAround(Path log, BiPredicate<Path, Path> isWanted) throws IOException {
+            var hits = new ArrayList<Hit>();
+            for (Path logFile : finder.realPathsOf(log)) {
+                for (Path path : entries(folderOf(logFile))) {
+                    try {
+                        if (isWanted.test(logFile, path)) {
+                            ListedFile.at(path, log, ListedFile.Role.ROTATED)
+                                    .ifPresent(file -> hits.add(new Hit(logFile, file)));
+                        }
+                    } catch (FileSystemException _) {
+                        // A file that cannot be examined could not be followed either.
+                    }
+                }
+            }
+            return hits;
+        }
+
+        boolean isFollowed(Hit hit) throws IOException {
+            followed = followed == null ? followed() : followed;
+            return followed.contains(hit.file().id());
+        }
+
+        void onPlaceLearnt() {
+            followed = null;
+        }
+
+        private List<Path> entries(Path folder) throws IOException {
+            List<Path> entries = entriesByFolder.get(folder);
+            entries = entries == null ? entriesUnder(folder) : entries;
+            entriesByFolder.put(folder, entries);
+            return entries;
+        }
+    }
+
     private final LogFinder finder;
     /** The search keeps out of it, because closing the file that is locked there would release the lock. */
     private final Path state;
@@ -70,18 +113,17 @@ final class FolderSearch {
     }
 
     List<Hit> filesAround(Path log) throws IOException {
-        var hits = new ArrayList<Hit>();
-        for (Path logFile : finder.realPathsOf(log)) {
-            for (Path path : entriesUnder(folderOf(logFile))) {
-                try {
-                    ListedFile.at(path, log, ListedFile.Role.ROTATED)
-                            .ifPresent(file -> hits.add(new Hit(logFile, file)));
-                } catch (FileSystemException _) {
-                    // A file that cannot be examined could not be followed either.
-                }
-            }
-        }
-        return hits;
+        return newPass().filesAround(log, (_, _) -> true);
+    }
+
+    Pass newPass() {
+        return new Pass();
+    }
+
+    static boolean isRotatedName(Path logFile, Path file) {
+        String logName = LogFinder.nameOf(logFile);
+        String name = LogFinder.nameOf(file);
+        return name.startsWith(logName) && RotatedNames.logsOf(name).contains(logName);
     }
 
     /** The files that are followed as it is. */

@@ -62,7 +62,7 @@ final class LogFollower implements Closeable {
         var search = new FolderSearch(finder, options.state());
         var places = new RotationPlaces(search, whereabouts.places(), progress, unsent, options);
         movedFiles = new MovedFiles(search, places);
-        emptyLogs = new EmptyLogs(logs, whereabouts.emptyLogs(), progress, movedFiles, places);
+        emptyLogs = new EmptyLogs(logs, whereabouts.emptyLogs(), progress, movedFiles, places, search);
         reader = new LogReader(files, progress, unsent, options.format());
     }
 

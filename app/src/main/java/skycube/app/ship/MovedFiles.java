@@ -26,7 +26,7 @@ final class MovedFiles {
         LastRead last = text.lastRead().orElseThrow();
         boolean isFound = find(text);
         if (!isFound && text.mayGoOn()) {
-            isFound = places.followByName(last.log(), last.modifiedMillis());
+            isFound = places.followByName(last.log(), last.modifiedMillis(), search.newPass());
             LOG.error(
                     "The file that was {} is gone, after {} bytes of it were read. Any later lines are not saved."
                             + " If it was moved, add its new name to the arguments",

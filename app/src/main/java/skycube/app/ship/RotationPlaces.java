@@ -41,19 +41,17 @@ final class RotationPlaces {
      * The last resort, when nothing that is known of the log can be found. A name alone leaves a doubt. Returns whether
      * there are more files to follow.
      */
-    boolean followByName(Path log, long sinceMillis) throws IOException {
-        Set<ListedFile.Id> followed = search.followed();
+    boolean followByName(Path log, long sinceMillis, FolderSearch.Pass pass) throws IOException {
         boolean isFound = false;
-        for (Hit hit : search.filesAround(log)) {
-            boolean mayBeOurs = hit.hasRotatedName()
-                    && hit.modifiedMillis() >= sinceMillis
-                    && !followed.contains(hit.file().id())
-                    && Files.notExists(hit.folder().resolve(LogFinder.nameOf(hit.logFile())));
+        for (Hit hit : pass.filesAround(log, FolderSearch::isRotatedName)) {
+            boolean mayBeOurs = hit.modifiedMillis() >= sinceMillis
+                    && Files.notExists(hit.folder().resolve(LogFinder.nameOf(hit.logFile())))
+                    && !pass.isFollowed(hit);
             if (mayBeOurs
                     && isUnread(hit)
                     && decideToSend(hit, "may be a rotated file of " + log + ", or another log's")) {
                 learn(hit.place(sinceMillis));
-                followed = search.followed();
+                pass.onPlaceLearnt();
                 isFound = true;
             }
         }
