@@ -5,8 +5,8 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
@@ -15,7 +15,6 @@ import skycube.cube.Span;
 import skycube.hub.Store;
 import skycube.hub.links.Links;
 import skycube.wire.Message;
-import skycube.wire.Session;
 
 /**
  * Regains the other hub's final answers after a start on a disk that may be empty or old, or after a long absence. It goes through each query's past
@@ -34,7 +33,7 @@ final class FinalsRecovery {
     /** Each is one read of the store, so they take some milliseconds of a turn together. */
     private static final int WINDOWS_AT_ONCE = 2_048;
 
-    /** A hub that meets the other with a window that has not been final for this long may have missed many finals. */
+    /** A hub whose oldest open window is this much older than the other hub's newest final may have missed many. */
     private static final long LONG_BEHIND_MILLIS = 600_000;
 
     private record Wanted(Topic topic, Span window) {}
@@ -72,7 +71,8 @@ final class FinalsRecovery {
     /** Whether the queries of the other hub have been among those that it goes through. */
     private boolean hasPeersQueries;
 
-    private @Nullable Session comparedOn;
+    /** What the other hub said at the start of a session, until it is acted on. This hub's clock may be far ahead of that. */
+    private OptionalLong peersNewestEnd = OptionalLong.empty();
 
     FinalsRecovery(Store store, Finals finals, Copier copier, Links links) {
         this.store = store;
@@ -109,22 +109,22 @@ final class FinalsRecovery {
     }
 
     void onHeldHours(Message.HeldHours hours) {
-        heldHours.onHeard(hours);
+        if (heldHours.onHeard(hours)) {
+            peersNewestEnd = OptionalLong.of(hours.newestEnd());
+        }
     }
 
     /** Returns true once, when nothing is left to ask for. */
     boolean poll(Collection<Query> queries, long time, Now now) {
         heldHours.poll(now);
-        if (links.hasPeersCatalog() && links.peer().session() != comparedOn) {
-            comparedOn = links.peer().session();
-            if (!isUnderWay && queries.stream().anyMatch(query -> isLongBehind(query, time))) {
+        if (links.hasPeersCatalog() && peersNewestEnd.isPresent()) {
+            long newestEnd = Math.min(time, peersNewestEnd.getAsLong());
+            peersNewestEnd = OptionalLong.empty();
+            if (!isUnderWay && queries.stream().anyMatch(query -> isLongBehind(query, newestEnd))) {
                 isUnderWay = true;
-                hasBegun = false;
+                hasPeersQueries = true;
+                begin(queries, newestEnd);
             }
-        }
-        if (links.hasPeersCatalog() && links.missedReports().takeNeedOfCopying()) {
-            isUnderWay = true;
-            hasBegun = false;
         }
         if (isUnderWay && (!hasBegun || (links.hasPeersCatalog() && !hasPeersQueries))) {
             begin(queries, time);
@@ -174,7 +174,7 @@ final class FinalsRecovery {
 
     private static boolean isLongBehind(Query query, long time) {
         return !query.definition().isLookBack()
-                && query.windows().window(query.neededFrom()).end() < time - LONG_BEHIND_MILLIS;
+                && query.windows().window(query.neededFrom()).end() + LONG_BEHIND_MILLIS < time;
     }
 
     private boolean hasNothingLeft(Collection<Query> queries, Now now) {

@@ -36,20 +36,23 @@ final class HeldHoursExchange {
         if (isNewSession || now.since(toldAt) >= TELL_EVERY_MILLIS) {
             List<Long> starts = finals.takeHeldHours(isNewSession);
             if (isNewSession || !starts.isEmpty()) {
-                peer.send(new HeldHours(starts), now);
+                peer.send(new HeldHours(starts, finals.newestEnd()), now);
             }
             toldOn = peer.session();
             toldAt = now.elapsed();
         }
     }
 
-    void onHeard(HeldHours hours) {
-        if (heardOn != peer.session()) {
+    /** Returns whether it is the first word in this session. */
+    boolean onHeard(HeldHours hours) {
+        boolean isFirst = heardOn != peer.session();
+        if (isFirst) {
             heardOn = peer.session();
             heard.clear();
         }
         heard.addAll(hours.starts());
         unchecked.addAll(hours.starts());
+        return isFirst;
     }
 
     void checkAllAgain() {
