@@ -14,7 +14,7 @@ Costly messages queued in front of all other sites', and empty frames were relay
 | `FairQueue` | peers share the loop's time equally |
 | `Messages.decodeFromSite`, `Links` | 4 MB for a piece of the catalog, 96 MB for all, 64 kB for anything else but frames |
 | `SiteLine` | 32 MB of waiting frames, a new chain a second, 100 relayed frames a second |
-| `DecodingLimit`, `FrameLimit` | a quarter of the heap and 3 s of CPU to decode a frame, half of the heap to apply it |
+| `DecodingLimit`, `FrameLimit` | a quarter of the heap and 30 s of CPU to decode a frame, half of the heap to apply it |
 | `Shelf`, `SiteQuota` | boards leave a full heap at once. A site is refused when its windows would soon stop the hub |
 
 **A first attempt fell short.** The independent attack on it stopped both hubs with one frame of 60,000 reports of one view, each of which stored all

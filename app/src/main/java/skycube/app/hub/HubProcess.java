@@ -31,8 +31,8 @@ import skycube.wire.codec.LearningCodec;
 record HubProcess(HttpServer http) {
     private static final Logger LOG = LoggerFactory.getLogger(HubProcess.class);
 
-    /** Coding takes a site as long, and its own links would not outlast that. */
-    private static final long MAX_DECODING_MILLIS = 3_000;
+    /** A sound frame of long names has taken 3 s on a crowded machine. Only its own site waits for it. */
+    private static final long MAX_DECODING_MILLIS = 30_000;
 
     static HubProcess start(Node node, WarmUp warmUp, Consumer<Hub> applyOptions)
             throws IOException, InterruptedException {

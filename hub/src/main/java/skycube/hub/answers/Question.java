@@ -273,6 +273,15 @@ final class Question {
         objection = reason;
     }
 
+    /** An answer that is exact and complete must be final, so readers have the one before it until it has been stored. */
+    void onAwaitingStore(long workMillis, Now now) {
+        rest(workMillis, now);
+        objection = null;
+        if (shown != null) {
+            serveReaders(shown, now);
+        }
+    }
+
     boolean isKeptBack() {
         return objection != null;
     }
