@@ -13,4 +13,5 @@ an ordinary revision.
 **Test.** `EvaluatorTest.anExactAnswerWhoseLongKeysAreStoredStepByStepIsNotShownBeforeItIsFinal`.
 
 In the same run a hub twice refused a sound frame for taking over 3 s of CPU to decode, and one window was not final in time.
-That limit is now 30 s.
+That limit is now 30 s. The next run, on cores that it shared with other tests, showed neither fault, but missed the 15 s by 8 s
+and had wide bounds meanwhile.
