@@ -12,5 +12,5 @@ and of one whose finals have not yet expired by that rule.
 
 **Cost.** While a hub is away, sites keep the totals of such a query back to its `since`. No format changes.
 
-**Tests.** `HubNeedsTest.whatAnAbsentHubNeedsForAQueryWithAnEarlySinceIsKept`, and
-`LongAbsenceTest.totalsStayForAQueryWithAnEarlySinceThatAnAbsentHubHasNotHeardOf`.
+**Tests.** `HubNeedsTest.whatAnAbsentHubNeedsForAQueryWithAnEarlySinceIsKept` shows the first cause. The second was found by reading, and
+no test shows it yet: `LongAbsenceTest.totalsStayForAQueryWithAnEarlySinceThatAnAbsentHubHasNotHeardOf` runs that case, but passes without the fix too.
