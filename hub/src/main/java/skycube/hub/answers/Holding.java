@@ -50,6 +50,11 @@ final class Holding {
         return now.since(since) >= LONGEST_MILLIS || (!behindBacklog && now.since(advancedAt) >= ROUND_TRIP_MILLIS);
     }
 
+    /** Whether the answer that readers have lacks a batch that is about to miss the 15 s, or has missed them. */
+    boolean isOutOfTime(Now now) {
+        return now.since(staleSince) >= STALEST_MILLIS;
+    }
+
     boolean isOver(Now now) {
         return switch (blur) {
             case NONE -> true;

@@ -360,8 +360,9 @@ final class Question {
         Shown latest = held != null ? held : shown;
         held = latest == null ? result : result.remembering(latest);
         heldBytes = result.memoryBytes();
-        // The 15 s come before narrow bounds.
+        // The 15 s come before narrow bounds, but the backlog of a site that has just returned is not under them.
         boolean endsDelay = shown != null
+                && holding.isOutOfTime(now)
                 && shown.freshness().hasNamedSites()
                 && !result.freshness().hasEnded(now);
         if (endsDelay || holding.isOver(now)) {
