@@ -61,12 +61,15 @@ final class Inbox {
         }
     }
 
-    /** Runs on the caller's thread, between two events. The action may not post. */
+    /** Runs on the caller's thread, between two events. The action may not post. If it fails, so has the cube. */
     <T> T inTurn(Supplier<T> action) {
         turn.lock();
         try {
             requireIntact();
             return action.get();
+        } catch (RuntimeException | Error e) {
+            failure = failure == null ? e : failure;
+            throw failed();
         } finally {
             turn.unlock();
         }
@@ -126,7 +129,11 @@ final class Inbox {
     /** After a failed event the totals may be half changed, so whoever touches them fails too, which stops the node. */
     private void requireIntact() {
         if (failure != null) {
-            throw new IllegalStateException("the cube has failed", failure);
+            throw failed();
         }
+    }
+
+    private IllegalStateException failed() {
+        return new IllegalStateException("the cube has failed", failure);
     }
 }
