@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Disk;
@@ -21,6 +22,7 @@ import skycube.cube.Disk;
 final class FolderSearch {
     private static final int MAX_DEPTH = 3;
     private static final int MAX_ENTRIES = 10_000;
+    private static final Pattern FIRST_OR_DATE = Pattern.compile("\\.[01]|[-._]\\d{4}-?\\d{2}-?\\d{2}[-_\\d]*");
 
     /** @param logFile the log, or a file to which it has been a link, under whose folder the file lies */
     record Hit(Path logFile, ListedFile file) {
@@ -124,6 +126,23 @@ final class FolderSearch {
         String logName = LogFinder.nameOf(logFile);
         String name = LogFinder.nameOf(file);
         return name.startsWith(logName) && RotatedNames.logsOf(name).contains(logName);
+    }
+
+    /**
+     * Whether logrotate's {@code extension} would give that name to the log's newest rotated file. Other numbers are left out,
+     * since a neighbouring log may be named after its port.
+     */
+    static boolean isNewestWithExtension(Path logFile, Path file) {
+        String logName = LogFinder.nameOf(logFile);
+        int dot = logName.lastIndexOf('.');
+        if (dot <= 0 || !LogFinder.nameOf(file).startsWith(logName.substring(0, dot))) {
+            return false;
+        }
+        String name = RotatedNames.withoutCompression(LogFinder.nameOf(file));
+        int end = name.length() - (logName.length() - dot);
+        return end > dot
+                && name.endsWith(logName.substring(dot))
+                && FIRST_OR_DATE.matcher(name).region(dot, end).matches();
     }
 
     /** The files that are followed as it is. */

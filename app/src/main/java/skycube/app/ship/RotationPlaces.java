@@ -43,9 +43,11 @@ final class RotationPlaces {
      */
     boolean followByName(Path log, long sinceMillis, FolderSearch.Pass pass) throws IOException {
         boolean isFound = false;
-        for (Hit hit : pass.filesAround(log, FolderSearch::isRotatedName)) {
+        for (Hit hit : pass.filesAround(log, RotationPlaces::mayBeRotatedFrom)) {
             boolean mayBeOurs = hit.modifiedMillis() >= sinceMillis
-                    && Files.notExists(hit.folder().resolve(LogFinder.nameOf(hit.logFile())))
+                    && (hit.isBesideLog()
+                            ? !hit.hasRotatedName() && hit.file().createdMicros() / 1_000 >= sinceMillis
+                            : Files.notExists(hit.folder().resolve(LogFinder.nameOf(hit.logFile()))))
                     && !pass.isFollowed(hit);
             if (mayBeOurs
                     && isUnread(hit)
@@ -56,6 +58,10 @@ final class RotationPlaces {
             }
         }
         return isFound;
+    }
+
+    private static boolean mayBeRotatedFrom(Path logFile, Path file) {
+        return FolderSearch.isRotatedName(logFile, file) || FolderSearch.isNewestWithExtension(logFile, file);
     }
 
     /** @param liveAtMillis a time at which the file was still the log */

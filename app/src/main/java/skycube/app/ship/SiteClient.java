@@ -37,7 +37,7 @@ final class SiteClient implements Courier.Destination {
     private final URI url;
     private final String token;
     private final long usualTimeoutMillis;
-    /** Twice what the last reply took, so that a way that is known to be slow does not carry each batch several times. */
+    /** Twice what the last request took to end, so that a way that is known to be slow does not carry each batch several times. */
     private long patienceMillis;
 
     private @Nullable Attempt oldest;
@@ -79,8 +79,7 @@ final class SiteClient implements Courier.Destination {
             abandon();
             return answered.reply;
         } catch (ExecutionException e) {
-            abandon();
-            return Courier.Reply.none(url + ": " + e.getCause());
+            throw new IllegalStateException(e);
         } catch (TimeoutException _) {
             return Courier.Reply.none(url + ": no reply in " + timeoutMillis + " ms");
         } finally {
@@ -110,7 +109,14 @@ final class SiteClient implements Courier.Destination {
         long startNanos = System.nanoTime();
         var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
         return new Attempt(
-                pending, pending.thenApply(reply -> new Answered(replyOf(reply), millisSince(startNanos))), startNanos);
+                pending,
+                pending.handle((reply, trouble) -> new Answered(
+                        trouble == null
+                                ? replyOf(reply)
+                                : Courier.Reply.none(
+                                        url + ": " + Objects.requireNonNullElse(trouble.getCause(), trouble)),
+                        millisSince(startNanos))),
+                startNanos);
     }
 
     private static Courier.Reply replyOf(HttpResponse<String> reply) {

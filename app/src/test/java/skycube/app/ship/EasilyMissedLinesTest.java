@@ -52,14 +52,15 @@ class EasilyMissedLinesTest extends TimedLogFixture {
         assertAllSavedAndNoMore();
     }
 
-    @ParameterizedTest(name = "{0} lines follow")
-    @ValueSource(ints = {0, 20})
-    void soTooIfAnEmptyLogIsFilledAndCopiedAndEmptiedBetweenTwoLooks(int laterLines) throws Exception {
+    @ParameterizedTest(name = "to {0}, and {1} lines follow")
+    @CsvSource({"old/access.log.1, 0", "old/access.log.1, 20", "access.1.log, 20", "access-20270106.log, 0"})
+    void soTooIfAnEmptyLogIsFilledAndCopiedAndEmptiedBetweenTwoLooks(String copy, int laterLines) throws Exception {
         Files.setLastModifiedTime(Files.createFile(log), FileTime.fromMillis(0));
         try (Shipper shipper = start()) {
             shipper.run(true);
             serve(log, 0, 20);
-            Files.copy(log, inOldFolder("access.log.1"));
+            Files.createDirectories(log.resolveSibling("old"));
+            Files.copy(log, log.resolveSibling(copy));
             Files.write(log, new byte[0]);
             serve(log, 40, laterLines);
 

@@ -19,6 +19,8 @@ class SiteClientTest {
     private final HttpServer server =
             HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
 
+    private volatile boolean isCuttingOff;
+
     SiteClientTest() throws IOException {}
 
     @AfterEach
@@ -32,8 +34,9 @@ class SiteClientTest {
         SiteClient client = clientOfNodeThatTakes(Duration.ofMillis(300));
 
         int status = 0;
-        for (int attempts = 0; attempts < 300 && status == 0; attempts++) {
+        for (int attempts = 0; attempts < 12 && status == 0; attempts++) {
             status = client.post(BATCH).status();
+            Thread.sleep(status == 0 ? 1_000 : 0); // The other nodes would be tried meanwhile.
         }
 
         assertThat(status).isEqualTo(200);
@@ -48,13 +51,27 @@ class SiteClientTest {
         }
     }
 
+    /** A node cuts off a slow body. Copies that went on sharing the way would all be cut off, for ever. */
+    @Test
+    void afterARequestWasCutOffLateTheNextIsGivenTimeToGoAlone() throws InterruptedException {
+        isCuttingOff = true;
+        SiteClient client = clientOfNodeThatTakes(Duration.ofSeconds(1));
+        while (client.post(BATCH).detail().contains("no reply in")) {
+            Thread.sleep(100);
+        }
+
+        assertThat(client.post(BATCH).detail()).doesNotEndWith("no reply in 100 ms");
+    }
+
     private SiteClient clientOfNodeThatTakes(Duration delay) {
         server.setExecutor(Thread::startVirtualThread);
         server.createContext("/", exchange -> {
             try (exchange) {
                 exchange.getRequestBody().readAllBytes();
                 Thread.sleep(delay);
-                exchange.sendResponseHeaders(200, -1);
+                if (!isCuttingOff) {
+                    exchange.sendResponseHeaders(200, -1);
+                }
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             }
