@@ -147,19 +147,23 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [delete-misses-newer](delete-misses-newer.md): a DELETE said 404, and the query lived on.
 - [deletion-at-absent-site](deletion-at-absent-site.md): a query vanished by a deletion that only an absent site had.
 - [elections-end-the-wait](elections-end-the-wait.md): 32 changes of leader ended the wait after a site's restore.
+- [exact-but-not-final](exact-but-not-final.md): a large answer was shown as exact and complete, but not final.
 - [final-only-at-lost-hub](final-only-at-lost-hub.md): a final that only a lost hub had was made again without its site.
 - [healthy-hub-refuses-windows](healthy-hub-refuses-windows.md): a healthy hub refused windows.
 - [held-for-absent-site](held-for-absent-site.md): a top list was held for replies that could not come.
 - [hub-answers-too-soon](hub-answers-too-soon.md): a hub answered before it knew.
 - [hub-moved-and-back](hub-moved-and-back.md): a hub's old folder passed for current.
 - [hubs-moved-in-turn](hubs-moved-in-turn.md): finals were lost when both hubs were moved in turn.
+- [long-hold](long-hold.md): a wide answer is held for over 2 s (open).
 - [lost-hub-returns](lost-hub-returns.md): two processes took part as one hub.
 - [moved-hubs-drop-old-finals](moved-hubs-drop-old-finals.md): moving a hub lost finals of windows that were older than the retention.
+- [no-room-makes-wrong-finals](no-room-makes-wrong-finals.md): a leader that was short of heap and disk gave wrong finals.
 - [old-hub-misses-change](old-hub-misses-change.md): a hub on a lost disk made finals under an old fleet.
 - [old-reboot-holds-finals](old-reboot-holds-finals.md): an emptied hub waited for a check that was long done.
 - [old-windows-stuck](old-windows-stuck.md): old windows were never opened while a site was away.
 - [one-backup-two-empty](one-backup-two-empty.md): a restore of one folder was not noticed.
 - [put-after-delete](put-after-delete.md): an acknowledged query vanished.
+- [replay-fills-heap](replay-fills-heap.md): a node ran out of memory while it replayed its log.
 - [restored-site-regresses](restored-site-regresses.md): an answer fell to the other hub's final, without the mark.
 - [running-hub-removed](running-hub-removed.md): a running hub was removed, with no partition.
 - [slow-hub-disk](slow-hub-disk.md): a hub with a slow disk made the other hub late.
