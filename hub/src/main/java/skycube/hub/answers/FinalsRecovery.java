@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,8 +70,10 @@ final class FinalsRecovery {
     /** Whether the queries of the other hub have been among those that it goes through. */
     private boolean hasPeersQueries;
 
-    /** What the other hub said at the start of a session, until it is acted on. This hub's clock may be far ahead of that. */
-    private OptionalLong peersNewestEnd = OptionalLong.empty();
+    /** The end of the other hub's newest final, as of the session's start. */
+    private long peersNewestEnd;
+
+    private boolean hasJustMet;
 
     FinalsRecovery(Store store, Finals finals, Copier copier, Links links) {
         this.store = store;
@@ -110,21 +111,16 @@ final class FinalsRecovery {
 
     void onHeldHours(Message.HeldHours hours) {
         if (heldHours.onHeard(hours)) {
-            peersNewestEnd = OptionalLong.of(hours.newestEnd());
+            peersNewestEnd = hours.newestEnd();
+            hasJustMet = true;
         }
     }
 
     /** Returns true once, when nothing is left to ask for. */
     boolean poll(Collection<Query> queries, long time, Now now) {
         heldHours.poll(now);
-        if (links.hasPeersCatalog() && peersNewestEnd.isPresent()) {
-            long newestEnd = Math.min(time, peersNewestEnd.getAsLong());
-            peersNewestEnd = OptionalLong.empty();
-            if (!isUnderWay && queries.stream().anyMatch(query -> isLongBehind(query, newestEnd))) {
-                isUnderWay = true;
-                hasPeersQueries = true;
-                begin(queries, newestEnd);
-            }
+        if (links.hasPeersCatalog() && heldHours.isHeard()) {
+            beginIfFinalsWereMissed(queries, time);
         }
         if (isUnderWay && (!hasBegun || (links.hasPeersCatalog() && !hasPeersQueries))) {
             begin(queries, time);
@@ -147,6 +143,20 @@ final class FinalsRecovery {
             noteLack();
         }
         return false;
+    }
+
+    /** This hub's clock may be years ahead, so the walks begin only a little after what the other hub or the sites have reached. */
+    private void beginIfFinalsWereMissed(Collection<Query> queries, long time) {
+        boolean isBehind = hasJustMet
+                && !isUnderWay
+                && queries.stream().anyMatch(query -> isLongBehind(query, Math.min(time, peersNewestEnd)));
+        hasJustMet = false;
+        if (links.missedReports().takeNeedOfCopying() || isBehind) {
+            isUnderWay = true;
+            hasPeersQueries = true;
+            long reached = Math.max(0, Math.max(peersNewestEnd, links.time().sealed()));
+            begin(queries, Math.min(time, reached + LONG_BEHIND_MILLIS));
+        }
     }
 
     private void begin(Collection<Query> queries, long time) {

@@ -64,8 +64,12 @@ final class HeldHoursExchange {
         return Optional.ofNullable(unchecked.pollLast());
     }
 
-    /** Whether the other hub has named its hours, and all have been taken. */
+    /** Whether the other hub has named its hours in the present session. */
+    boolean isHeard() {
+        return peer.isUp() && heardOn == peer.session();
+    }
+
     boolean areAllTaken() {
-        return peer.isUp() && heardOn == peer.session() && unchecked.isEmpty();
+        return isHeard() && unchecked.isEmpty();
     }
 }
