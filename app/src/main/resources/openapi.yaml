@@ -201,6 +201,7 @@ paths:
                 properties:
                   view: {type: string, description: What sites would total.}
                   view_bytes_per_minute: {type: [integer, "null"], description: Null if no query uses the view yet.}
+                  no_room: {type: [string, "null"], description: "Why the catalog would refuse it as a new query, if it would."}
                   columns: {$ref: "#/components/schemas/Names"}
                   group_columns: {$ref: "#/components/schemas/Names"}
                   sites: {$ref: "#/components/schemas/Names"}

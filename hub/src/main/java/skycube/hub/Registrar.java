@@ -112,20 +112,7 @@ final class Registrar {
     }
 
     private CompletableFuture<Registration> register(Request request, long confirmMillis, Now now) {
-        long slide = request.slideMillis();
-        long next = Math.ceilDiv(time(), slide) * slide;
-        long from = Math.min(next, Math.floorDiv(request.since().orElse(next), slide) * slide);
-        var wanted = new Definition(
-                nextId,
-                request.name(),
-                request.sql(),
-                new Series(request.windowMillis(), slide, from),
-                request.refreshMillis(),
-                request.bounded(),
-                request.owner(),
-                registry.names().timeOfNextChange(request.name(), time()),
-                registry.names().deletionsOf(request.name()),
-                Definition.NEVER);
+        Definition wanted = draft(request);
         Definition holder = registry.byName().getOrDefault(request.name(), wanted);
         if (!isSame(holder, wanted, request.since().isPresent())) {
             return CompletableFuture.completedFuture(new NameTaken(standing(request.name(), holder)));
@@ -250,9 +237,36 @@ final class Registrar {
                 answers.suspensionOf(definition));
     }
 
+    /** Says why the request would be refused if its name were free, if it would be. */
+    Optional<String> lackOfRoom(Request request) {
+        return lackOfRoom(draft(request));
+    }
+
+    private Optional<String> lackOfRoom(Definition wanted) {
+        return registry.quota().refusal(wanted).or(() -> refusalOfConditions(wanted));
+    }
+
+    /** The definition that the request would become now. */
+    private Definition draft(Request request) {
+        long slide = request.slideMillis();
+        long next = Math.ceilDiv(time(), slide) * slide;
+        long from = Math.min(next, Math.floorDiv(request.since().orElse(next), slide) * slide);
+        return new Definition(
+                nextId,
+                request.name(),
+                request.sql(),
+                new Series(request.windowMillis(), slide, from),
+                request.refreshMillis(),
+                request.bounded(),
+                request.owner(),
+                registry.names().timeOfNextChange(request.name(), time()),
+                registry.names().deletionsOf(request.name()),
+                Definition.NEVER);
+    }
+
     /** Adds a definition that has the next id, or says why there is no room for it. */
     private Optional<String> tryAdd(Definition definition) {
-        Optional<String> refusal = registry.quota().refusal(definition).or(() -> refusalOfConditions(definition));
+        Optional<String> refusal = lackOfRoom(definition);
         if (refusal.isEmpty()) {
             nextId++;
             learn(List.of(definition));

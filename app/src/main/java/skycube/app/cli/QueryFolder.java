@@ -62,11 +62,23 @@ record QueryFolder(Client hubs, Terminal terminal) {
             existing = refusal.problem.get("existing");
         }
         if (replace) {
+            requireRoom(name, definition);
             hubs.deleteQuery(existing);
             hubs.send("PUT", Client.queryPath(name), definition);
         }
         report(name, replace ? "replaced" : "differs");
         return replace;
+    }
+
+    /** The old query and its answers must not be given up for one that the catalog then refuses. */
+    private void requireRoom(String name, JsonNode definition) {
+        JsonNode reason = hubs.send("POST", "/v1/explain", definition).json().path("no_room");
+        if (reason.isTextual()) {
+            throw new Failure(
+                    Failure.REFUSED,
+                    "%s was not replaced, since the catalog has no room for its new definition beside the old one: %s. Delete queries first"
+                            .formatted(name, reason.asText()));
+        }
     }
 
     private SortedMap<String, JsonNode> read(Path folder) {

@@ -97,10 +97,10 @@ record QueryHandlers(Desk desk, Schema schema) {
 
     void explain(Call call) throws IOException {
         Setting body = call.json(KEYS);
-        String sql = Problem.ifInvalid(() -> request("", body, "").sql());
-        Plan plan = Plan.compile(schema, sql);
+        Hub.Request request = Problem.ifInvalid(() -> request("", body, call.bearer()));
+        Plan plan = Plan.compile(schema, request.sql());
         call.reply(200, desk.<JsonNode>ask((hub, _) -> {
-            Hub.Explanation explanation = hub.explain(sql);
+            Hub.Explanation explanation = hub.explain(request);
             Long cost = explanation.sharedWith().stream()
                     .findFirst()
                     .flatMap(hub::query)
@@ -109,6 +109,7 @@ record QueryHandlers(Desk desk, Schema schema) {
             return Json.object()
                     .put("view", explanation.view())
                     .put("view_bytes_per_minute", cost)
+                    .put("no_room", explanation.lackOfRoom().orElse(null))
                     .putPOJO("columns", plan.outputs())
                     .putPOJO("group_columns", plan.keyOutputs())
                     .putPOJO("sites", explanation.sites())

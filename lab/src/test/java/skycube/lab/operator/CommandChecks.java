@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -205,6 +206,33 @@ abstract class CommandChecks {
         assertThat(run("query", "apply", folder.toString(), ada, "--replace").out())
                 .isEqualTo("replaced  a\n");
         assertThat(run("query", "rm", "a").exitCode()).isZero();
+    }
+
+    @Test
+    void aQueryIsNotReplacedByOneThatTheCatalogHasNoRoomFor(@TempDir Path folder) throws Exception {
+        String[] apply = {"query", "apply", folder.toString(), "--replace"};
+        List<String> costly = List.of("costly0", "costly1", "costly2", "costly3");
+        for (String name : costly) {
+            Files.writeString(folder.resolve(name + ".yaml"), "sql: " + withMostSearches(name));
+        }
+        Files.writeString(folder.resolve("kept.yaml"), "sql: " + COUNT);
+        assertThat(run(apply).exitCode()).isZero();
+
+        Files.writeString(folder.resolve("kept.yaml"), "sql: " + withMostSearches("kept"));
+        Stage.Ran refused = run(apply);
+        Stage.Ran shown = run("query", "show", "kept");
+        Stream.concat(costly.stream(), Stream.of("kept")).forEach(name -> run("query", "rm", name));
+
+        assertThat(shown.out()).contains(COUNT).doesNotContain("LIKE");
+        assertThat(refused.exitCode()).isEqualTo(Failure.REFUSED);
+        assertThat(refused.err()).contains("kept was not replaced");
+    }
+
+    /** A query with as many LIKE patterns as one may have. The catalog has room for four of them. */
+    private static String withMostSearches(String text) {
+        return IntStream.range(0, 128)
+                .mapToObj(n -> "path LIKE '%" + text + n + "%'")
+                .collect(Collectors.joining(" OR ", COUNT + " WHERE domain = 'unused.example' AND (", ")"));
     }
 
     @Test
