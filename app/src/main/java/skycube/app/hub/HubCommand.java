@@ -35,6 +35,10 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
             description = "Let the topology remove that hub although this one has not copied all its final answers.")
     private Optional<String> lostHub = Optional.empty();
 
+    // Regains queries whose only copy is at a site and has no signature that this hub can check. It is off because a
+    // stolen key could have forged them. Give it if no key of that site was stolen, until the status no longer names
+    // the
+    // site. Nothing was measured. See journal/stolen-site-key.md.
     @Option(
             names = "--trust-entries-of",
             paramLabel = "SITE",
@@ -42,6 +46,10 @@ public final class HubCommand implements Subcommand, Callable<Integer> {
                     "Take that site's queries, deletions and fleet, although this hub cannot check who made them.")
     private List<String> trustedSites = new ArrayList<>();
 
+    // Rids a site of entries that may be forged, and so ends the hub's wait. It is off because one of them may be the
+    // only
+    // copy of a genuine query. Give it if a key of that site was stolen, until the status no longer names the site.
+    // Nothing was measured. See journal/stolen-site-key.md.
     @Option(
             names = "--drop-entries-of",
             paramLabel = "SITE",
