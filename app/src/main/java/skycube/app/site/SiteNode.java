@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import skycube.app.Clock;
 import skycube.app.Failure;
 import skycube.app.Halt;
 import skycube.app.Node;
@@ -163,7 +164,8 @@ final class SiteNode {
                 new FolderPaneStore(folder("panes")),
                 Executors.newCachedThreadPool(
                         Thread.ofPlatform().name("cube-", 1).daemon().factory()),
-                CubeSettings.defaults());
+                CubeSettings.defaults(),
+                Clock::elapsed);
     }
 
     private LogConfig logConfig() {

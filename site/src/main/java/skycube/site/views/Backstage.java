@@ -33,7 +33,7 @@ final class Backstage implements LiveTotals.Helpers {
         this.scanner = scanner;
         this.panes = panes;
         // Coding between events keeps tallies from piling up faster than they shrink.
-        inbox = new Inbox(parts.executor(), parts.settings().queueBytes(), this::codeLayers);
+        inbox = new Inbox(parts.executor(), parts.settings().queueBytes(), parts.elapsedMillis(), this::codeLayers);
         catchUps = new TaskLane(parts.executor(), parts.settings().threads());
         writes = new TaskLane(parts.executor(), parts.settings().threads());
         rollUp = parts.settings().rollsUp()

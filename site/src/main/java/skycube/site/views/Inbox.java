@@ -6,18 +6,27 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way to the live totals: events from any thread run in order, one at a time, on the executor. When too much waits,
- * the sender runs events itself instead of blocking. That slows the log just as well, and works on a single thread too.
+ * The way to the live totals: events from any thread run in order, one at a time, on the executor. When too much waits, or
+ * has waited too long, the sender runs events itself instead of blocking. That slows the log just as well, and works on a
+ * single thread too.
  */
 final class Inbox {
-    private record Event(Runnable action, long bytes) {}
+    /**
+     * A batch must show in answers 15 s after its receipt, and waits up to half of that for its view's next report. So a cube
+     * that is short of CPU delays the receipts, whose producers can wait, and not what has had its receipt.
+     */
+    private static final long MAX_WAIT_MILLIS = 1_000;
+
+    private record Event(Runnable action, long bytes, long postedAt) {}
 
     private final Executor executor;
     private final long maxBytes;
+    private final LongSupplier elapsedMillis;
     private final Runnable betweenEvents;
     private final Queue<Event> events = new ConcurrentLinkedQueue<>();
     private final AtomicLong bytes = new AtomicLong();
@@ -29,9 +38,10 @@ final class Inbox {
     private volatile @Nullable Throwable failure;
 
     /** @param betweenEvents slow work that needs no turn. It holds up further events, but not {@link #inTurn}. */
-    Inbox(Executor executor, long maxBytes, Runnable betweenEvents) {
+    Inbox(Executor executor, long maxBytes, LongSupplier elapsedMillis, Runnable betweenEvents) {
         this.executor = executor;
         this.maxBytes = maxBytes;
+        this.elapsedMillis = elapsedMillis;
         this.betweenEvents = betweenEvents;
     }
 
@@ -41,7 +51,7 @@ final class Inbox {
 
     /** Never waits, so events and the tasks that they start may call it. */
     void post(Runnable action) {
-        events.add(new Event(action, 0));
+        events.add(new Event(action, 0, elapsedMillis.getAsLong()));
         schedule();
     }
 
@@ -50,13 +60,13 @@ final class Inbox {
         post(() -> {});
     }
 
-    /** Returns once there is room. */
+    /** Returns once there is room, and no event is overdue. */
     void put(Runnable action, long size) {
         requireIntact();
         bytes.addAndGet(size);
-        events.add(new Event(action, size));
+        events.add(new Event(action, size, elapsedMillis.getAsLong()));
         schedule();
-        while (bytes.get() > maxBytes) {
+        while (bytes.get() > maxBytes || isOverdue()) {
             runNext();
         }
     }
@@ -94,6 +104,10 @@ final class Inbox {
         while (!reached.get()) {
             runNext();
         }
+    }
+
+    private boolean isOverdue() {
+        return events.peek() instanceof Event oldest && elapsedMillis.getAsLong() - oldest.postedAt > MAX_WAIT_MILLIS;
     }
 
     private void schedule() {

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import skycube.cube.Booked;
@@ -47,7 +48,20 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
             Supplier<List<RollUpSource>> peers,
             PaneStore panes,
             Executor executor,
-            CubeSettings settings) {}
+            CubeSettings settings,
+            LongSupplier elapsedMillis) {
+        /** For a cube whose time stands still, so that only their bytes bound the batches that wait for it. */
+        public Parts(
+                Schema schema,
+                Place place,
+                Supplier<Records> records,
+                Supplier<List<RollUpSource>> peers,
+                PaneStore panes,
+                Executor executor,
+                CubeSettings settings) {
+            this(schema, place, records, peers, panes, executor, settings, () -> 0);
+        }
+    }
 
     /**
      * For metrics.

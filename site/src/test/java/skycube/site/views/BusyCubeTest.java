@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
 import skycube.cube.Span;
-import skycube.testing.KnownBug;
+import skycube.site.Cube;
 
 /** A cube whose threads get too little of the CPU, as in a node's first minute. */
 class BusyCubeTest {
@@ -25,7 +25,7 @@ class BusyCubeTest {
 
     @Test
     void itsFiguresDoNotWaitForALongEvent() throws Exception {
-        var inbox = new Inbox(Thread::startVirtualThread, 1, () -> {});
+        var inbox = new Inbox(Thread::startVirtualThread, 1, () -> 0, () -> {});
         var hasBegun = new CompletableFuture<Void>();
         var mayEnd = new CompletableFuture<Void>();
         var readings = new AtomicInteger();
@@ -42,13 +42,33 @@ class BusyCubeTest {
     }
 
     @Test
-    @KnownBug(value = "only its bytes bound what waits to be totalled, and not its age", failsWith = "the cut's seal")
-    void aCutIsUnderFifteenSecondsBehindTheLog() {
-        for (int slice = 0; slice < 6; slice++) {
-            rig.add(draws.batch(20, () -> rig.sealedBefore));
-            rig.seal(rig.sealedBefore + Span.SLICE_MILLIS, rig.records.keptFrom());
+    void aCutLacksAtMostASecondOfTheBatchesThatHaveReceipts() {
+        for (int batch = 0; batch < 300; batch++) {
+            addBatchAfter(100);
+            if (batch % 50 == 49) {
+                rig.seal(rig.sealedBefore + Span.SLICE_MILLIS, rig.records.keptFrom());
+            }
         }
 
-        assertThat(rig.cube.cut().sealedBefore()).as("the cut's seal").isGreaterThan(rig.sealedBefore - 15_000);
+        Cube.Cut cut = rig.cube.cut();
+        assertThat(cut.sealedBefore()).as("the cut's seal").isGreaterThan(rig.sealedBefore - 15_000);
+        assertThat(cut.position()).as("the cut's position").isGreaterThanOrEqualTo(rig.position - 12);
+    }
+
+    @Test
+    void aShortStopOfTheCubeHoldsUpNoReceipt() {
+        long before = rig.position;
+        for (int batch = 0; batch < 10; batch++) {
+            addBatchAfter(100);
+        }
+
+        assertThat(rig.cube.cut().position())
+                .as("what the log's thread totalled")
+                .isEqualTo(before);
+    }
+
+    private void addBatchAfter(long millis) {
+        rig.elapsedMillis += millis;
+        rig.add(draws.batch(20, () -> rig.sealedBefore));
     }
 }

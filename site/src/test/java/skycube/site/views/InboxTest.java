@@ -7,7 +7,7 @@ import java.io.UncheckedIOException;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
-    private final Inbox inbox = new Inbox(Runnable::run, 1 << 20, () -> {});
+    private final Inbox inbox = new Inbox(Runnable::run, 1 << 20, () -> 0, () -> {});
 
     /** A cut totals the records that wait, so one that finds no room has lost some of them. */
     @Test

@@ -29,6 +29,7 @@ final class Rig {
     SiteCube cube;
     long position = 1;
     long sealedBefore = START;
+    long elapsedMillis;
 
     /** Records have no retention unless a test sets one, so each minute is rolled up as soon as it is sealed. */
     Retention retention =
@@ -93,8 +94,8 @@ final class Rig {
 
     void restart() {
         tasks.clear();
-        cube = new SiteCube(
-                new SiteCube.Parts(Schema.CDN, Oracle.PLACE, () -> records, List::of, store, executor, settings));
+        cube = new SiteCube(new SiteCube.Parts(
+                Schema.CDN, Oracle.PLACE, () -> records, List::of, store, executor, settings, () -> elapsedMillis));
         cube.onReset(position, sealedBefore);
     }
 
