@@ -4,35 +4,22 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
-import java.lang.management.MemoryUsage;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed run of zeroed bytes. Small slabs live on the heap. Large ones spill, and so do middling ones once the heap is
- * half full: they map a file of the {@link Spill}, so no number of keys
- * can fill the heap, and the operating system keeps in memory only what it has room for.
+ * A fixed run of zeroed bytes, on the heap or in a mapped file, as the {@link SlabPlacement} decides. So no number of keys can
+ * fill the heap, and the operating system keeps in memory only what it has room for.
  */
 public final class Slab {
-
-    private static final long MAX_HEAP_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 1 << 28);
-    /** Below this, a mapping would cost more than it saves. */
-    private static final long SMALL_BYTES = 1 << 18;
-
-    private static final long MAX_ARRAY_BYTES = 1 << 30;
-
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final byte @Nullable [] heap;
     private final MemorySegment segment;
 
     Slab(long bytes) {
-        boolean prefersHeap = bytes <= SMALL_BYTES || (bytes <= MAX_HEAP_BYTES && !isHeapTight(0));
-        MemorySegment mapped = prefersHeap ? null : spill(bytes);
+        MemorySegment mapped = SlabPlacement.current().map(bytes);
         byte[] array = mapped == null ? new byte[(int) bytes] : null;
         heap = array;
         segment = mapped != null ? mapped : MemorySegment.ofArray(array);
@@ -100,38 +87,5 @@ public final class Slab {
         var larger = new Slab(Math.max(bytes, 2 * size()));
         MemorySegment.copy(segment, 0, larger.segment, 0, size());
         return larger;
-    }
-
-    /**
-     * Whether more than half of the heap was still in use after the latest collection, or old and large objects take two
-     * thirds of it now. Many tables may all double before the next collection.
-     */
-    private static boolean isHeapTight(long moreBytes) {
-        long live = moreBytes;
-        long old = moreBytes;
-        for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
-            if (pool.getType() == MemoryType.HEAP) {
-                live += pool.getCollectionUsage() instanceof MemoryUsage usage ? usage.getUsed() : 0;
-                // Only the pools that keep objects for long have a threshold.
-                old += pool.isUsageThresholdSupported() ? pool.getUsage().getUsed() : 0;
-            }
-        }
-        long heap = Runtime.getRuntime().maxMemory();
-        return live > heap / 2 || old > heap / 3 * 2;
-    }
-
-    /** Null if the disk has no room and the heap has. */
-    private static @Nullable MemorySegment spill(long bytes) {
-        try {
-            return Spill.inUse().map(bytes);
-        } catch (Spill.NoRoomException e) {
-            if (isHeapTight(bytes)) {
-                Spill.inUse().collect(); // What fills it may be garbage.
-            }
-            if (bytes > MAX_ARRAY_BYTES || isHeapTight(bytes)) {
-                throw e;
-            }
-            return null;
-        }
     }
 }

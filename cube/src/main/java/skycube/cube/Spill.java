@@ -19,9 +19,9 @@ import java.util.function.LongSupplier;
  * its slab unused. Safe for any thread.
  */
 public final class Spill {
-    /** The disk has no room for a slab. Nothing was changed. */
+    /** The disk has no room for a slab. */
     public static final class NoRoomException extends UncheckedIOException {
-        NoRoomException(long bytes, IOException cause) {
+        public NoRoomException(long bytes, IOException cause) {
             super("cannot spill " + bytes + " bytes", cause);
         }
     }

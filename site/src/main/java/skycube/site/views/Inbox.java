@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.SlabPlacement;
 
 /**
  * The way to the live totals: events from any thread run in order, one at a time, on the executor. When too much waits,
@@ -66,7 +67,7 @@ final class Inbox {
         turn.lock();
         try {
             requireIntact();
-            return action.get();
+            return withRoom(action);
         } catch (RuntimeException | Error e) {
             failure = failure == null ? e : failure;
             throw failed();
@@ -114,7 +115,10 @@ final class Inbox {
             requireIntact();
             Event event = events.poll();
             if (event != null) {
-                event.action.run();
+                withRoom(() -> {
+                    event.action.run();
+                    return event;
+                });
                 bytes.addAndGet(-event.bytes);
             }
         } catch (RuntimeException | Error e) {
@@ -124,6 +128,11 @@ final class Inbox {
             turn.unlock();
         }
         betweenEvents.run();
+    }
+
+    /** The live totals keep to the cube's share of the heap. A table of theirs that was refused room would lose records. */
+    private static <T> T withRoom(Supplier<T> action) {
+        return SlabPlacement.current().withoutRefusals().during(action);
     }
 
     /** After a failed event the totals may be half changed, so whoever touches them fails too, which stops the node. */

@@ -1,0 +1,101 @@
+package skycube.cube;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where a new {@link Slab} lies. As a rule, small ones go on the heap. Large ones go into the {@link Spill}, and so do
+ * middling ones once the heap is half full. One that neither has room for is refused with a {@link Spill.NoRoomException}. The
+ * table that wanted it is then half changed, and must be thrown away.
+ */
+public final class SlabPlacement {
+    private static final long MAX_HEAP_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, 1 << 28);
+    /** Below this, a mapping would cost more than it saves. */
+    private static final long SMALL_BYTES = 1 << 18;
+
+    private static final long MAX_ARRAY_BYTES = 1 << 30;
+
+    private static final SlabPlacement USUAL = new SlabPlacement(SlabPlacement::mapIfLarge);
+    private static final ScopedValue<SlabPlacement> CURRENT = ScopedValue.newInstance();
+
+    private final LongFunction<@Nullable MemorySegment> mapper;
+
+    /** @param mapper gives so many zeroed bytes off the heap, or null for a slab that goes on the heap */
+    public SlabPlacement(LongFunction<@Nullable MemorySegment> mapper) {
+        this.mapper = mapper;
+    }
+
+    /** The one that holds on this thread. */
+    public static SlabPlacement current() {
+        return CURRENT.orElse(USUAL);
+    }
+
+    /**
+     * The same, but what would be refused goes on the heap. It is for work that has a share of the heap and keeps to it. The
+     * refusal of all other work leaves that room.
+     */
+    public SlabPlacement withoutRefusals() {
+        return new SlabPlacement(bytes -> {
+            try {
+                return map(bytes);
+            } catch (Spill.NoRoomException e) {
+                if (bytes > MAX_ARRAY_BYTES) {
+                    throw e;
+                }
+                return null;
+            }
+        });
+    }
+
+    /** Does the work, and places the slabs that it makes on this thread. */
+    public <T> T during(Supplier<T> work) {
+        return ScopedValue.where(CURRENT, this).call(work::get);
+    }
+
+    /** Null for a slab that goes on the heap. */
+    @Nullable
+    MemorySegment map(long bytes) {
+        return mapper.apply(bytes);
+    }
+
+    private static @Nullable MemorySegment mapIfLarge(long bytes) {
+        if (bytes <= SMALL_BYTES || (bytes <= MAX_HEAP_BYTES && !isHeapTight(0))) {
+            return null;
+        }
+        try {
+            return Spill.inUse().map(bytes);
+        } catch (Spill.NoRoomException e) {
+            if (isHeapTight(bytes)) {
+                Spill.inUse().collect(); // What fills it may be garbage.
+            }
+            if (bytes > MAX_ARRAY_BYTES || isHeapTight(bytes)) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    /**
+     * Whether more than half of the heap was still in use after the latest collection, or old and large objects take two
+     * thirds of it now. Many tables may all double before the next collection.
+     */
+    private static boolean isHeapTight(long moreBytes) {
+        long live = moreBytes;
+        long old = moreBytes;
+        for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+            if (pool.getType() == MemoryType.HEAP) {
+                live += pool.getCollectionUsage() instanceof MemoryUsage usage ? usage.getUsed() : 0;
+                // Only the pools that keep objects for long have a threshold.
+                old += pool.isUsageThresholdSupported() ? pool.getUsage().getUsed() : 0;
+            }
+        }
+        long heap = Runtime.getRuntime().maxMemory();
+        return live > heap / 2 || old > heap / 3 * 2;
+    }
+}

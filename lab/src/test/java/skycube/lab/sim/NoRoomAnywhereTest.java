@@ -1,0 +1,186 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Now;
+import skycube.cube.SlabPlacement;
+import skycube.cube.Spill;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.judge.FleetJudge;
+import skycube.lab.sim.judge.History;
+import skycube.lab.sim.judge.Oracle;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Revision;
+import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.world.Seams;
+import skycube.wire.Connection;
+import skycube.wire.Endpoint;
+import skycube.wire.GuardedEndpoint;
+
+/**
+ * Every few seconds a table finds no room to grow, at a site or at a hub, and each time in a part of the code that has not
+ * failed yet. A hub stops then, and is started again. A site must go on.
+ */
+class NoRoomAnywhereTest {
+    private static final List<Question> QUESTIONS = List.of(
+            Question.by("domain", Value.HITS, Value.TOTAL_BYTES),
+            Question.by("domain", Value.TOTAL_BYTES, Value.P99).first(3, Question.Order.DESC),
+            Question.by("domain path", Value.HITS).havingAtLeast(2));
+
+    private static final int FROM_SECOND = 20;
+    private static final int UNTIL_SECOND = 110;
+    private static final int SECONDS_BETWEEN_REFUSALS = 3;
+    /** So many of the nearest methods tell one part of the code from another. */
+    private static final int CALLERS = 5;
+    /** A new table's slabs, which are too small ever to be refused. */
+    private static final long EMPTY_BYTES = 64;
+
+    private final TwoHubs hubs = new TwoHubs(new HubsThatStop(), 2);
+    private final List<History> histories =
+            List.of(hubs.producer(0).history(), hubs.producer(1).history());
+    private final FleetJudge judge = new FleetJudge(hubs.world(), histories);
+    private final Map<List<Integer>, Revision> latest = new HashMap<>();
+    /** Each by the methods that had called for a table to grow. */
+    private final Set<List<String>> refusals = new HashSet<>();
+
+    private boolean isRefusalDue;
+    private int hubStops;
+
+    @Test
+    void everyAnswerIsTrueAndEveryWindowBecomesFinal() {
+        for (int query = 0; query < QUESTIONS.size(); query++) {
+            Hub.Request request = StandingQuery.of(QUESTIONS.get(query), 10).request("q" + query);
+            hubs.call(EAST, (hub, now) -> hub.register(request, now));
+        }
+        hubs.producer(0).setFlood(8);
+        var placement = new SlabPlacement(this::refuseIfDueAndNew);
+
+        for (int second = FROM_SECOND; second < UNTIL_SECOND; second += SECONDS_BETWEEN_REFUSALS) {
+            isRefusalDue = true;
+            placement.during(() -> {
+                hubs.run(SECONDS_BETWEEN_REFUSALS);
+                return hubs;
+            });
+            checkAnswers(second / 10 * 10);
+        }
+        hubs.run(40);
+
+        for (int second = FROM_SECOND; second < UNTIL_SECOND; second += 10) {
+            assertThat(checkAnswers(second)).hasSize(2 * QUESTIONS.size()).allMatch(Answer::isFinal);
+        }
+        assertThat(refusals).hasSizeGreaterThan(15);
+        assertThat(hubStops).isPositive().isLessThan(refusals.size());
+    }
+
+    private @Nullable MemorySegment refuseIfDueAndNew(long bytes) {
+        if (isRefusalDue && bytes > EMPTY_BYTES && refusals.add(callers())) {
+            isRefusalDue = false;
+            throw new Spill.NoRoomException(bytes, new IOException("the disk is full"));
+        }
+        return null;
+    }
+
+    private static List<String> callers() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.filter(frame -> frame.getClassName().matches("skycube\\.(site|hub|sql)\\..*"))
+                        .limit(CALLERS)
+                        .map(frame -> frame.getClassName() + "." + frame.getMethodName())
+                        .toList());
+    }
+
+    /** Holds the answers that the hubs have at once, for the windows from that second, against the records. */
+    private List<Answer> checkAnswers(int second) {
+        var answers = new ArrayList<Answer>();
+        for (int hub : List.of(EAST, WEST)) {
+            for (int query = 0; query < QUESTIONS.size(); query++) {
+                if (hubs.machine(hub).serving().isPresent()
+                        && hubs.read(hub, "q" + query, second) instanceof Hub.Found(Answer answer)) {
+                    Revision revision = new Oracle(QUESTIONS.get(query), histories, judge)
+                            .check(answer, false, hubs.world().timeline().now());
+                    if (latest.put(List.of(hub, query, second), revision) instanceof Revision earlier) {
+                        revision.requireNoRegressFrom(earlier, judge.withdrawnSites(earlier, revision));
+                    }
+                    answers.add(answer);
+                }
+            }
+        }
+        return answers;
+    }
+
+    /** Runs all endpoints as real nodes do. A site's failure fails the test. */
+    private final class HubsThatStop implements Seams {
+        private @Nullable String startingHub;
+
+        @Override
+        public Hub.Parts hub(Hub.Parts parts) {
+            startingHub = parts.name();
+            return parts;
+        }
+
+        @Override
+        public Endpoint endpoint(Endpoint real) {
+            var guarded = new GuardedEndpoint(real, (_, _) -> {});
+            String name = startingHub;
+            startingHub = null;
+            return name == null ? guarded : new StoppingHub(guarded, name.equals("east") ? EAST : WEST);
+        }
+    }
+
+    private final class StoppingHub implements Endpoint {
+        private final Endpoint real;
+        private final int number;
+        private boolean hasStopped;
+
+        StoppingHub(Endpoint real, int number) {
+            this.real = real;
+            this.number = number;
+        }
+
+        @Override
+        public void onMessage(Connection from, byte[] message, Now now) {
+            stopIfRefused(() -> real.onMessage(from, message, now));
+        }
+
+        @Override
+        public void onClose(Connection connection, Now now) {
+            real.onClose(connection, now);
+        }
+
+        @Override
+        public void poll(Now now) {
+            stopIfRefused(() -> real.poll(now));
+        }
+
+        @Override
+        public boolean hasWork() {
+            return !hasStopped && real.hasWork();
+        }
+
+        private void stopIfRefused(Runnable turn) {
+            try {
+                if (!hasStopped) {
+                    turn.run();
+                }
+            } catch (RuntimeException e) {
+                assertThat(e).hasRootCauseMessage("the disk is full");
+                hasStopped = true;
+                hubStops++;
+                hubs.machine(number).kill();
+                hubs.world().timeline().after(300, hubs.machine(number)::start);
+            }
+        }
+    }
+}
