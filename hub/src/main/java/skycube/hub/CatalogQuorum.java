@@ -17,7 +17,7 @@ import skycube.wire.Session;
  *
  * <p>A deletion is acknowledged once the other hub or one site in service has stored it. So a hub learns of every such
  * deletion by asking the other hub, or else all sites in service. Once a hub may have lost its disk, one site can have the
- * only copy of an earlier deletion. So every site is asked then, and until all have replied the hubs' word is not enough.
+ * only copy of an earlier deletion or query. So every site is asked then, and until all have replied the hubs' word is not enough.
  *
  * <pre>
  * 'c'     the time of the newest loss of a hub's disk since which every site has replied
@@ -91,14 +91,13 @@ final class CatalogQuorum {
     /** As {@link #inquire}, and the condition also rules out a deletion of that query which a hub lost with its disk. */
     BooleanSupplier inquireAbout(Definition query, Now began) {
         BooleanSupplier hasChanges = inquire(began);
-        return () -> hasChanges.getAsBoolean() && !mayHaveLostDeletionOf(query);
+        return () -> hasChanges.getAsBoolean() && !mayHaveLostChangeAfter(query.createdAt());
     }
 
-    private boolean mayHaveLostDeletionOf(Definition query) {
+    /** Whether a site that has yet to reply can have the only copy of a change that a hub made after that time. */
+    boolean mayHaveLostChangeAfter(long time) {
         long loss = links.diskLosses().atEitherHub();
-        return loss != madeUpLoss
-                && query.createdAt() < loss
-                && !sitesInService().isEmpty();
+        return loss != madeUpLoss && time < loss && !sitesInService().isEmpty();
     }
 
     private boolean haveAllSitesReplied(long request) {

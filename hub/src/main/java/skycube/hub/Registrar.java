@@ -138,9 +138,22 @@ final class Registrar {
         }
         // The query may just have been added at the other hub.
         return awaitChanges(now)
+                .thenCompose(isCurrent -> isCurrent && targetOf(name, id) == null
+                        ? awaitLostAdditions(name, id)
+                        : CompletableFuture.completedFuture(isCurrent))
                 .thenCompose(isCurrent -> isCurrent
                         ? deleteAsKnown(name, id, polledAt.get())
                         : CompletableFuture.completedFuture(Deletion.UNCONFIRMED));
+    }
+
+    /** Completes with whether no site can still bring such a query, which a hub has lost with its disk. */
+    private CompletableFuture<Boolean> awaitLostAdditions(String name, OptionalLong id) {
+        long freeSince = registry.names().deletedAs(name).stream()
+                .filter(_ -> id.isEmpty())
+                .mapToLong(Definition::deletedAt)
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return waits.await(() -> !quorum.mayHaveLostChangeAfter(freeSince), CONFIRM_MILLIS, polledAt.get());
     }
 
     /** Completes with whether every change has arrived that was acknowledged before now. */

@@ -164,6 +164,31 @@ class QueryNamesTest {
         assertBothList("q " + FIRST);
     }
 
+    @ParameterizedTest(name = "at hub {0}")
+    @ValueSource(ints = {EAST, WEST})
+    void aQueryThatOnlyAnAbsentSiteRemembersIsNotCalledUnknownByADeletion(int hub) {
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.cut(WEST, "s0");
+        hubs.run(20);
+        long id = ((Hub.Registered) hubs.put(EAST, "q", FIRST))
+                .query()
+                .definition()
+                .id();
+        hubs.cut(EAST, "s0");
+        hubs.join("east", "west", "s1", "s2");
+        hubs.restartOn(EAST, new Disk());
+        hubs.run(30);
+
+        assertThat(delete(hub, "q", id)).isEqualTo(Hub.Deletion.UNCONFIRMED);
+        assertThat(delete(hub, "q")).isEqualTo(Hub.Deletion.UNCONFIRMED);
+        hubs.join("s0", "east", "west");
+        hubs.run(30);
+
+        assertThat(delete(hub, "q", id)).isEqualTo(Hub.Deletion.DELETED);
+        assertThat(delete(hub, "never")).isEqualTo(Hub.Deletion.UNKNOWN);
+        assertBothList();
+    }
+
     @Test
     void aLostDiskHoldsUpNoQueryThatIsNewerAndNoneOnceEverySiteHasReplied() {
         hubs.put(EAST, "old", FIRST);
