@@ -64,10 +64,20 @@ record QueryFolder(Client hubs, Terminal terminal) {
         if (replace) {
             requireRoom(name, definition);
             hubs.deleteQuery(existing);
-            hubs.send("PUT", Client.queryPath(name), definition);
+            putAfterDeletion(name, definition);
         }
         report(name, replace ? "replaced" : "differs");
         return replace;
+    }
+
+    private void putAfterDeletion(String name, JsonNode definition) {
+        try {
+            hubs.send("PUT", Client.queryPath(name), definition);
+        } catch (Failure e) {
+            terminal.remark(
+                    "The old " + name + " is deleted, and the new one may not be added. Apply the folder again.");
+            throw e;
+        }
     }
 
     /** The old query and its answers must not be given up for one that the catalog then refuses. */
