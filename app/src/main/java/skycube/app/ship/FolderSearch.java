@@ -22,7 +22,7 @@ import skycube.cube.Disk;
 final class FolderSearch {
     private static final int MAX_DEPTH = 3;
     private static final int MAX_ENTRIES = 10_000;
-    private static final Pattern FIRST_OR_DATE = Pattern.compile("\\.[01]|[-._]\\d{4}-?\\d{2}-?\\d{2}[-_\\d]*");
+    private static final Pattern COUNTER_OR_DATE = Pattern.compile("\\.\\d{1,3}|[-._]\\d{4}-?\\d{2}-?\\d{2}[-_\\d]*");
 
     /** @param logFile the log, or a file to which it has been a link, under whose folder the file lies */
     record Hit(Path logFile, ListedFile file) {
@@ -128,11 +128,8 @@ final class FolderSearch {
         return name.startsWith(logName) && RotatedNames.logsOf(name).contains(logName);
     }
 
-    /**
-     * Whether logrotate's {@code extension} would give that name to the log's newest rotated file. Other numbers are left out,
-     * since a neighbouring log may be named after its port.
-     */
-    static boolean isNewestWithExtension(Path logFile, Path file) {
+    /** Whether logrotate's {@code extension} may have given that name to a rotated file. A neighbouring log can have it too. */
+    static boolean isRotatedNameWithExtension(Path logFile, Path file) {
         String logName = LogFinder.nameOf(logFile);
         int dot = logName.lastIndexOf('.');
         if (dot <= 0 || !LogFinder.nameOf(file).startsWith(logName.substring(0, dot))) {
@@ -142,7 +139,7 @@ final class FolderSearch {
         int end = name.length() - (logName.length() - dot);
         return end > dot
                 && name.endsWith(logName.substring(dot))
-                && FIRST_OR_DATE.matcher(name).region(dot, end).matches();
+                && COUNTER_OR_DATE.matcher(name).region(dot, end).matches();
     }
 
     /** The files that are followed as it is. */

@@ -61,7 +61,7 @@ final class RotationPlaces {
     }
 
     private static boolean mayBeRotatedFrom(Path logFile, Path file) {
-        return FolderSearch.isRotatedName(logFile, file) || FolderSearch.isNewestWithExtension(logFile, file);
+        return FolderSearch.isRotatedName(logFile, file) || FolderSearch.isRotatedNameWithExtension(logFile, file);
     }
 
     /** @param liveAtMillis a time at which the file was still the log */

@@ -63,9 +63,7 @@ final class SiteClient implements Courier.Destination {
     @Override
     public Courier.Reply post(ShipperCheckpoint batch) throws InterruptedException {
         long longestMillis = usualTimeoutMillis + batch.body().length / MIN_BYTES_PER_MILLI;
-        if (oldest != null && !oldest.outcome.isDone() && millisSince(oldest.startNanos) > longestMillis) {
-            abandon();
-        }
+        abandonIfOfNoUse(longestMillis);
         // The oldest request may hang on a dead connection, so a new one goes beside it.
         Attempt newest = oldest != null && oldest.outcome.isDone() ? oldest : send(batch);
         oldest = Objects.requireNonNullElse(oldest, newest);
@@ -86,6 +84,21 @@ final class SiteClient implements Courier.Destination {
             if (newest != oldest) {
                 newest.request.cancel(true);
             }
+        }
+    }
+
+    /** A request that failed while other nodes were tried says nothing of this node now, and must not use up its turn. */
+    private void abandonIfOfNoUse(long longestMillis) {
+        if (oldest == null) {
+            return;
+        }
+        if (!oldest.outcome.isDone()) {
+            if (millisSince(oldest.startNanos) > longestMillis) {
+                abandon();
+            }
+        } else if (oldest.outcome.join().reply.mayPass()) {
+            patienceMillis = 2 * oldest.outcome.join().tookMillis;
+            abandon();
         }
     }
 

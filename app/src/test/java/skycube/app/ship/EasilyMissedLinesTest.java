@@ -53,7 +53,13 @@ class EasilyMissedLinesTest extends TimedLogFixture {
     }
 
     @ParameterizedTest(name = "to {0}, and {1} lines follow")
-    @CsvSource({"old/access.log.1, 0", "old/access.log.1, 20", "access.1.log, 20", "access-20270106.log, 0"})
+    @CsvSource({
+        "old/access.log.1, 0",
+        "old/access.log.1, 20",
+        "access.1.log, 20",
+        "access.2.log, 20",
+        "access-20270106.log, 0"
+    })
     void soTooIfAnEmptyLogIsFilledAndCopiedAndEmptiedBetweenTwoLooks(String copy, int laterLines) throws Exception {
         Files.setLastModifiedTime(Files.createFile(log), FileTime.fromMillis(0));
         try (Shipper shipper = start()) {

@@ -63,6 +63,17 @@ class SiteClientTest {
         assertThat(client.post(BATCH).detail()).doesNotEndWith("no reply in 100 ms");
     }
 
+    @Test
+    void aRequestThatFailedWhileOtherNodesWereTriedDoesNotUseUpThisNodesTurn() throws InterruptedException {
+        isCuttingOff = true;
+        SiteClient client = clientOfNodeThatTakes(Duration.ofSeconds(1));
+        client.post(BATCH);
+        Thread.sleep(2_500);
+        isCuttingOff = false;
+
+        assertThat(client.post(BATCH).detail()).doesNotContain("IOException");
+    }
+
     private SiteClient clientOfNodeThatTakes(Duration delay) {
         server.setExecutor(Thread::startVirtualThread);
         server.createContext("/", exchange -> {
