@@ -35,7 +35,6 @@ final class CatalogQuorum {
     private final Store store;
     private final Links links;
     private final Supplier<Now> polledAt;
-    private long requests;
     /** These two are times from {@link DiskLosses}: the loss that the sites were asked after, and the last that is made up. */
     private long askedAfterLoss = Long.MIN_VALUE;
 
@@ -59,7 +58,7 @@ final class CatalogQuorum {
         checkedAt = now.elapsed();
         if (loss != askedAfterLoss) {
             askedAfterLoss = loss;
-            requestAfterLoss = ++requests;
+            requestAfterLoss = links.newRequest();
         }
         if (links.hasAnySitesCatalog() && haveAllSitesReplied(requestAfterLoss)) {
             madeUpLoss = loss;
@@ -81,7 +80,7 @@ final class CatalogQuorum {
      * sends the request over each connection that has not had it, so it must be tested in every turn.
      */
     BooleanSupplier inquire(Now began) {
-        long request = ++requests;
+        long request = links.newRequest();
         return () -> {
             boolean waitsForPeer = peer().isPresent() && polledAt.get().since(began.elapsed()) < PEER_REPLY_MILLIS;
             return isOnlyHub() || hasReplied(peer(), request) || (!waitsForPeer && haveAllSitesReplied(request));

@@ -1,11 +1,15 @@
 package skycube.hub.links;
 
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.wire.Connection;
 import skycube.wire.Dialing;
 import skycube.wire.Message;
+import skycube.wire.Messages;
 import skycube.wire.Session;
+import skycube.wire.TopologyRefusedException;
 
 /**
  * Finds out whether two processes run as the other hub, as when the machine of a hub that was moved starts again. One could
@@ -13,17 +17,30 @@ import skycube.wire.Session;
  *
  * <p>A hub has one session at a time. So when a new connection displaces a session, that session is asked for a reply, and
  * only a second process can give one. The process that came later is then told to stop.
+ *
+ * <p>The hub that is dialed has no session to displace. But a process without a session calls to ask about its membership, and
+ * hangs up once it has one. If the session replies after such a call, the caller is told to stop.
  */
 final class DuplicateHubCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(DuplicateHubCheck.class);
     private static final long REQUEST = Long.MAX_VALUE;
 
+    private record Call(Connection from, Session rival, long request, long at) {}
+
+    private @Nullable Call call;
     private @Nullable Session displaced;
     private long displacedAt;
     /** It stays open until its process has stopped, since closing would drop the refusal. */
     private @Nullable Connection refused;
 
     /** Only this very message stops a hub, so that no other does which was garbled on its way. */
-    static Message.Refused refusalOf(String hub) {
+    static void stopIfRefused(String self, Message message) {
+        if (message instanceof Message.Refused(String reason) && message.equals(refusalOf(self))) {
+            throw new TopologyRefusedException(reason);
+        }
+    }
+
+    private static Message.Refused refusalOf(String hub) {
         return new Message.Refused(
                 "another process is running as the hub " + hub + ". Stop and disable the one that you"
                         + " do not want, which is usually on the machine that the hub was moved from");
@@ -36,6 +53,12 @@ final class DuplicateHubCheck {
         session.requestChanges(REQUEST, now);
     }
 
+    void onCallDuring(Session session, Connection from, long request, Now now) {
+        closeCall();
+        call = new Call(from, session, request, now.elapsed());
+        session.requestChanges(request, now);
+    }
+
     /** Whether that connection is this check's own, so that nothing else may be taken from it. */
     boolean owns(Connection connection) {
         return connection == refused || isDisplaced(connection);
@@ -46,18 +69,37 @@ final class DuplicateHubCheck {
     }
 
     /** The earlier process is hung up on, and dials again. */
-    void refuse(Session later, Now now) {
-        if (refused != null) {
-            refused.close();
-        }
-        refused = later.connection();
-        later.send(refusalOf(refused.peer()), now);
+    void refuse(Session later) {
+        refuse(later.connection());
         closeDisplaced();
     }
 
     void poll(Now now) {
         if (now.since(displacedAt) > Dialing.HUB_SILENCE_MILLIS) {
             closeDisplaced();
+        }
+        if (call != null && call.rival.answeredRequest() >= call.request) {
+            refuse(call.from);
+            call = null;
+        } else if (call != null && now.since(call.at) > Dialing.HUB_SILENCE_MILLIS) {
+            closeCall();
+        }
+    }
+
+    private void refuse(Connection second) {
+        LOG.warn(
+                "Two processes seem to run as the hub {}. The one that connected later is told to stop", second.peer());
+        if (refused != null) {
+            refused.close();
+        }
+        refused = second;
+        second.send(Messages.encode(refusalOf(second.peer())));
+    }
+
+    private void closeCall() {
+        if (call != null) {
+            call.from.close();
+            call = null;
         }
     }
 

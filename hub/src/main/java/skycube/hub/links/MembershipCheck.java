@@ -58,9 +58,12 @@ final class MembershipCheck {
         return now.since(askedByMemberAt) < 2 * ASK_MILLIS;
     }
 
-    void onAsked(Connection from, Fleet fleet, Now now) {
+    void onAskedByMember(Now now) {
+        askedByMemberAt = now.elapsed();
+    }
+
+    void onAskedByOther(Connection from, Fleet fleet) {
         if (!fleet.hasRemoved(from.peer())) {
-            askedByMemberAt = fleet.hub(from.peer()).isPresent() ? now.elapsed() : askedByMemberAt;
             from.close();
             return;
         }

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
@@ -24,8 +22,6 @@ import skycube.wire.TopologyRefusedException;
  * fit is dropped rather than queued, and the sites are told to send to both hubs for as long as that lasts.
  */
 public final class Peer {
-    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
-
     /** What may wait on the link, in time at its present rate. All sites' frames come within the same moment. */
     private static final long QUEUE_MILLIS = 1_500;
 
@@ -149,16 +145,26 @@ public final class Peer {
      * @throws TopologyRefusedException if the other hub says that this process is the second
      */
     boolean checkForDuplicate(Connection from, Message message, Now now) {
-        if (message instanceof Message.Refused(String reason) && message.equals(DuplicateHubCheck.refusalOf(self))) {
-            throw new TopologyRefusedException(reason);
-        }
+        DuplicateHubCheck.stopIfRefused(self, message);
         boolean isTaken = duplicates.owns(from);
         if (duplicates.showsDuplicate(from, message) && session != null) {
-            LOG.warn("Two processes run as the hub {}. The one that connected later is told to stop", from.peer());
-            duplicates.refuse(session, now);
+            duplicates.refuse(session);
             use(null);
         }
         return isTaken;
+    }
+
+    /**
+     * A process that has no session has called under the other hub's name. This takes over its connection.
+     *
+     * @param request a new number for {@link Session#requestChanges}
+     */
+    void onCallWithoutSession(Connection from, long request, Now now) {
+        if (dialing != null && session != null) {
+            duplicates.onCallDuring(session, from, request, now);
+        } else {
+            from.close();
+        }
     }
 
     void onBulk(int bytes, long arrivedAt) {

@@ -1,6 +1,7 @@
 package skycube.hub.links;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
+import skycube.wire.Fleet;
 import skycube.wire.Layout;
 import skycube.wire.Message;
 import skycube.wire.Message.FinalPart;
@@ -66,6 +68,34 @@ final class PeerTest {
 
         assertThat(peer.session().connection()).isSameAs(after);
         assertThat(after.sent).noneMatch(Message.Refused.class::isInstance);
+    }
+
+    @Test
+    void aSecondProcessOfTheHubThatIsDialedIsToldToStopOnceTheFirstHasReplied() {
+        Peer dialer = dialerWithSession();
+        var second = new LiveLink();
+
+        dialer.onCallWithoutSession(second, 7, now);
+        dialer.session().handle(new Message.ChangesSent(6));
+        dialer.poll(Catalog.EMPTY, now);
+        assertThat(second.sent).as("a dead process can have sent that reply").isEmpty();
+
+        dialer.session().handle(new Message.ChangesSent(7));
+        dialer.poll(Catalog.EMPTY, now);
+        assertThatThrownBy(() -> DuplicateHubCheck.stopIfRefused("east", second.sent.getLast()))
+                .hasMessageContaining("another process");
+        assertThat(dialer.isUp()).isTrue();
+    }
+
+    private Peer dialerWithSession() {
+        var file = new Layout(Schema.CDN, List.of("central", "east"), List.of());
+        var dialer = new Peer(file, "central", _ -> link);
+        dialer.onFleet(Fleet.draft(file, 60_000), now);
+        dialer.poll(Catalog.EMPTY, now);
+        dialer.sessionOn(link, Catalog.EMPTY, now)
+                .handle(new Message.Hello("east", 0, Catalog.EMPTY.digest(), 0, false));
+        dialer.refresh();
+        return dialer;
     }
 
     private void trickleFor(int seconds, long takenPerSecond) {
