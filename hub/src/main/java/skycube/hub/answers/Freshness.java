@@ -13,7 +13,7 @@ import skycube.cube.Now;
 final class Freshness {
     static final Freshness UNLIMITED = new Freshness(Map.of());
 
-    private static final long LIMIT_MILLIS = 15_000;
+    static final long LIMIT_MILLIS = 15_000;
 
     private final SortedMap<String, Long> cutAt;
     private final long endsAt;

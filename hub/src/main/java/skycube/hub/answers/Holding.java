@@ -55,7 +55,11 @@ final class Holding {
         return now.since(staleSince) >= STALEST_MILLIS;
     }
 
+    /** Not even the shortest wait goes on once the time is out, unless the 15 s had been missed before it began. */
     boolean isOver(Now now) {
+        if (isOutOfTime(now) && since - staleSince < Freshness.LIMIT_MILLIS) {
+            return true;
+        }
         return switch (blur) {
             case NONE -> true;
             case SLIGHT -> hasWaited(now);

@@ -17,6 +17,9 @@ final class DecodeQueue {
     /** It bounds the heap that decoded frames take until they are applied. */
     private static final int BYTES_IN_HAND = 3 * BYTES_IN_TURN;
 
+    /** A frame up to this size does not wait for large ones to leave room. Each site has only one in hand. */
+    private static final int SMALL_BYTES = 32_000;
+
     private final Executor decoders;
     private final Deque<SiteLine> waiting = new ArrayDeque<>();
     private final List<SiteLine> inHand = new ArrayList<>();
@@ -37,7 +40,7 @@ final class DecodeQueue {
 
     /** Whether {@link #takeDecoded} would get anywhere now, rather than only once some decoding has ended. */
     boolean hasWork() {
-        return (!waiting.isEmpty() && room() > 0)
+        return (!waiting.isEmpty() && (room() > 0 || waiting.stream().anyMatch(DecodeQueue::hasSmallFrame)))
                 || inHand.stream()
                         .anyMatch(line ->
                                 !line.hasFrames() || line.decoding(decoders).isDone());
@@ -55,11 +58,20 @@ final class DecodeQueue {
     private void beginSome() {
         waiting.removeIf(line -> !line.hasFrames());
         inHand.removeIf(line -> !line.hasFrames());
-        long room = Math.min(BYTES_IN_TURN, room());
-        while (room > 0 && !waiting.isEmpty()) {
-            inHand.add(waiting.remove());
-            room -= inHand.getLast().nextFrameBytes();
+        long room = room();
+        long begunBytes = 0;
+        for (var lines = waiting.iterator(); lines.hasNext() && begunBytes < BYTES_IN_TURN; ) {
+            SiteLine line = lines.next();
+            if (begunBytes < room || hasSmallFrame(line)) {
+                lines.remove();
+                inHand.add(line);
+                begunBytes += line.nextFrameBytes();
+            }
         }
+    }
+
+    private static boolean hasSmallFrame(SiteLine line) {
+        return line.hasFrames() && line.nextFrameBytes() <= SMALL_BYTES;
     }
 
     private long room() {

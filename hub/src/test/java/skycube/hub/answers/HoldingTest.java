@@ -24,6 +24,12 @@ final class HoldingTest {
     }
 
     @Test
+    void noAnswerIsHeldWhileTheOneBeforeItIsAboutToMissTheFifteenSeconds() {
+        assertThat(millisHeld(Blur.SLIGHT, 13_200)).isEqualTo(300);
+        assertThat(millisHeld(Blur.WIDE, 14_500)).isZero();
+    }
+
+    @Test
     @KnownBug("an answer is held for as long as the 15 s allow")
     void noAnswerIsHeldMoreThanTwoSeconds() {
         assertThat(millisHeld(Blur.WIDE, 5_000)).isLessThanOrEqualTo(2_000);

@@ -19,6 +19,7 @@ import skycube.wire.Message.Role;
 
 final class DecodeQueueTest {
     private static final Now NOW = new Now(0, 0);
+    private static final byte[] EMPTY_FRAME = FrameCodec.STANDARD.encoder().finish();
 
     private final List<Runnable> tasks = new ArrayList<>();
     private final DecodeQueue queue = new DecodeQueue(tasks::add);
@@ -41,10 +42,25 @@ final class DecodeQueueTest {
     }
 
     @Test
+    void aSmallFrameDoesNotWaitForTheRoomThatAFloodsFramesHaveTaken() {
+        lineWithFrame("fra", new byte[3_000_000]);
+        assertThat(queue.takeDecoded()).isEmpty();
+        lineWithFrame("lis", new byte[500_000]);
+        SiteLine small = lineWithFrame("gru");
+
+        assertThat(queue.hasWork()).isTrue();
+        assertThat(queue.takeDecoded()).isEmpty();
+        assertThat(tasks).hasSize(2);
+
+        tasks.getLast().run();
+        assertThat(queue.takeDecoded()).containsExactly(small);
+    }
+
+    @Test
     void aFrameOfAChainThatHasEndedMeanwhileDoesNotPassForTheNewChainsFirst() {
         SiteLine line = lineWithFrame("fra");
         assertThat(queue.takeDecoded()).isEmpty();
-        sendFirstFrame(line, new Chain(2, 0));
+        sendFirstFrame(line, new Chain(2, 0), EMPTY_FRAME);
 
         tasks.getFirst().run();
         assertThat(queue.takeDecoded()).isEmpty();
@@ -54,16 +70,19 @@ final class DecodeQueueTest {
     }
 
     private SiteLine lineWithFrame(String site) {
+        return lineWithFrame(site, EMPTY_FRAME);
+    }
+
+    private SiteLine lineWithFrame(String site, byte[] frame) {
         var layout =
                 new Layout(Schema.CDN, List.of("east"), List.of(new Layout.Site(new Place(site, "europe"), "east")));
         var line = new SiteLine(
                 Fleet.draft(layout, 1).site(site).orElseThrow(), PeerLog.NONE, FrameCodec.STANDARD, 0, NOW);
-        sendFirstFrame(line, new Chain(1, 0));
+        sendFirstFrame(line, new Chain(1, 0), frame);
         return line;
     }
 
-    private void sendFirstFrame(SiteLine line, Chain chain) {
-        byte[] frame = FrameCodec.STANDARD.encoder().finish();
+    private void sendFirstFrame(SiteLine line, Chain chain, byte[] frame) {
         line.onFacts(
                 new Facts(chain, 0, Role.LEAD, new Progress(0, 0, 0, 0, 0, 0), Optional.empty(), frame),
                 false,
