@@ -216,7 +216,8 @@ final class SiteNode {
                 new LinkBudget(),
                 new SecureRandom(),
                 HEAP_BYTES / 8,
-                outboxes);
+                outboxes,
+                Clock::elapsed);
     }
 
     private SortedMap<String, Connection.Dialer> tunnelDialers() {

@@ -116,7 +116,8 @@ final class PastSite implements CatalogKeeper {
                 new LinkBudget(),
                 new SplittableRandom(site.name().hashCode()),
                 MEMORY_BYTES,
-                OutboxBudget.UNLIMITED));
+                OutboxBudget.UNLIMITED,
+                Uplink.WORK_TAKES_NO_TIME));
     }
 
     @Override

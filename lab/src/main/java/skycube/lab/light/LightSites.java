@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import skycube.app.Clock;
 import skycube.app.Node;
 import skycube.app.link.LinkLoop;
 import skycube.app.security.Identity;
@@ -103,7 +104,8 @@ public final class LightSites implements AutoCloseable {
                 new LinkBudget(),
                 new SecureRandom(),
                 UPLINK_MEMORY_BYTES,
-                OutboxBudget.UNLIMITED)));
+                OutboxBudget.UNLIMITED,
+                Clock::elapsed)));
         cubes.put(site.name(), cube);
     }
 

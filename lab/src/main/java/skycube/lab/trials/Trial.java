@@ -82,7 +82,8 @@ final class Trial implements Seams {
                 setup.design().control(timeline::now),
                 parts.random(),
                 UPLINK_MEMORY_BYTES,
-                OutboxBudget.UNLIMITED);
+                OutboxBudget.UNLIMITED,
+                Uplink.WORK_TAKES_NO_TIME);
     }
 
     private Plan plan(Query query) {

@@ -33,7 +33,8 @@ enum FleetBug implements Seams {
                     parts.budget(),
                     parts.random(),
                     parts.memoryBytes(),
-                    parts.outboxes());
+                    parts.outboxes(),
+                    parts.clock());
         }
     },
     /** It then makes them again, and after a write-off they come out otherwise. */

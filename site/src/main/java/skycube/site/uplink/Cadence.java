@@ -19,7 +19,9 @@ final class Cadence {
     /** A pressed link has a queue as well, and the two together should stay under 10 s. */
     private static final long PRESSED_MILLIS = 6_250;
 
-    /** The usual refresh. A view that wants a shorter one would take all the uplink's time in a flood. */
+    /** A view is slowed so that its refreshes take no more than this fraction of the uplink's time. */
+    private static final long WORK_DIVISOR = 4;
+    /** But not beyond the usual refresh. */
     private static final long COSTLY_MILLIS = 5_000;
 
     /** A report that had to wait this long for room on the link is as sure a sign as a leftover, and an earlier one. */
@@ -32,8 +34,13 @@ final class Cadence {
 
     private long refreshMillis = LONGEST_MILLIS;
     private long intervalMillis;
+    private long lastWorkMillis;
+    /** The shortest interval that its work allows, in whole seconds. */
+    private long affordableMillis;
+
     private long dueAt = Now.LONG_AGO;
-    private long reportedAt = Now.LONG_AGO;
+    /** When the cut was taken that it last reported. That may be seconds before the report. */
+    private long cutAt = Now.LONG_AGO;
 
     void refreshEvery(long millis) {
         refreshMillis = Math.min(millis, LONGEST_MILLIS);
@@ -53,26 +60,34 @@ final class Cadence {
 
     /** Each report brings newcomers that the hub must ask about, so it waits a little while replies are awaited. */
     boolean isDue(Now now) {
-        return now.elapsed() >= dueAt
-                && (dueAt == Now.LONG_AGO || now.since(reportedAt) >= LONGEST_MILLIS || !isAwaited(now));
+        return dueAt == Now.LONG_AGO || !canWait(0, now) || (now.elapsed() >= dueAt && !isAwaited(now));
+    }
+
+    /** Whether a cut that is so much later would still do. */
+    boolean canWait(long millis, Now now) {
+        return now.since(cutAt) + millis < LONGEST_MILLIS;
+    }
+
+    /** A refresh has taken that long. One slow one may have met a collection of garbage. */
+    void onWork(long millis) {
+        affordableMillis =
+                Math.min(COSTLY_MILLIS, Math.ceilDiv(WORK_DIVISOR * Math.min(millis, lastWorkMillis), 1_000) * 1_000);
+        lastWorkMillis = millis;
     }
 
     boolean isSlowed() {
         return intervalMillis > refreshMillis;
     }
 
-    /**
-     * @param pressed whether the link has not even carried what the report before this one left over
-     * @param isCostly whether the report must go through so many withheld groups that other views wait for it
-     */
-    void onReport(boolean pressed, boolean isCostly, Now now) {
+    /** @param pressed whether the link has not even carried what the report before this one left over */
+    void onReport(boolean pressed, long reportedCutAt, Now now) {
         boolean heldUp = dueAt != Now.LONG_AGO && now.since(dueAt) > Math.max(refreshMillis, HELD_UP_MILLIS);
         intervalMillis = pressed || heldUp
                 ? Math.clamp(2 * intervalMillis, refreshMillis, Math.max(refreshMillis, PRESSED_MILLIS))
                 : refreshMillis;
-        intervalMillis = Math.max(intervalMillis, isCostly ? COSTLY_MILLIS : 0);
+        intervalMillis = Math.max(intervalMillis, affordableMillis);
         long sincePhase = Math.floorMod(now.wall() - PHASE_MILLIS + JITTER_MILLIS, intervalMillis) - JITTER_MILLIS;
         dueAt = now.elapsed() + intervalMillis - sincePhase;
-        reportedAt = now.elapsed();
+        cutAt = reportedCutAt;
     }
 }

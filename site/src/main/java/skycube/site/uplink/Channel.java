@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -85,6 +86,11 @@ final class Channel {
         return wantedBytes + openingBytes();
     }
 
+    /** What a refresh is expected to take, in the bytes that could be coded in that time. Merging a group is a fraction of one. */
+    long effort() {
+        return wantedBytes() + pendingIncrements().mapToLong(Partial::size).sum() / 4;
+    }
+
     /** About what its open windows that have just loaded would cost. In a new chain that may be a whole flood. */
     long openingBytes() {
         long cells = 0;
@@ -114,6 +120,11 @@ final class Channel {
 
     boolean isDue(Now now) {
         return windows.hasDemands() && cadence.isDue(now);
+    }
+
+    /** Whether it must be in the present round of refreshes, if the next may come so much later. */
+    boolean isDueWithin(long millis, Now now) {
+        return windows.hasDemands() && (cadence.isDue(now) || !cadence.canWait(millis, now));
     }
 
     /** About what its open windows will hold after the next refresh. */
@@ -160,19 +171,18 @@ final class Channel {
         return outbox.backlog() > 0 && windows.isReportable(outbox) ? 1 + topUpPrice.bytesOf(outbox.backlog()) : 0;
     }
 
-    void refresh(Cube.Cut cut, long maxBytes, Draft draft, Now now) {
-        List<Outbox> open = windows.open().toList();
-        cadence.onReport(
-                open.stream().anyMatch(Outbox::isPressed),
-                open.stream().mapToLong(Outbox::withheldGroups).sum() > Outbox.MANY_GROUPS,
-                now);
+    void refresh(Cube.Cut cut, long cutAt, long maxBytes, Draft draft, Now now) {
+        long millisBefore = draft.timer().frameMillis();
+        cadence.onReport(windows.open().anyMatch(Outbox::isPressed), cutAt, now);
         windows.unfollowIfSealHasLeapt(cut.sealedBefore());
+        BooleanSupplier hasTime = draft.timer()::hasRoundTime;
         int maxCells = refreshPrice.cellsWithin(maxBytes);
-        List<Block> blocks = handOutIncrements(maxCells);
+        List<Block> blocks = handOutIncrements(maxCells, hasTime);
         position = cut.position();
         windows.follow(cut.sealedBefore());
         windows.seal(cut.sealedBefore());
-        long bytes = report(blocks, List.of(), maxCells, refreshPrice, draft, now);
+        long bytes = report(blocks, List.of(), maxCells, hasTime, refreshPrice, draft, now);
+        cadence.onWork(draft.timer().frameMillis() - millisBefore);
         wantedBytes = bytes
                 + windows.all().stream()
                         .filter(outbox -> !outbox.isSealed())
@@ -184,19 +194,27 @@ final class Channel {
     long topUp(List<Outbox> chosen, long maxBytes, Draft draft, Now now) {
         // A flood's names are cheap where another window has sent them, and nothing tells where that ends.
         int maxCells = Math.min(topUpPrice.cellsWithin(maxBytes), Price.newCellsWithin(draft.riskedBytes()));
-        return report(new ArrayList<>(), chosen, maxCells, topUpPrice, draft, now);
+        return report(new ArrayList<>(), chosen, maxCells, () -> true, topUpPrice, draft, now);
+    }
+
+    private Stream<Partial> pendingIncrements() {
+        return pending.values().stream().flatMap(List::stream);
     }
 
     /** A window that withholds something is taken to withhold what is pending as well. */
     private LongStream bytesAfterRefresh(Stream<Outbox> outboxes) {
-        long pendingBytes = pending.values().stream()
-                .flatMap(List::stream)
-                .mapToLong(Partial::memoryBytes)
-                .sum();
+        long pendingBytes = pendingIncrements().mapToLong(Partial::memoryBytes).sum();
         return outboxes.mapToLong(outbox -> outbox.memoryBytes() + (outbox.withheldGroups() > 0 ? pendingBytes : 0));
     }
 
-    private long report(List<Block> blocks, List<Outbox> chosen, int maxCells, Price price, Draft draft, Now now) {
+    private long report(
+            List<Block> blocks,
+            List<Outbox> chosen,
+            int maxCells,
+            BooleanSupplier hasTime,
+            Price price,
+            Draft draft,
+            Now now) {
         // A report speaks for every window of its series, so it cannot leave out one that has changed.
         List<Series> series = windows.readySeries();
         List<Outbox> named = windows.all().stream()
@@ -213,18 +231,19 @@ final class Channel {
         for (Outbox outbox : named.stream()
                 .sorted(Comparator.comparingInt(Outbox::withheldGroups))
                 .toList()) {
-            long share = (maxCells - cellsIn(blocks)) / (named.size() - statuses.size());
-            statuses.add(outbox.drain((int) Math.max(Outbox.FEW_GROUPS, share), draft.number(), blocks, now));
+            long left = Math.min(maxCells - Price.cellsIn(blocks), draft.timer().cellsInFrame());
+            int share = (int) Math.max(Outbox.FEW_GROUPS, left / (named.size() - statuses.size()));
+            statuses.add(outbox.drain(share, hasTime.getAsBoolean(), draft.number(), blocks, now));
         }
         statuses.sort(Comparator.comparing(Status::window));
         int bytes = draft.add(new Report(idOnLink, shape, position, series, cadence.isSlowed(), blocks, statuses));
-        price.learn(cellsIn(blocks), bytes);
+        price.learn(Price.cellsIn(blocks), bytes);
         return bytes;
     }
 
     /** Increments that several windows want whole cross once, in shared blocks. The rest go into outboxes. */
-    private List<Block> handOutIncrements(int maxCells) {
-        List<Partial> all = pending.values().stream().flatMap(List::stream).toList();
+    private List<Block> handOutIncrements(int maxCells, BooleanSupplier hasTime) {
+        List<Partial> all = pendingIncrements().toList();
         boolean fits = all.stream().mapToLong(Price::cellsOf).sum() <= maxCells && !hasTooLongKeysToShare(all);
         int groups = all.stream()
                 .mapToInt(increment -> increment.groups().size())
@@ -237,7 +256,7 @@ final class Channel {
                 if (fits && windows.isReportable(outbox) && outbox.passesOn(groups)) {
                     passing.add(outbox);
                 } else {
-                    increments.forEach(outbox::add);
+                    increments.forEach(increment -> outbox.add(increment, hasTime));
                 }
             }
             if (!passing.isEmpty()) {
@@ -268,9 +287,5 @@ final class Channel {
         long[] totals = Outbox.totalsOf(pane.groups(), shape);
         outboxes.forEach(outbox -> outbox.passOn(totals));
         return new Block(outboxes.stream().map(Outbox::window).toList(), pane);
-    }
-
-    private static long cellsIn(List<Block> blocks) {
-        return blocks.stream().mapToLong(block -> Price.cellsOf(block.totals())).sum();
     }
 }

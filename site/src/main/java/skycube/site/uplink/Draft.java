@@ -6,12 +6,13 @@ import skycube.wire.Report;
 /** A frame in the making. */
 final class Draft {
     /** Coding and applying take time by the cell, however few bytes it needs, and both ends' loops must stay brisk. */
-    private static final int MAX_CELLS = 100_000;
+    static final int MAX_CELLS = 100_000;
 
     /** A name that has crossed before costs the link next to nothing, but a hub decodes it and copies it for each window. */
     private static final long MAX_KEY_BYTES = 16 << 20;
 
     private final FrameCodec.Encoder encoder;
+    private final WorkTimer timer;
     private final long number;
     private final long maxBytes;
     private final long riskedBytes;
@@ -19,16 +20,22 @@ final class Draft {
     private long cells;
     private long keyBytes;
     private boolean empty = true;
+    private boolean isOutOfTime;
 
-    Draft(FrameCodec.Encoder encoder, long number, long maxBytes, long bytesPerSecond) {
+    Draft(FrameCodec.Encoder encoder, WorkTimer timer, long number, long maxBytes, long bytesPerSecond) {
         riskedBytes = bytesPerSecond * 3 / 2;
         this.encoder = encoder;
+        this.timer = timer;
         this.number = number;
         this.maxBytes = maxBytes;
     }
 
     long number() {
         return number;
+    }
+
+    WorkTimer timer() {
+        return timer;
     }
 
     /** What the link can bear of a report that costs far more than was thought. */
@@ -42,12 +49,15 @@ final class Draft {
 
     /** In bytes; 0 once it is full. */
     long room() {
-        return cells >= MAX_CELLS || keyBytes >= MAX_KEY_BYTES ? 0 : Math.max(0, maxBytes - bytes);
+        return isOutOfTime || cells >= MAX_CELLS || keyBytes >= MAX_KEY_BYTES ? 0 : Math.max(0, maxBytes - bytes);
     }
 
     /** Returns about how many bytes the report took. */
     int add(Report report) {
+        long millisBefore = timer.frameMillis();
         int size = encoder.add(report);
+        timer.onCoded(Price.cellsIn(report.blocks()), timer.frameMillis() - millisBefore);
+        isOutOfTime = !timer.hasFrameTime();
         bytes += size;
         cells += report.blocks().stream()
                 .mapToLong(block -> block.totals().size())

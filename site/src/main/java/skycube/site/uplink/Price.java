@@ -1,7 +1,9 @@
 package skycube.site.uplink;
 
+import java.util.List;
 import skycube.cube.Keys;
 import skycube.cube.Partial;
+import skycube.wire.Report.Block;
 
 /** Learns what cells cost on the link, so that a report can be sized before it is coded. */
 final class Price {
@@ -20,6 +22,10 @@ final class Price {
     static long cellsOf(Partial partial) {
         Keys names = partial.groups().keys();
         return partial.size() + cellsOfNames(names.size(), names.keyBytes());
+    }
+
+    static long cellsIn(List<Block> blocks) {
+        return blocks.stream().mapToLong(block -> cellsOf(block.totals())).sum();
     }
 
     /** What so many names of that length in all add, by being long. */

@@ -26,7 +26,7 @@ final class Survey {
     private final long[] caps;
     private final long[] totals;
     private final int groups;
-    private final boolean saturated;
+    private boolean saturated;
     private @Nullable Coarse coarse;
 
     Survey(Shape shape, Cells cells, int groups, Coarsener coarsener) {
@@ -37,8 +37,26 @@ final class Survey {
         caps = shape.identities();
         IntStream.range(0, cells.size()).forEach(row -> raise(caps, cells, row));
         totals = Outbox.totalsOf(cells, shape);
-        saturated = IntStream.range(0, totals.length)
+        saturated = isSaturated(totals, shape);
+    }
+
+    static boolean isSaturated(long[] totals, Shape shape) {
+        return IntStream.range(0, totals.length)
                 .anyMatch(measure -> shape.folds().get(measure) == Fold.SUM && totals[measure] == Fold.UNBOUNDED);
+    }
+
+    /** That row of another table is being merged in. The caps hold again once {@link #raiseCapsTo} has been told where. */
+    void add(Cells other, int row) {
+        coarse = null;
+        for (int measure = 0; measure < totals.length; measure++) {
+            Fold fold = shape.folds().get(measure);
+            totals[measure] = fold.merge(totals[measure], other.get(row, measure));
+            saturated |= fold == Fold.SUM && totals[measure] == Fold.UNBOUNDED;
+        }
+    }
+
+    void raiseCapsTo(BitSet rows) {
+        rows.stream().forEach(row -> raise(caps, cells, row));
     }
 
     /** Whether it is worth keeping now that only so many groups are left. A saturated sum cannot be subtracted from. */

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -43,6 +44,9 @@ import skycube.wire.SignedEntry;
 
 /** A site's side of the wide-area protocol. It runs on every node, and speaks only while that node leads. */
 public final class Uplink implements Endpoint {
+    /** The {@link Parts#clock} of a simulation. */
+    public static final LongSupplier WORK_TAKES_NO_TIME = () -> 0;
+
     private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
     /** After this long without a hub the chain ends, and memory stays flat however long the outage lasts. */
     private static final long ABANDON_MILLIS = 45_000;
@@ -61,6 +65,7 @@ public final class Uplink implements Endpoint {
      * @param history see {@link SiteLog#history}
      * @param tunnels by the name of each other node of the site, what dials a hub through that node
      * @param memoryBytes how much the uplink may hold for sealed windows that it could load again
+     * @param clock elapsed milliseconds, which also pass within a poll
      */
     public record Parts(
             Layout layout,
@@ -76,7 +81,8 @@ public final class Uplink implements Endpoint {
             LinkControl budget,
             RandomGenerator random,
             long memoryBytes,
-            OutboxBudget outboxes) {}
+            OutboxBudget outboxes,
+            LongSupplier clock) {}
 
     /** For metrics. Rates are in bytes a second. */
     public record Stats(long bytesSent, long framesSent, long chainsBegun, long linkRate, long backlogBytes) {}

@@ -373,6 +373,7 @@ final class Windows {
         outboxes.values()
                 .removeIf(outbox -> outbox.isSealed()
                         && outbox.backlog() == 0
+                        && !outbox.hasDeferred()
                         && outbox.usedAt() < since
                         && outbox.memoryBytes() >= leastBytes
                         && splittings.stream().noneMatch(one -> one.outbox() == outbox));

@@ -8,7 +8,7 @@ import skycube.cube.Shape;
 import skycube.wire.Report.Withheld;
 
 /**
- * Bounds on withheld groups that there is no room to keep. Its caps are those of each table that it was given, merged as if
+ * Bounds on withheld groups that lie in several tables, or that there is no room to keep. Its caps are those of each table that it was given, merged as if
  * one group had been the largest in them all. So they are wide, but true.
  */
 final class WithheldSummary {
@@ -31,6 +31,14 @@ final class WithheldSummary {
                 totals[measure] = fold.merge(totals[measure], groups.get(row, measure));
             }
             caps[measure] = fold.merge(caps[measure], cap);
+        }
+    }
+
+    /** Adds a table by its bounds. */
+    void add(long[] tableCaps, long[] tableTotals) {
+        for (int measure = 0; measure < caps.length; measure++) {
+            caps[measure] = folds.get(measure).merge(caps[measure], tableCaps[measure]);
+            totals[measure] = folds.get(measure).merge(totals[measure], tableTotals[measure]);
         }
     }
 

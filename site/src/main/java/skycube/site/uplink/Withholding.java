@@ -1,8 +1,10 @@
 package skycube.site.uplink;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
 import skycube.cube.Coarsener;
@@ -15,11 +17,19 @@ import skycube.wire.Report.Withheld;
 
 /** The totals of one window that the hub has not been sent. Taking a group out leaves it with none. */
 final class Withholding {
+    /** So many are merged between two looks at the time. */
+    private static final int STEP_ROWS = 2_048;
+
+    /** Each group that is taken out is looked for in all of them. It takes minutes without spare time to gather so many. */
+    private static final int MOST_DEFERRED_INCREMENTS = 128;
+
     private final Shape shape;
     private final Coarsener coarsener;
     private Partial unsent;
-    /** Null once something has been added since. */
+    private DeferredGroups deferred;
     private @Nullable Survey survey;
+    /** The rows that have been added to since the last {@link #bounds}. */
+    private final BitSet grown = new BitSet();
 
     private int groups;
     /** Once present, all that is withheld is only in here, and no group can be taken out. */
@@ -29,16 +39,27 @@ final class Withholding {
         this.shape = shape;
         this.coarsener = coarsener;
         this.unsent = Partial.empty(shape);
+        this.deferred = new DeferredGroups(shape);
     }
 
-    /** For reading. A row that counts no records withholds nothing. */
+    /** For reading. A row that counts no records withholds nothing, unless it {@link #hasDeferred}. */
     Cells cells() {
         return unsent.groups();
     }
 
-    /** How many of the groups that it keeps withhold something. */
+    /** For reading. */
+    BitSet grownRows() {
+        return grown;
+    }
+
+    /** How many of the groups that it keeps withhold something. Those that are deferred may count several times. */
     int groups() {
-        return groups;
+        return groups + deferred.size();
+    }
+
+    /** Whether some totals have yet to be merged into {@link #cells}. */
+    boolean hasDeferred() {
+        return deferred.size() > 0;
     }
 
     /** How many cells a group brings along, with its histograms and a long name. */
@@ -53,7 +74,7 @@ final class Withholding {
     }
 
     long memoryBytes() {
-        return isSummarized() ? 0 : unsent.memoryBytes();
+        return isSummarized() ? 0 : unsent.memoryBytes() + deferred.memoryBytes();
     }
 
     boolean isSummarized() {
@@ -65,46 +86,64 @@ final class Withholding {
         if (summary == null) {
             summary = new WithheldSummary(shape);
             summary.add(cells());
-            unsent = Partial.empty(shape);
-            survey = null;
-            groups = 0;
+            deferred.addBoundsTo(summary);
+            clear();
         }
     }
 
-    void add(Partial more) {
+    /** Once the time is up, it merges only the large groups and the histograms, and defers the rest. */
+    void add(Partial more, BooleanSupplier hasTime) {
+        if (deferred.increments() >= MOST_DEFERRED_INCREMENTS) {
+            summarize();
+        }
         if (summary != null) {
             summary.add(more.groups());
             return;
         }
-        survey = null;
         Cells added = more.groups();
-        for (int from = 0; from < added.size(); from++) {
-            int row = cells().row(added.keys(), from);
-            groups += cells().get(row, 0) == 0 && added.get(from, 0) > 0 ? 1 : 0;
-            cells().merge(row, added, from);
+        int row = 0;
+        while (row < added.size() && (row % STEP_ROWS != 0 || added.size() <= STEP_ROWS || hasTime.getAsBoolean())) {
+            merge(added, row++);
+        }
+        if (row < added.size()) {
+            deferSmall(added, row);
         }
         for (int i = 0; i < shape.distributions(); i++) {
             unsent.histograms().get(i).addAll(more.histograms().get(i));
         }
     }
 
+    /** Merges the deferred groups while there is time, and at least a few. */
+    void mergeDeferred(BooleanSupplier hasTime) {
+        do {
+            deferred.takeOldest(STEP_ROWS, this::merge);
+        } while (hasDeferred() && hasTime.getAsBoolean());
+    }
+
     /** As {@link #add}, but without copying what may be millions of groups: the partial becomes this object's own. */
     void adopt(Partial loaded) {
         if (isSummarized()) {
-            add(loaded);
+            add(loaded, () -> true);
             return;
         }
         Partial earlier = unsent;
         unsent = loaded;
         groups = loaded.groups().size();
-        add(earlier);
+        survey = null;
+        grown.set(0, groups);
+        add(earlier, () -> true);
     }
 
     /** Takes out those rows, and names the other groups too, with whatever they withhold. */
     Partial take(int[] rows, Collection<Name> named) {
+        if (hasDeferred()) {
+            // A hub takes a group that it is sent for whole.
+            Arrays.stream(rows).forEach(row -> deferred.takeGroup(cells().keys().get(row), this::merge));
+            named.forEach(name -> deferred.takeGroup(name.bytes(), this::merge));
+        }
         Partial taken = Partial.empty(shape);
         Arrays.stream(rows).filter(row -> cells().get(row, 0) > 0).forEach(row -> move(row, taken.groups()));
-        for (Name name : groups == 0 ? List.<Name>of() : named) {
+        for (Name name : groups() == 0 ? List.<Name>of() : named) {
             int row = cells().keys().find(name.bytes());
             if (row == Keys.ABSENT) {
                 taken.groups().row(name.bytes(), 0, name.bytes().length);
@@ -118,9 +157,8 @@ final class Withholding {
                     taken.groups().keys(),
                     taken.histograms().get(i));
         }
-        if (groups == 0) {
-            unsent = Partial.empty(shape);
-            survey = null;
+        if (groups() == 0) {
+            clear();
         }
         return taken;
     }
@@ -132,18 +170,74 @@ final class Withholding {
      */
     @Nullable
     Withheld bounds(boolean pressed, boolean mayBeLoose) {
-        if (summary != null) {
-            return summary.bounds();
+        return groups() == 0 || hasDeferred()
+                ? quickBounds()
+                : survey(mayBeLoose).bounds(pressed);
+    }
+
+    /** Loose and pressed {@link #bounds} without coarse groups, which seldom take a pass over all rows. */
+    @Nullable
+    Withheld quickBounds() {
+        if (groups() == 0) {
+            return summary == null ? null : summary.bounds();
         }
-        if (groups == 0) {
-            return null;
-        }
-        // Caps that a hub's sieve waits for must be tight; those of a long backlog, or of a reply by name, need only be
-        // true.
+        Withheld merged = survey(true).bounds(false);
+        var all = new WithheldSummary(shape);
+        all.add(merged.caps(), merged.totals());
+        deferred.addBoundsTo(all);
+        return all.bounds();
+    }
+
+    /** Caps that a hub's sieve waits for must be tight; those of a long backlog, or of a reply by name, need only be true. */
+    private Survey survey(boolean mayBeLoose) {
         if (survey == null || !mayBeLoose || !survey.serves(groups)) {
             survey = new Survey(shape, cells(), groups, coarsener);
+        } else {
+            survey.raiseCapsTo(grown);
         }
-        return survey.bounds(pressed);
+        grown.clear();
+        return survey;
+    }
+
+    private void merge(Cells added, int from) {
+        int row = cells().row(added.keys(), from);
+        groups += cells().get(row, 0) == 0 && added.get(from, 0) > 0 ? 1 : 0;
+        cells().merge(row, added, from);
+        grown.set(row);
+        if (survey != null) {
+            survey.add(added, from);
+        }
+    }
+
+    /** Defers the small ones of the rows from that one on, and merges the others. */
+    private void deferSmall(Cells added, int fromRow) {
+        long[] totals = Outbox.totalsOf(added, shape);
+        var small = new BitSet();
+        small.set(fromRow, Survey.isSaturated(totals, shape) ? fromRow : added.size());
+        // A small group has no heavy share of any total, or else no more than an average record.
+        long divisor = Math.clamp(totals[0], 1, Math.round(1 / Outbox.HEAVY_SHARE));
+        for (int measure = 0; measure < totals.length; measure++) {
+            long most = shape.folds().get(measure).isAdditive() ? totals[measure] / divisor : Long.MAX_VALUE;
+            for (int row = fromRow; row < added.size(); row++) {
+                if (added.get(row, measure) > most || added.get(row, 0) == 0) {
+                    small.clear(row);
+                }
+            }
+        }
+        for (int row = small.nextClearBit(fromRow); row < added.size(); row = small.nextClearBit(row + 1)) {
+            merge(added, row);
+        }
+        if (!small.isEmpty()) {
+            deferred.add(added, small);
+        }
+    }
+
+    private void clear() {
+        unsent = Partial.empty(shape);
+        deferred = new DeferredGroups(shape);
+        survey = null;
+        grown.clear();
+        groups = 0;
     }
 
     private void move(int row, Cells target) {

@@ -60,15 +60,25 @@ final class CadenceTest {
     }
 
     @Test
-    void aViewThatWithholdsAFloodIsRefreshedEveryFiveSecondsInsteadOfEverySecondAndSaysSo() {
+    void aViewWhoseRefreshesTakeLongIsRefreshedEveryFiveSecondsInsteadOfEverySecondAndSaysSo() {
         cadence.refreshEvery(1_000);
+        cadence.onWork(2_000);
+        cadence.onWork(2_000);
 
-        cadence.onReport(false, true, at(0));
+        cadence.onReport(false, 0, at(0));
         assertThat(firstDueFrom(0)).isEqualTo(5_000);
         assertThat(cadence.isSlowed()).isTrue();
 
-        cadence.onReport(false, false, at(5_000));
+        cadence.onWork(100);
+        cadence.onReport(false, 5_000, at(5_000));
         assertThat(firstDueFrom(5_000)).isEqualTo(6_000);
+    }
+
+    @Test
+    void aReportThatWasSecondsBehindItsCutDoesNotPutOffTheNextCutAsWell() {
+        cadence.onReport(false, 5_000, at(10_000));
+
+        assertThat(firstDueFrom(10_000)).isEqualTo(12_500);
     }
 
     private long firstDueFrom(long start) {
@@ -81,7 +91,7 @@ final class CadenceTest {
     private static Cadence reportedAtZero() {
         var cadence = new Cadence();
         cadence.refreshEvery(5_000);
-        cadence.onReport(false, false, at(0));
+        cadence.onReport(false, 0, at(0));
         return cadence;
     }
 

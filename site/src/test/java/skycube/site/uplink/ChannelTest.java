@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Demand;
 import skycube.cube.Filter;
@@ -32,6 +33,7 @@ final class ChannelTest {
 
     private final FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();
     private final FrameCodec.Decoder decoder = FrameCodec.STANDARD.decoder();
+    private final WorkTimer timer = new WorkTimer(Uplink.WORK_TAKES_NO_TIME);
     private final List<Integer> frameBytes = new ArrayList<>();
 
     /** The names that the first window has sent are nearly free in the second, and its new ones come after them. */
@@ -46,30 +48,70 @@ final class ChannelTest {
         assertThat(frameBytes).allSatisfy(bytes -> assertThat(bytes).isLessThan((int) (1.5 * BYTES_PER_SECOND)));
     }
 
+    /** A link of 100 Mbit/s would carry them, but both ends take seconds to code so many, and all other views wait. */
+    @Test
+    void noTopUpHasMoreThanAFramesCellsHoweverCheapTheNamesBeforeThemWere() {
+        var cube = new SealedCube(Map.of(FIRST, flood(50_000, 50_000), SECOND, flood(200_000, 50_000)));
+        var channel = new Channel(cube, VIEW.id(), VIEW, Schema.CDN);
+        groupsSent(channel, FIRST);
+        Outbox outbox = loaded(channel, SECOND);
+
+        for (long bytes : new long[] {100_000, 100_000, 100_000, 100_000, 1_000_000}) {
+            int before = outbox.withheldGroups();
+            channel.topUp(List.of(outbox), bytes / 5, new Draft(encoder, timer, 0, bytes, 12_000_000), NOW);
+
+            assertThat(before - outbox.withheldGroups()).isLessThanOrEqualTo(Draft.MAX_CELLS);
+        }
+    }
+
     @Test
     void aSealThatLeapsByDaysMakesNoOutboxForTheWindowsInBetween() {
         var channel = new Channel(new SealedCube(Map.of(FIRST, flood(0, 0))), VIEW.id(), VIEW, Schema.CDN);
         channel.demand(List.of(new Demand(VIEW, new Series(60_000, 60_000, 0), 5_000, true, 0, true)), 0);
 
         for (long sealedBefore : new long[] {0, Duration.ofDays(3).toMillis()}) {
-            var draft = new Draft(encoder, 0, BYTES_PER_SECOND, BYTES_PER_SECOND);
-            channel.refresh(new Cube.Cut(1, sealedBefore, Map.of()), BYTES_PER_SECOND, draft, NOW);
+            var draft = new Draft(encoder, timer, 0, BYTES_PER_SECOND, BYTES_PER_SECOND);
+            channel.refresh(new Cube.Cut(1, sealedBefore, Map.of()), 0, BYTES_PER_SECOND, draft, NOW);
         }
 
         assertThat(channel.windows().all()).isEmpty();
         assertThat(channel.windows().lacksSeries(Duration.ofDays(3).toMillis())).isFalse();
     }
 
-    /** Asks for the whole window, and tops it up in frames that are meant to take half a second. */
-    private long groupsSent(Channel channel, Span window) {
+    @Test
+    void aViewThatWithholdsManyGroupsKeepsItsRefreshWhileThatTakesLittleTime() {
+        var channel = new Channel(new SealedCube(Map.of(FIRST, flood(0, 0))), VIEW.id(), VIEW, Schema.CDN);
+        channel.demand(List.of(new Demand(VIEW, new Series(60_000, 60_000, 0), 1_000, false, 10, false)), 0);
+
+        for (int second = 0; second < 4; second++) {
+            var now = new Now(1_000L * second, 4_850 + 1_000L * second);
+            var increments = new TreeMap<>(Map.of(0L, flood(second == 1 ? 250_000 : 100, 0)));
+            var cut = new Cube.Cut(second, 0, Map.of(VIEW.id(), increments));
+            assertThat(channel.isDue(now)).isTrue();
+            channel.onCut(cut);
+            channel.refresh(cut, now.elapsed(), 50_000, new Draft(encoder, timer, second, 50_000, 50_000), now);
+            channel.poll(Windows.Room.FOR_ANY, _ -> {}, now);
+        }
+
+        assertThat(channel.windows().open().mapToLong(Outbox::withheldGroups).sum())
+                .isGreaterThan(200_000);
+    }
+
+    /** Asks for the whole window. */
+    private static Outbox loaded(Channel channel, Span window) {
         var ask = new Ask(VIEW.id(), window, false, List.of(Sieve.OPEN), List.of(), List.of());
         channel.windows().onAsk(ask, 0, SECOND.end(), NOW);
         channel.poll(Windows.Room.FOR_ANY, _ -> {}, NOW); // Begins to load it.
         channel.poll(Windows.Room.FOR_ANY, _ -> {}, NOW);
-        Outbox outbox = List.copyOf(channel.windows().all()).getLast();
+        return List.copyOf(channel.windows().all()).getLast();
+    }
+
+    /** Tops the window up in frames that are meant to take half a second. */
+    private long groupsSent(Channel channel, Span window) {
+        Outbox outbox = loaded(channel, window);
         long groups = 0;
         while (channel.backlogBytes(outbox) > 0) {
-            var draft = new Draft(encoder, frameBytes.size(), BYTES_PER_SECOND / 2, BYTES_PER_SECOND);
+            var draft = new Draft(encoder, timer, frameBytes.size(), BYTES_PER_SECOND / 2, BYTES_PER_SECOND);
             channel.topUp(List.of(outbox), draft.room(), draft, NOW);
             byte[] frame = encoder.finish();
             frameBytes.add(frame.length);

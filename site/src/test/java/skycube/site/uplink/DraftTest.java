@@ -25,7 +25,8 @@ class DraftTest {
                         .mapToObj(n -> new Span(5_000L * n, 5_000L * n + 300_000))
                         .toList(),
                 totals);
-        var draft = new Draft(FrameCodec.STANDARD.encoder(), 0, 500_000, 3_000_000);
+        var draft = new Draft(
+                FrameCodec.STANDARD.encoder(), new WorkTimer(Uplink.WORK_TAKES_NO_TIME), 0, 500_000, 3_000_000);
 
         assertThat(draft.add(new Report(1, shape, 0, List.of(), false, List.of(block), List.of())))
                 .isLessThan(100_000);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -17,18 +16,12 @@ import skycube.cube.Key;
 import skycube.cube.Name;
 import skycube.cube.Now;
 import skycube.cube.Partial;
-import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.site.CatalogKeeper;
-import skycube.wire.Catalog;
 import skycube.wire.Chain;
 import skycube.wire.FrameCodec;
-import skycube.wire.Layout;
-import skycube.wire.LinkBudget;
-import skycube.wire.LogHistory;
 import skycube.wire.Message.Ask;
 import skycube.wire.Message.Full;
 import skycube.wire.Message.Orders;
@@ -36,7 +29,6 @@ import skycube.wire.Message.Outlook;
 import skycube.wire.Message.Steer;
 import skycube.wire.Report;
 import skycube.wire.Sieve;
-import skycube.wire.SignedEntry;
 
 final class FeedTest {
     private static final View VIEW = new View(
@@ -157,26 +149,9 @@ final class FeedTest {
         for (int name = 0; name < 100_000; name++) {
             flood.groups().set(flood.groups().row(keyOf(random.nextLong())), 0, 1);
         }
-        var site = new Layout.Site(new Place("fra", "europe"), "east");
-        var feed = new Feed(
-                new Uplink.Parts(
-                        new Layout(Schema.CDN, List.of("east"), List.of(site)),
-                        site,
-                        new SealedCube(windows.stream().collect(Collectors.toMap(window -> window, _ -> flood))),
-                        new NoCatalog(),
-                        List::of,
-                        OptionalLong::empty,
-                        () -> LogHistory.EMPTY,
-                        _ -> {
-                            throw new AssertionError("a feed does not dial");
-                        },
-                        new TreeMap<>(),
-                        FrameCodec.STANDARD,
-                        new LinkBudget(),
-                        random,
-                        memoryBytes,
-                        budget),
-                NOW);
+        var cube = new SealedCube(windows.stream().collect(Collectors.toMap(window -> window, _ -> flood)));
+        var feed =
+                new Feed(FeedParts.of(cube, FrameCodec.STANDARD, memoryBytes, budget, Uplink.WORK_TAKES_NO_TIME), NOW);
         var demand = new Demand(VIEW, new Series(WINDOW.length(), WINDOW.length(), 0), 5_000, true, 0, true);
         feed.demand(new TreeMap<>(Map.of(VIEW.id(), List.of(demand))), NOW);
         return feed;
@@ -193,22 +168,5 @@ final class FeedTest {
 
     private static Key keyOf(long noise) {
         return new Key().text("%016x".formatted(noise));
-    }
-
-    private record NoCatalog() implements CatalogKeeper {
-        @Override
-        public Catalog catalog() {
-            return Catalog.EMPTY;
-        }
-
-        @Override
-        public void remember(List<SignedEntry> entries) {
-            throw new AssertionError("a feed stores no query");
-        }
-
-        @Override
-        public void forget(List<Long> digests) {
-            throw new AssertionError("a feed drops no query");
-        }
     }
 }

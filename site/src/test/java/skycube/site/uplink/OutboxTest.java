@@ -33,7 +33,7 @@ final class OutboxTest {
         for (int group = 0; group <= Outbox.FEW_GROUPS; group++) {
             groups.groups().set(groups.groups().row(new Key().text("g" + group)), 0, 1 + group);
         }
-        outbox.add(groups);
+        outbox.add(groups, () -> true);
         outbox.seal(1);
         assertThat(drain().withheld()).isNotNull();
 
@@ -44,6 +44,6 @@ final class OutboxTest {
     }
 
     private Status drain() {
-        return outbox.drain(1_000, 0, new ArrayList<>(), NOW);
+        return outbox.drain(1_000, true, 0, new ArrayList<>(), NOW);
     }
 }

@@ -12,7 +12,13 @@ import skycube.cube.View;
 import skycube.site.Cube;
 
 /** Has only past windows. */
-record SealedCube(Map<Span, Partial> windows) implements Cube {
+class SealedCube implements Cube {
+    private final Map<Span, Partial> windows;
+
+    SealedCube(Map<Span, Partial> windows) {
+        this.windows = windows;
+    }
+
     @Override
     public CompletableFuture<Partial> load(View view, Span span) {
         return CompletableFuture.completedFuture(windows.get(span));

@@ -109,7 +109,8 @@ public final class SimulatedNode implements CatalogKeeper {
                 new LinkBudget(),
                 random.split(),
                 memoryBytes,
-                OutboxBudget.UNLIMITED);
+                OutboxBudget.UNLIMITED,
+                Uplink.WORK_TAKES_NO_TIME);
         machine.boot(
                 () -> world.seams().endpoint(uplink = new Uplink(world.seams().uplink(parts))));
         cube.retainTotalsWhile(() -> uplink != null && uplink.knowsAllQueries());

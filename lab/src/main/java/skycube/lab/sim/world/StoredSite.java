@@ -180,7 +180,8 @@ public final class StoredSite implements CatalogKeeper {
                         new LinkBudget(),
                         random.split(),
                         memoryBytes,
-                        OutboxBudget.UNLIMITED)));
+                        OutboxBudget.UNLIMITED,
+                        Uplink.WORK_TAKES_NO_TIME)));
         node.cube().retainTotalsWhile(uplink::knowsAllQueries);
         machine.boot(() -> uplink);
         world.network().wake();

@@ -1,0 +1,24 @@
+# A flood at a leader that is short of CPU made every query late
+
+**How it showed.** Two flooded sites of 50,000 records a second under 400 queries, on six cores with both hubs and the load: answers were up to
+33 s stale. A flood of long names on crowded cores made them 23 s stale. The independent checks found both.
+
+**Causes.** We logged each phase of each turn of the leader's link loop, which had a third of a core.
+
+| seconds | |
+| --- | --- |
+| 35 to 45 | A round of refreshes takes three frames. Between them go top-ups of 27,000 new names, and the last views leave 14 s after their cut. |
+| 45 to 56 | The next cut has 14 s of the flood. Each of a dozen windows merges it at 2 µs a key: one turn of 11 s, in which nothing is sent. |
+| 56 to 76 | So each round is as long as the one before it. Windows of a million groups add two passes each. |
+
+A view's next report was also timed from its last *report*, not from that report's cut, and a view that fell due just after a round had begun
+waited for all of it. And a top-up was sized by the price of the names before it: after known ones, 500 kB became 3.3 MB, 4 s to code and 4 s to decode.
+
+**Fix.** `WorkTimer` ends a frame after 0.5 s, and sizes top-ups by the measured speed, to 100,000 cells at most. After 1.5 s of a round, a large
+increment's small groups are not merged but kept as `DeferredGroups`, under caps, and the report looks only at the groups that have grown. They are merged
+between rounds. No view waits for a cut once its last is 7.5 s old, and one that could not wait for the next round joins the present one.
+
+**Cost.** Only while a round takes over 1.5 s: caps are wider by 0.005% of the window or by one record for each increment, there are no
+`rollups`, and finals wait for the merging. After 128 such increments a window keeps only bounds until it is sealed. No format changes.
+
+**Tests.** `SlowFeedTest`, `WithholdingTest`, `BusyUplinkTest`, `CadenceTest.aReportThatWasSecondsBehind…` and `ChannelTest.noTopUpHasMore…`.

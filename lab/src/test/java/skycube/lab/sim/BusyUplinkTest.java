@@ -1,0 +1,53 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.lab.sim.Fault.Kind.FLOOD;
+import static skycube.lab.sim.judge.Question.Order.DESC;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import skycube.lab.sim.judge.Question;
+import skycube.lab.sim.judge.Value;
+import skycube.lab.sim.world.Seams;
+import skycube.site.uplink.Uplink;
+
+/** By the uplinks' own clocks each step of their work takes over a second, so they defer whatever they can. */
+class BusyUplinkTest {
+    @Test
+    void aFloodsDeferredGroupsStayWithinTheBoundsAndAreAllInTheFinalAnswers() {
+        Scenario scenario = Scenario.calm(
+                        new Load(30, 5_000, 1.1, false, 12),
+                        StandingQuery.of(
+                                Question.by("domain", Value.TOTAL_BYTES).first(20, DESC), 30),
+                        StandingQuery.of(Question.by("domain", Value.HITS).havingAtLeast(3), 20),
+                        StandingQuery.of(
+                                Question.by("domain", Value.HITS, Value.P99).first(10, DESC), 30))
+                .with(FLOOD, 0, 20, 15, 800);
+
+        assertThat(Simulation.run(scenario, new SlowClocks(), (_, _, _) -> {}).report())
+                .isEmpty();
+    }
+
+    private static final class SlowClocks implements Seams {
+        @Override
+        public Uplink.Parts uplink(Uplink.Parts parts) {
+            var time = new AtomicLong();
+            return new Uplink.Parts(
+                    parts.layout(),
+                    parts.site(),
+                    parts.cube(),
+                    parts.catalog(),
+                    parts.demands(),
+                    parts.leadingTerm(),
+                    parts.history(),
+                    parts.dialer(),
+                    parts.tunnels(),
+                    parts.codec(),
+                    parts.budget(),
+                    parts.random(),
+                    parts.memoryBytes(),
+                    parts.outboxes(),
+                    () -> time.addAndGet(1_600));
+        }
+    }
+}

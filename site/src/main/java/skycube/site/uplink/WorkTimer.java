@@ -1,0 +1,79 @@
+package skycube.site.uplink;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Measures the uplink's own work, so that it can do less when a flood, or a lack of cores, makes that slow. A
+ * <em>round</em> is a cut and the refreshes that follow it, in one frame or several. Waiting for the link is not work.
+ */
+final class WorkTimer {
+    /** What a frame holds waits for the rest of it, and so do the hubs' acknowledgements and asks. */
+    private static final long FRAME_MILLIS = 500;
+
+    /** Of the promised 15 s, a pressed view's refresh interval takes 6.25, and the link and the hubs need some too. */
+    private static final long ROUND_MILLIS = 1_500;
+
+    /** A smaller report takes its time mostly for other things than its cells. */
+    private static final int LEAST_CELLS = 5_000;
+
+    private final LongSupplier clock;
+    private long beganAt;
+    /** What the round had taken before the present frame. */
+    private long roundMillis;
+
+    /** The longest of the last few. */
+    private long longRoundMillis;
+
+    private double millisPerCell;
+
+    /** @param clock elapsed milliseconds */
+    WorkTimer(LongSupplier clock) {
+        this.clock = clock;
+    }
+
+    /** Begins a frame, or other work that may take as long as one. */
+    void beginFrame() {
+        beganAt = clock.getAsLong();
+    }
+
+    /** Call it within a frame. A cube that is behind its log has used up some of the round's time already. */
+    void beginRound(long cutAgeMillis) {
+        roundMillis = Math.min(cutAgeMillis, ROUND_MILLIS);
+        longRoundMillis -= longRoundMillis / 4;
+    }
+
+    /** Counts the frame so far as part of the round. */
+    void onRefreshed() {
+        roundMillis += frameMillis();
+        longRoundMillis = Math.max(longRoundMillis, roundMillis);
+    }
+
+    /** How long the next round may have to wait for this one, and for the top-ups between them. */
+    long millisBetweenRounds() {
+        return 2 * longRoundMillis;
+    }
+
+    long frameMillis() {
+        return clock.getAsLong() - beganAt;
+    }
+
+    boolean hasFrameTime() {
+        return frameMillis() < FRAME_MILLIS;
+    }
+
+    boolean hasRoundTime() {
+        return roundMillis + frameMillis() < ROUND_MILLIS;
+    }
+
+    /** New names take several times as long as known ones, so a slow report is believed at once, and forgotten slowly. */
+    void onCoded(long cells, long millis) {
+        if (cells >= LEAST_CELLS) {
+            millisPerCell = Math.max((double) millis / cells, 0.8 * millisPerCell);
+        }
+    }
+
+    /** How many cells can be coded in the time of a frame. Nothing tells where a flood's known names end, hence the limit. */
+    int cellsInFrame() {
+        return (int) Math.clamp(FRAME_MILLIS / millisPerCell, 2 * LEAST_CELLS, Draft.MAX_CELLS);
+    }
+}

@@ -1,0 +1,61 @@
+package skycube.site.uplink;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.site.CatalogKeeper;
+import skycube.site.Cube;
+import skycube.wire.Catalog;
+import skycube.wire.FrameCodec;
+import skycube.wire.Layout;
+import skycube.wire.LinkBudget;
+import skycube.wire.LogHistory;
+import skycube.wire.SignedEntry;
+
+/** The parts of an uplink that a {@link Feed} uses. */
+final class FeedParts {
+    private FeedParts() {}
+
+    static Uplink.Parts of(Cube cube, FrameCodec codec, long memoryBytes, OutboxBudget budget, LongSupplier clock) {
+        var site = new Layout.Site(new Place("fra", "europe"), "east");
+        return new Uplink.Parts(
+                new Layout(Schema.CDN, List.of("east"), List.of(site)),
+                site,
+                cube,
+                new NoCatalog(),
+                List::of,
+                OptionalLong::empty,
+                () -> LogHistory.EMPTY,
+                _ -> {
+                    throw new AssertionError("a feed does not dial");
+                },
+                new TreeMap<>(),
+                codec,
+                new LinkBudget(),
+                new SplittableRandom(1),
+                memoryBytes,
+                budget,
+                clock);
+    }
+
+    private record NoCatalog() implements CatalogKeeper {
+        @Override
+        public Catalog catalog() {
+            return Catalog.EMPTY;
+        }
+
+        @Override
+        public void remember(List<SignedEntry> entries) {
+            throw new AssertionError("a feed stores no query");
+        }
+
+        @Override
+        public void forget(List<Long> digests) {
+            throw new AssertionError("a feed drops no query");
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package skycube.site.uplink;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Cells;
+import skycube.cube.Coarsener;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Name;
+import skycube.cube.Partial;
+import skycube.cube.Schema;
+import skycube.cube.Shape;
+import skycube.wire.Report.Withheld;
+
+final class WithholdingTest {
+    private static final Shape SHAPE =
+            new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT, Fold.SUM, Fold.MIN, Fold.MAX), 0);
+    private static final int NAMES = 30_000;
+
+    private final Withholding withholding = new Withholding(SHAPE, new Coarsener(Schema.CDN, List.of()));
+    /** What it should be withholding. */
+    private final Cells oracle = new Cells(SHAPE.folds());
+
+    @Test
+    void withoutTimeItMergesOnlyTheLargeGroupsOfAFlood() {
+        withholding.add(increment(new SplittableRandom(1)), () -> false);
+
+        assertThat(withholding.cells().size()).isLessThan(withholding.groups() / 4);
+        assertThat(withholding.cells().keys().find(nameOf(0).bytes())).isNotNegative();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void groupsComeOutWholeAndBoundsHoldWheneverTheTimeRunsOut(int seed) {
+        var random = new SplittableRandom(seed);
+        for (int step = 0; step < 60; step++) {
+            switch (random.nextInt(3)) {
+                case 0 -> add(increment(random), random);
+                case 1 -> takeSome(random);
+                default -> {
+                    if (withholding.hasDeferred()) {
+                        withholding.mergeDeferred(random::nextBoolean);
+                    }
+                }
+            }
+            assertBoundsHold(random.nextBoolean());
+        }
+        withholding.summarize();
+        assertBoundsHold(true);
+    }
+
+    @Test
+    void afterMinutesWithoutTimeItKeepsOnlyBounds() {
+        Partial increment = increment(new SplittableRandom(1));
+        for (int refresh = 0; refresh < 130; refresh++) {
+            withholding.add(increment, () -> false);
+            oracle.addAll(increment.groups());
+        }
+
+        assertThat(withholding.isSummarized()).isTrue();
+        assertBoundsHold(true);
+    }
+
+    private void add(Partial increment, SplittableRandom random) {
+        withholding.add(increment, random::nextBoolean);
+        oracle.addAll(increment.groups());
+    }
+
+    private void takeSome(SplittableRandom random) {
+        int[] rows = IntStream.range(0, withholding.cells().size())
+                .filter(_ -> random.nextInt(4) == 0)
+                .toArray();
+        Cells taken = withholding
+                .take(
+                        rows,
+                        random.ints(500, 0, NAMES)
+                                .mapToObj(WithholdingTest::nameOf)
+                                .toList())
+                .groups();
+        for (int row = 0; row < taken.size(); row++) {
+            int expected = oracle.row(taken.keys(), row);
+            assertThat(totalsOf(taken, row)).isEqualTo(totalsOf(oracle, expected));
+            oracle.clear(expected);
+        }
+    }
+
+    private void assertBoundsHold(boolean mayBeLoose) {
+        long[] totals = Outbox.totalsOf(oracle, SHAPE);
+        Withheld bounds = withholding.bounds(false, mayBeLoose);
+        assertThat(bounds == null).isEqualTo(totals[0] == 0);
+        for (int measure = 0; totals[0] > 0 && measure < SHAPE.width(); measure++) {
+            Fold fold = SHAPE.folds().get(measure);
+            long cap = requireNonNull(bounds).caps()[measure];
+            long furthest = cap;
+            for (int row = 0; row < oracle.size(); row++) {
+                furthest = fold.furthest(furthest, oracle.get(row, measure));
+            }
+            assertThat(cap).isEqualTo(furthest);
+            assertThat(bounds.totals()[measure])
+                    .isEqualTo(
+                            fold.isAdditive()
+                                    ? totals[measure]
+                                    : fold.merge(bounds.totals()[measure], totals[measure]));
+        }
+    }
+
+    private static long[] totalsOf(Cells cells, int row) {
+        return IntStream.range(0, cells.width())
+                .mapToLong(measure -> cells.get(row, measure))
+                .toArray();
+    }
+
+    /** A tenth of the records are of one name. Most other names come once, and some come again in other increments. */
+    private static Partial increment(SplittableRandom random) {
+        Partial increment = Partial.empty(SHAPE);
+        Cells cells = increment.groups();
+        for (int record = 0; record < 6_000; record++) {
+            byte[] name = nameOf(record % 10 == 0 ? 0 : random.nextInt(NAMES)).bytes();
+            int row = cells.row(name, 0, name.length);
+            long value = random.nextInt(50) == 0 ? random.nextInt(100_000) : random.nextInt(100);
+            IntStream.range(0, SHAPE.width()).forEach(measure -> cells.merge(row, measure, measure == 0 ? 1 : value));
+        }
+        return increment;
+    }
+
+    private static Name nameOf(int number) {
+        return new Name(new Key().text("name" + number).toArray());
+    }
+}
