@@ -17,6 +17,11 @@ public interface Connection {
      */
     long heardAt();
 
+    /** When the message arrived that the endpoint is being handed. Later bytes may have been heard while it waited. */
+    default long messageArrivedAt() {
+        return heardAt();
+    }
+
     interface Dialer {
         /** Returns at once. What is sent waits for the handshake, and a failure shows as {@code onClose}. */
         Connection dial(String hub);

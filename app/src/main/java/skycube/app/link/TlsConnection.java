@@ -48,6 +48,7 @@ final class TlsConnection implements Connection {
 
     // The loop's thread alone touches these.
     private ByteWriter thisTurn = new ByteWriter();
+    private long messageArrivedAt = Now.LONG_AGO;
     private boolean knownToEndpoint;
     private boolean closed;
 
@@ -93,6 +94,11 @@ final class TlsConnection implements Connection {
     @Override
     public long heardAt() {
         return heardAt;
+    }
+
+    @Override
+    public long messageArrivedAt() {
+        return messageArrivedAt;
     }
 
     /** The listener hears how many bytes a message that is arriving, or all that waits to be sent, has come to. */
@@ -158,11 +164,13 @@ final class TlsConnection implements Connection {
 
     private void deliver(byte[] message) throws InterruptedException {
         int charge = Math.min(message.length + MESSAGE_OVERHEAD_BYTES, MAX_WAITING_BYTES);
+        long arrivedAt = heardAt;
         room.acquire(charge);
         loop.post(peer, (endpoint, now) -> {
             room.release(charge);
             if (!closed && !evicted) {
                 knownToEndpoint = true;
+                messageArrivedAt = arrivedAt;
                 endpoint.onMessage(this, message, now);
             }
         });

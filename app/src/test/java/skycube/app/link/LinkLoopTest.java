@@ -172,15 +172,29 @@ class LinkLoopTest {
         try (SSLSocket slow = connectByHand()) {
             slow.getOutputStream().write(new byte[] {1, 42});
             Connection accepted = hub.heard.take().connection();
-            long before = accepted.heardAt();
-            Thread.sleep(5);
 
-            slow.getOutputStream().write(new byte[] {100, 42});
+            sendUntilHeard(slow, accepted, new byte[] {100, 42});
 
-            while (accepted.heardAt() == before) {
-                Thread.sleep(1);
-            }
             assertThat(hub.heard).isEmpty();
+        }
+    }
+
+    @Test
+    void aMessageThatWaitsForTheLoopKeepsItsTimeOfArrivalWhileLaterBytesAreHeard() throws Exception {
+        try (SSLSocket sender = connectByHand()) {
+            sender.getOutputStream().write(new byte[] {1, 42});
+            Connection accepted = hub.heard.take().connection();
+            var isBusy = new CompletableFuture<Boolean>();
+            var turnEnds = new CompletableFuture<Boolean>();
+            var _ = hub.loop.submit(_ -> isBusy.complete(true) && turnEnds.join());
+            isBusy.join();
+
+            sendUntilHeard(sender, accepted, new byte[] {0});
+            sendUntilHeard(sender, accepted, new byte[] {100});
+            turnEnds.complete(true);
+            hub.heard.take();
+
+            assertThat(hub.loop.submit(_ -> accepted.messageArrivedAt()).get()).isLessThan(accepted.heardAt());
         }
     }
 
@@ -213,6 +227,15 @@ class LinkLoopTest {
         });
 
         assertThat(handledBeforeOther.get()).isLessThan(10);
+    }
+
+    private static void sendUntilHeard(SSLSocket sender, Connection receiver, byte[] bytes) throws Exception {
+        long before = receiver.heardAt();
+        Thread.sleep(5);
+        sender.getOutputStream().write(bytes);
+        while (receiver.heardAt() == before) {
+            Thread.sleep(1);
+        }
     }
 
     private SSLSocket connectByHand() throws IOException {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
- * Has the sites' frames decoded in the background, one from each site in turn. A frame of a flood's names takes most of a
+ * Has the sites' frames decoded in the background, a batch from each site in turn. A frame of a flood's names takes most of a
  * second, and neither the other sites' frames nor the hub's answers wait for that.
  */
 final class DecodeQueue {
@@ -16,9 +16,6 @@ final class DecodeQueue {
 
     /** It bounds the heap that decoded frames take until they are applied. */
     private static final int BYTES_IN_HAND = 3 * BYTES_IN_TURN;
-
-    /** A frame up to this size does not wait for large ones to leave room. Each site has only one in hand. */
-    private static final int SMALL_BYTES = 32_000;
 
     private final Executor decoders;
     private final Deque<SiteLine> waiting = new ArrayDeque<>();
@@ -40,13 +37,13 @@ final class DecodeQueue {
 
     /** Whether {@link #takeDecoded} would get anywhere now, rather than only once some decoding has ended. */
     boolean hasWork() {
-        return (!waiting.isEmpty() && (room() > 0 || waiting.stream().anyMatch(DecodeQueue::hasSmallFrame)))
+        return (!waiting.isEmpty() && (room() > 0 || waiting.stream().anyMatch(DecodeQueue::hasSmallBatch)))
                 || inHand.stream()
                         .anyMatch(line ->
                                 !line.hasFrames() || line.decoding(decoders).isDone());
     }
 
-    /** Takes out the lines whose next frame is decoded. The caller adds them again once it has taken those frames. */
+    /** Takes out the lines whose next batch is decoded. The caller adds them again once it has taken those frames. */
     List<SiteLine> takeDecoded() {
         beginSome();
         List<SiteLine> decoded =
@@ -62,23 +59,24 @@ final class DecodeQueue {
         long begunBytes = 0;
         for (var lines = waiting.iterator(); lines.hasNext() && begunBytes < BYTES_IN_TURN; ) {
             SiteLine line = lines.next();
-            if (begunBytes < room || hasSmallFrame(line)) {
+            if (begunBytes < room || hasSmallBatch(line)) {
                 lines.remove();
                 inHand.add(line);
-                begunBytes += line.nextFrameBytes();
+                begunBytes += line.nextBatchBytes();
             }
         }
     }
 
-    private static boolean hasSmallFrame(SiteLine line) {
-        return line.hasFrames() && line.nextFrameBytes() <= SMALL_BYTES;
+    /** It does not wait for large ones to leave room. Each site has only one in hand. */
+    private static boolean hasSmallBatch(SiteLine line) {
+        return line.hasFrames() && line.nextBatchBytes() <= FrameInbox.SMALL_BYTES;
     }
 
     private long room() {
         return BYTES_IN_HAND
                 - inHand.stream()
                         .filter(SiteLine::hasFrames)
-                        .mapToLong(SiteLine::nextFrameBytes)
+                        .mapToLong(SiteLine::nextBatchBytes)
                         .sum();
     }
 }

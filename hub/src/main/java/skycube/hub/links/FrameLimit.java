@@ -42,9 +42,7 @@ final class FrameLimit {
 
     /** @throws CorruptException if the frame is over the limit.  */
     void check(String site, Frame frame) {
-        long bytes = frame.reports().stream()
-                .mapToLong(FrameLimit::bytesOf)
-                .reduce(COMPARISON_BYTES * comparisonsOf(site, frame), Fold::add);
+        long bytes = Fold.add(bytesOf(frame), COMPARISON_BYTES * comparisonsOf(site, frame));
         if (bytes > maxBytes) {
             throw new CorruptException(
                     "the frame would take " + bytes + " bytes to apply, and the limit is " + maxBytes);
@@ -64,6 +62,11 @@ final class FrameLimit {
                     * (Math.min(report.series().size(), MAX_COUNTED_SERIES) + 1);
         }
         return comparisons;
+    }
+
+    /** The part that does not depend on the ledger. Any thread may ask. */
+    static long bytesOf(Frame frame) {
+        return frame.reports().stream().mapToLong(FrameLimit::bytesOf).reduce(0, Fold::add);
     }
 
     private static long bytesOf(Report report) {

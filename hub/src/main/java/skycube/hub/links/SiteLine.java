@@ -3,10 +3,8 @@ package skycube.hub.links;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -16,9 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +29,8 @@ import skycube.hub.asks.OrderBook;
 import skycube.hub.ledger.KnownLog;
 import skycube.hub.ledger.Ledger;
 import skycube.hub.ledger.Witness;
+import skycube.hub.links.FrameInbox.Decoded;
+import skycube.hub.links.FrameInbox.Waiting;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
@@ -60,36 +58,14 @@ public final class SiteLine {
     /** A frame that was built this shortly before the hub woke is as good as a later one. */
     private static final long FRESH_MILLIS = 2_000;
 
-    /** A site leaves far less unacknowledged. Each frame counts for a kilobyte more than its length. */
-    private static final long MAX_INBOX_BYTES = 32 << 20;
-
     /** A larger frame would hold up all else between the hubs. The site sends it to the other hub itself. */
     private static final int MAX_RELAYED_BYTES = 4 << 20;
-
-    private record Waiting(Facts facts, long since) {
-        long bytes() {
-            return facts.frame().length + 1_000L;
-        }
-
-        /** The frame was built at this time, or earlier by as long as it took to cross. */
-        long builtBy() {
-            return since - 1_000L * facts.waitedSeconds();
-        }
-
-        /** It was built no earlier than this. One that overtook the hub's time on a new connection has met no queue. */
-        long builtSince() {
-            return facts.builtSince() <= Now.LONG_AGO ? builtBy() : Math.min(facts.builtSince(), builtBy());
-        }
-    }
-
-    /** It is of no use once that frame has left the inbox with its chain. */
-    private record Decoding(Waiting of, AtomicReference<byte[]> bytes, CompletableFuture<Frame> frame) {}
 
     /** Why the site's newest chain is not followed. */
     private record Refusal(Chain chain, String reason, Optional<KnownLog.Fork> fork) {}
 
     private final FrameCodec codec;
-    private final Deque<Waiting> inbox = new ArrayDeque<>();
+    private final FrameInbox inbox = new FrameInbox();
     private final List<Message.ToSite> replies = new ArrayList<>();
     private final Meter meter = new Meter();
     private final Backlog backlog = new Backlog();
@@ -101,7 +77,6 @@ public final class SiteLine {
     private final RateLimit relays = new RateLimit(2_000, 10);
     private final RateLimit firstFrameRelays = new RateLimit(100, 1_000);
     private final RateLimit refusalLog = new RateLimit(10, 60_000);
-    private long inboxBytes;
     private long metersPrunedAt;
     private long timeBeforeLastFrame = Long.MAX_VALUE;
     private FleetSite site;
@@ -114,8 +89,7 @@ public final class SiteLine {
     private long received;
 
     private long applied;
-    private @Nullable Decoding decoding;
-    private @Nullable Waiting unacknowledged;
+    private List<Waiting> unacknowledged = List.of();
     private OrderBook orders = new OrderBook();
     private Progress progress = new Progress(0, 0, Long.MIN_VALUE, 0, 0, 0);
     /** Those of the present chain's cuts. */
@@ -214,7 +188,7 @@ public final class SiteLine {
         firstFrame = null;
         decoder = null;
         refusal = null;
-        clearInbox();
+        inbox.clear();
         orders = new OrderBook();
     }
 
@@ -462,87 +436,62 @@ public final class SiteLine {
         return !inbox.isEmpty();
     }
 
-    int nextFrameBytes() {
-        return inbox.element().facts.frame().length;
+    int nextBatchBytes() {
+        return inbox.nextBatchBytes();
     }
 
-    /** The decoding of the next frame. It waits for that of an abandoned chain, so that a site has only one under way. */
-    CompletableFuture<Frame> decoding(Executor decoders) {
-        Waiting next = inbox.element();
-        if (decoding == null || decoding.of != next) {
-            FrameCodec.Decoder ofChain = requireNonNull(decoder);
-            var bytes = new AtomicReference<>(next.facts.frame());
-            decoding = new Decoding(
-                    next,
-                    bytes,
-                    abandonDecoding().thenApplyAsync(_ -> ofChain.decode(requireNonNull(bytes.get())), decoders));
-        }
-        return decoding.frame;
+    /** See {@link FrameInbox#decoding}. */
+    CompletableFuture<?> decoding(Executor decoders) {
+        return inbox.decoding(requireNonNull(decoder), decoders);
     }
 
-    /** One that has not begun fails at once for want of its bytes. The result completes when it has ended. */
-    private CompletableFuture<?> abandonDecoding() {
-        if (decoding == null) {
-            return CompletableFuture.completedFuture(true);
-        }
-        decoding.bytes.set(new byte[0]);
-        return decoding.frame.handle((_, _) -> true);
-    }
-
-    private Frame decodedFrame() {
-        CompletableFuture<Frame> frame = requireNonNull(decoding).frame;
-        decoding = null;
+    /** Takes the next batch of frames, once its {@link #decoding} is done. Different sites' lines may do so at the same time. */
+    List<Ledger.Arrival> takeDecoded(KnownViews views, FrameLimit limit, Now now) {
         try {
-            return frame.join();
-        } catch (CompletionException e) {
-            if (e.getCause() instanceof Error error) {
-                throw error;
-            }
-            throw e.getCause() instanceof RuntimeException failure ? failure : e;
-        }
-    }
-
-    /** Takes the next frame, once its {@link #decoding} is done. Different sites' lines may do so at the same time. */
-    Optional<Ledger.Arrival> takeDecoded(KnownViews views, FrameLimit limit, Now now) {
-        Waiting next = inbox.remove();
-        inboxBytes -= next.bytes();
-        Facts facts = next.facts;
-        try {
-            Frame frame = Vetting.check(decodedFrame(), facts.progress(), views);
-            limit.check(site.name(), frame);
-            account(frame, facts.frame().length, now);
-            noteProgress(next, now);
-            backlog.onFrame(progress, facts.frame().length, now);
-            appliedAt = now.elapsed();
-            behindAt = progress.backlogKilobytes() > 0 ? appliedAt : behindAt;
-            applied++;
-            refusal = null;
-            unacknowledged = next;
-            return Optional.of(new Ledger.Arrival(
+            List<Decoded> batch = inbox.takeDecoded().stream()
+                    .map(one -> new Decoded(
+                            one.of(),
+                            Vetting.check(one.frame(), one.of().facts().progress(), views)))
+                    .toList();
+            limit.check(
                     site.name(),
-                    chain,
-                    facts.number(),
-                    progress,
-                    facts.origin().map(Origin::log),
-                    cutTimes::lastAt,
-                    frame));
+                    new Frame(batch.stream()
+                            .flatMap(one -> one.frame().reports().stream())
+                            .toList()));
+            List<Ledger.Arrival> arrivals =
+                    batch.stream().map(one -> take(one.of(), one.frame(), now)).toList();
+            unacknowledged = batch.stream().map(Decoded::of).toList();
+            return arrivals;
         } catch (RuntimeException e) {
             LOG.warn(
-                    "Frame {} of {} from {} is damaged, so the site must start over: {}",
-                    facts.number(),
+                    "A frame from {} on of {} from {} is damaged, so the site must start over: {}",
+                    applied,
                     chain,
                     site.name(),
                     e.toString());
             loseChain();
-            return Optional.empty();
+            return List.of();
         }
+    }
+
+    private Ledger.Arrival take(Waiting next, Frame frame, Now now) {
+        Facts facts = next.facts();
+        account(frame, facts.frame().length, now);
+        noteProgress(next, now);
+        backlog.onFrame(progress, facts.frame().length, now);
+        appliedAt = now.elapsed();
+        behindAt = progress.backlogKilobytes() > 0 ? appliedAt : behindAt;
+        applied++;
+        refusal = null;
+        return new Ledger.Arrival(
+                site.name(), chain, facts.number(), progress, facts.origin().map(Origin::log), cutTimes::lastAt, frame);
     }
 
     private void noteProgress(Waiting frame, Now now) {
         timeBeforeLastFrame = progress.sealedBefore() == Long.MIN_VALUE
                 ? Long.MAX_VALUE
                 : Math.max(progress.sealedBefore(), progress.clock()) + frame.builtBy() - progressBuiltBy;
-        progress = frame.facts.progress();
+        progress = frame.facts().progress();
         progressBuiltBy = frame.builtBy();
         progressBuiltSince = frame.builtSince();
         hasFreshNews |= progressBuiltBy >= wokeAt - FRESH_MILLIS;
@@ -552,12 +501,16 @@ public final class SiteLine {
         currentAt = Math.max(currentAt, cutAt);
     }
 
-    /** Call it when the frame that was decoded is on disk, and before the next. Any other replies are about later ones. */
+    /**
+     * Call it when the frames that were taken are on disk, and before the next. Each has its own reply, since the site learns
+     * its link's rate from how long each has waited here. Any other replies are about later frames.
+     */
     void acknowledge(Now now) {
-        if (unacknowledged instanceof Waiting(Facts facts, long since)) {
-            replies.addFirst(new Ack(facts.chain(), facts.number() + 1, false, now.since(since)));
-            unacknowledged = null;
+        for (Waiting frame : unacknowledged.reversed()) {
+            replies.addFirst(
+                    new Ack(frame.facts().chain(), frame.facts().number() + 1, false, now.since(frame.since())));
         }
+        unacknowledged = List.of();
     }
 
     boolean hasReplies() {
@@ -576,7 +529,7 @@ public final class SiteLine {
         LOG.info("Following {} of {}", newChain, site.name());
         chain = newChain;
         decoder = codec.decoder();
-        clearInbox();
+        inbox.clear();
         received = 0;
         applied = 0;
         cutTimes = new PositionTimes();
@@ -585,23 +538,16 @@ public final class SiteLine {
 
     private void loseChain() {
         decoder = null;
-        clearInbox();
+        inbox.clear();
         replies.add(new Lost(chain));
     }
 
     private void enqueue(Waiting frame) {
-        if (inboxBytes > MAX_INBOX_BYTES) {
+        if (inbox.add(frame)) {
+            received++;
+        } else {
             loseChain();
-            return;
         }
-        inbox.add(frame);
-        inboxBytes += frame.bytes();
-        received++;
-    }
-
-    private void clearInbox() {
-        inbox.clear();
-        inboxBytes = 0;
     }
 
     private void lead(boolean nowLeads) {

@@ -8,13 +8,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
 import skycube.cube.Place;
+import skycube.cube.Shape;
+import skycube.hub.Crew;
+import skycube.hub.Hub;
+import skycube.hub.MemoryStore;
+import skycube.hub.ledger.Ledger;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.Message;
 
-/** A site that sends more than any would. */
 class SiteLineTest {
     private static final Now NOW = new Now(0, 0);
 
@@ -28,6 +32,25 @@ class SiteLineTest {
 
         assertThat(line.hasFrames()).isFalse();
         assertThat(line.takeReplies(NOW)).contains(new Message.Lost(new Chain(1, 0)));
+    }
+
+    @Test
+    void theSmallFramesThatCameDuringALongTurnAreAllTakenInTheNextAndEachIsToldItsOwnWait() {
+        FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();
+        var later = new Now(3_000, 0);
+        IntStream.range(0, 3)
+                .forEach(number -> line.onFacts(facts(0, number, encoder.finish()), false, 0, 1_000L * number, later));
+        var limit = new FrameLimit(1 << 30, new Ledger(new MemoryStore(), Crew.NONE, Hub.Capacity.USUAL, NOW));
+
+        assertThat(line.decoding(Runnable::run)).isDone();
+        assertThat(line.takeDecoded(new NoViews(), limit, later)).hasSize(3);
+
+        line.acknowledge(later);
+        assertThat(line.takeReplies(later))
+                .containsExactly(
+                        new Message.Ack(new Chain(1, 0), 1, false, 3_000),
+                        new Message.Ack(new Chain(1, 0), 2, false, 2_000),
+                        new Message.Ack(new Chain(1, 0), 3, false, 1_000));
     }
 
     @Test
@@ -71,5 +94,17 @@ class SiteLineTest {
                 new Message.Progress(0, 0, 0, 0, 0, 0),
                 Optional.empty(),
                 frame);
+    }
+
+    private static final class NoViews implements KnownViews {
+        @Override
+        public Optional<Shape> shapeOf(long view) {
+            return Optional.empty();
+        }
+
+        @Override
+        public int queriesOf(long view) {
+            return 0;
+        }
     }
 }

@@ -51,17 +51,16 @@ final class ChannelTest {
     /** A link of 100 Mbit/s would carry them, but both ends take seconds to code so many, and all other views wait. */
     @Test
     void noTopUpHasMoreThanAFramesCellsHoweverCheapTheNamesBeforeThemWere() {
-        var cube = new SealedCube(Map.of(FIRST, flood(50_000, 50_000), SECOND, flood(200_000, 50_000)));
+        var cube = new SealedCube(Map.of(FIRST, flood(40_000, 40_000), SECOND, flood(160_000, 40_000)));
         var channel = new Channel(cube, VIEW.id(), VIEW, Schema.CDN);
         groupsSent(channel, FIRST);
         Outbox outbox = loaded(channel, SECOND);
+        channel.topUp(List.of(outbox), 100_000, new Draft(encoder, timer, 0, 100_000, 12_000_000), NOW);
+        int before = outbox.withheldGroups();
 
-        for (long bytes : new long[] {100_000, 100_000, 100_000, 100_000, 1_000_000}) {
-            int before = outbox.withheldGroups();
-            channel.topUp(List.of(outbox), bytes / 5, new Draft(encoder, timer, 0, bytes, 12_000_000), NOW);
+        channel.topUp(List.of(outbox), 1_000_000, new Draft(encoder, timer, 1, 1_000_000, 12_000_000), NOW);
 
-            assertThat(before - outbox.withheldGroups()).isLessThanOrEqualTo(Draft.MAX_CELLS);
-        }
+        assertThat(before - outbox.withheldGroups()).isEqualTo(Draft.MAX_CELLS);
     }
 
     @Test
