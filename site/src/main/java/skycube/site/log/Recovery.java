@@ -46,7 +46,7 @@ final class Recovery {
     private static final long HEARING_MILLIS = 10_000;
 
     private static final String STALLED =
-            "this node has stepped aside because its disk does not answer; it catches up by itself once it does";
+            "this node has stepped aside because its disk does not answer in time; it catches up by itself once it does";
 
     private final LogConfig config;
     private final Engine engine;

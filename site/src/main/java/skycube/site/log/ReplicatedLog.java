@@ -53,8 +53,6 @@ import skycube.wire.SignedEntry;
 public final class ReplicatedLog implements SiteLog {
     private static final Duration TICK = Duration.ofMillis(100);
 
-    private static final Duration DISK_WATCH = Duration.ofMillis(250);
-
     /** Callers hold memory until a proposal ends, so none may hang for ever, whatever Ratis does. */
     private static final Duration PROPOSAL_LIFE = Duration.ofMinutes(2);
 
@@ -76,7 +74,7 @@ public final class ReplicatedLog implements SiteLog {
     private final long fieldsDigest;
     private final Arrivals arrivals = new Arrivals();
     private final Deadlines deadlines = new Deadlines();
-    private final StallDetector syncs = new StallDetector(Duration.ofSeconds(5), DISK_WATCH);
+    private final DiskWatch diskWatch = new DiskWatch();
     private final StallDetector commits = new StallDetector(Duration.ofSeconds(2), TICK);
     private final SiteClock clock = new SiteClock();
     private final SegmentFolder segments;
@@ -183,7 +181,7 @@ public final class ReplicatedLog implements SiteLog {
         log.loops.start("log-proposer", Duration.ZERO, log.proposer::turn);
         log.loops.start("log-checkpoints", TICK.multipliedBy(5), log::tendFiles);
         log.loops.start("log-deadlines", TICK.multipliedBy(2), log.deadlines::enforce);
-        log.loops.start("log-disk-watch", DISK_WATCH, log::watchDisk);
+        log.loops.start("log-disk-watch", DiskWatch.INTERVAL, log::watchDisk);
         log.loops.start("log-mender", Duration.ZERO, log::mend);
         return log;
     }
@@ -372,11 +370,13 @@ public final class ReplicatedLog implements SiteLog {
         }
     }
 
-    /** Ratis commits nothing that the leader has not synced itself, yet goes on leading. This thread touches no file. */
     private void watchDisk() {
-        Raft.Progress progress = progress();
-        // Any sync that ends shows that the disk answers.
-        gate.setStalled(syncs.poll(progress.synced(), Math.min(progress.synced() + 1, progress.appended())));
+        boolean canHandOver =
+                engine.raft().filter(raft -> raft.leadingTerm().isPresent()).isPresent()
+                        && peers.stream()
+                                .allMatch(peer ->
+                                        peer.status().filter(Status::couldLead).isPresent());
+        gate.setStalled(diskWatch.poll(progress(), canHandOver));
     }
 
     private Raft.Progress progress() {
@@ -592,7 +592,8 @@ public final class ReplicatedLog implements SiteLog {
                 copies.isCopy(),
                 store.keptFrom(),
                 standing,
-                refuses());
+                refuses(),
+                diskWatch.isSlow());
     }
 
     private List<PeerNode> reachablePeers() {

@@ -16,7 +16,8 @@ import skycube.site.log.raft.Mark;
  * @param leads whether it leads, in which case {@code applied} is all that earlier terms committed, or more
  * @param isOnCopy see {@link CopyDetector}
  * @param keptFrom records before this time have expired
- * @param refuses whether it does not serve. It comes last, so that the release before, which lacks it, can run beside this one
+ * @param refuses whether it does not serve. It and the next come last, so that earlier releases can run beside this one
+ * @param isDiskSlow see {@link DiskWatch#isSlow}
  */
 record Status(
         long fieldsDigest,
@@ -31,9 +32,14 @@ record Status(
         boolean isOnCopy,
         long keptFrom,
         Standing standing,
-        boolean refuses) {
+        boolean refuses,
+        boolean isDiskSlow) {
     /** "SKYLOG", and the version of all that a site's nodes say to each other. */
     private static final long MAGIC_AND_VERSION = 0x534b_594c_4f47_0004L;
+
+    boolean couldLead() {
+        return !refuses && !isDiskFull && !isDiskSlow;
+    }
 
     byte[] encode() {
         var out = new ByteWriter()
@@ -46,7 +52,7 @@ record Status(
         mark.write(out);
         applied.write(out);
         standing.write(out.flag(leads).flag(isDiskFull).flag(isOnCopy).varint(keptFrom));
-        return out.flag(refuses).toArray();
+        return out.flag(refuses).flag(isDiskSlow).toArray();
     }
 
     static Status decode(byte[] bytes) {
@@ -67,6 +73,7 @@ record Status(
                 in.flag(),
                 in.varint(),
                 Standing.read(in),
+                in.remaining() > 0 && in.flag(),
                 in.remaining() > 0 && in.flag());
     }
 }

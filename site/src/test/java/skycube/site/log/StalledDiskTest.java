@@ -62,6 +62,20 @@ class StalledDiskTest {
     }
 
     @Test
+    void aLeaderWhoseSyncsTakeSecondsLetsASoundNodeLead() throws Exception {
+        try (var site = TestSite.onFaultyDisks(folder)) {
+            site.startLoad();
+            NodeProcess slow = site.leader();
+            slow.setDisk("slow 3500");
+
+            site.awaitHealth(slow, "FOLLOWER");
+            site.awaitReceipts(30);
+            slow.setDisk("sound");
+            site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    @Test
     void aNodeWhoseCheckpointsFellBehindByMoreThanItsHeapStartsAgain() throws Exception {
         try (var site = TestSite.onFaultyDisks(folder, "-Xmx96m", "-DcheckpointBytes=1000000000")) {
             NodeProcess behind = site.others(site.leader()).getFirst();
