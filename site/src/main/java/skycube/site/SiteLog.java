@@ -109,7 +109,9 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
     enum Trouble {
         OVERLOADED,
         UNAVAILABLE,
-        DISK_FULL
+        DISK_FULL,
+        /** The batch is surely not saved, and sending it again does not help. */
+        WRITTEN_OFF
     }
 
     enum Role {

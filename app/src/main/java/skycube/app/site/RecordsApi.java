@@ -106,7 +106,12 @@ final class RecordsApi {
                                         + ": send that very body again, or go on with a higher number")
                         .with("newest_sequence", newest);
             case Refusal(SiteLog.Trouble trouble, String detail) ->
-                throw new Problem(statusOf(trouble), detail + "; the batch may or may not be saved, so send it again");
+                throw new Problem(
+                        statusOf(trouble),
+                        detail
+                                + (trouble == SiteLog.Trouble.WRITTEN_OFF
+                                        ? ". The batch is not saved"
+                                        : "; the batch may or may not be saved, so send it again"));
         };
     }
 
@@ -123,7 +128,7 @@ final class RecordsApi {
     private static int statusOf(SiteLog.Trouble trouble) {
         return switch (trouble) {
             case OVERLOADED -> 429;
-            case UNAVAILABLE -> 503;
+            case UNAVAILABLE, WRITTEN_OFF -> 503;
             case DISK_FULL -> 507;
         };
     }

@@ -102,7 +102,9 @@ class SiteAnswersTest {
                         .contains("written off"));
         Reply refusal = save(System.currentTimeMillis());
         assertThat(refusal.status()).isEqualTo(503);
-        assertThat(refusal.body().path("detail").asText()).contains("written off");
+        assertThat(refusal.body().path("detail").asText())
+                .contains("written off", "is not saved")
+                .doesNotContain("send it again");
 
         cluster.nodesOf("s0").forEach(NodeProcess::kill);
         Wait.until(

@@ -47,7 +47,7 @@ public final class ServicePeriodCheck {
     /** Without its records, a batch only asks the log whether it was saved before, and so gets its first receipt again. */
     private CompletableFuture<Outcome> repeatOrRefuse(Submission batch, FleetSite.WriteOff writeOff) {
         var refusal = new Refusal(
-                Trouble.UNAVAILABLE,
+                Trouble.WRITTEN_OFF,
                 "this site is written off from %s, so no answer would count new records. Send them to another site"
                         .formatted(Instant.ofEpochMilli(writeOff.from())));
         return log.apply(new Submission(
