@@ -154,7 +154,7 @@ final class FleetAgreement {
         }
         if (active.get().otherHub(self).isEmpty()) {
             unconfirmed.adoptAgreed(own.next(), now);
-        } else if (links.peer().session() instanceof Session session
+        } else if (links.peer().checkedSession() instanceof Session session
                 && session != sentOn
                 && session.peerHasStored(active.get())) {
             session.send(own, now);
@@ -164,7 +164,7 @@ final class FleetAgreement {
 
     private void answer(Now now) {
         boolean ownGoesFirst = own != null && active.get().hubNames().getFirst().equals(self);
-        if (received == null || ownGoesFirst || !(links.peer().session() instanceof Session session)) {
+        if (received == null || ownGoesFirst || !(links.peer().checkedSession() instanceof Session session)) {
             return;
         }
         Fleet next = received.next();

@@ -36,6 +36,17 @@ final class DuplicateHubCheck {
         session.requestChanges(REQUEST, now);
     }
 
+    /** Whether the displaced session may yet reply. */
+    boolean isUnderWay() {
+        return displaced != null;
+    }
+
+    void onClose(Connection connection) {
+        if (isDisplaced(connection)) {
+            displaced = null;
+        }
+    }
+
     /** Whether that connection is this check's own, so that nothing else may be taken from it. */
     boolean owns(Connection connection) {
         return connection == refused || isDisplaced(connection);

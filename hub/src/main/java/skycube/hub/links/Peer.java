@@ -128,6 +128,11 @@ public final class Peer {
         return session;
     }
 
+    /** The session, unless it may yet turn out to be a second process's. Nothing is agreed with such a one. */
+    public @Nullable Session checkedSession() {
+        return duplicates.isUnderWay() ? null : session;
+    }
+
     /** The session on that connection, which is opened if the other hub dialed it. */
     @Nullable
     Session sessionOn(Connection connection, Catalog catalog, Now now) {
@@ -188,6 +193,7 @@ public final class Peer {
     }
 
     void onClose(Connection connection, Now now) {
+        duplicates.onClose(connection);
         if (dialing != null
                 ? dialing.sessionOn(connection) != null
                 : session != null && session.connection() == connection) {

@@ -68,6 +68,19 @@ final class PeerTest {
         assertThat(after.sent).noneMatch(Message.Refused.class::isInstance);
     }
 
+    @Test
+    void nothingIsAgreedWithAProcessWhileTheOneThatItDisplacedMayStillReply() {
+        var running = new LiveLink();
+        var resumed = new LiveLink();
+        peer.sessionOn(running, Catalog.EMPTY, now);
+        peer.sessionOn(resumed, Catalog.EMPTY, now);
+        assertThat(peer.checkedSession()).isNull();
+
+        peer.onClose(running, now);
+
+        assertThat(peer.checkedSession().connection()).isSameAs(resumed);
+    }
+
     private void trickleFor(int seconds, long takenPerSecond) {
         peer.sessionOn(link, Catalog.EMPTY, now);
         for (int second = 1; second <= seconds; second++) {
