@@ -19,6 +19,11 @@ public interface Store {
 
     void sync();
 
+    /** Whether its latest syncs have all taken so long that a hub may not keep up with the sites. */
+    default boolean isSlow() {
+        return false;
+    }
+
     /** The room that is left on its disk, to which large boards spill too. */
     default long freeBytes() {
         return Long.MAX_VALUE;

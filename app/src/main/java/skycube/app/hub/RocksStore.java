@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import skycube.app.Clock;
 import skycube.cube.CorruptException;
 import skycube.cube.HintFolder;
 import skycube.hub.Store;
@@ -42,6 +44,11 @@ public final class RocksStore implements Store, AutoCloseable {
     /** Up to this size all checksums are read at the start, which takes seconds. Beyond it, as each block is used. */
     private static final long MAX_VERIFIED_BYTES = 2L << 30;
 
+    /** A hub syncs for each frame of a site, and a busy site sends several in a second. */
+    private static final long SLOW_SYNC_MILLIS = 300;
+
+    private static final int SLOW_SYNCS_IN_A_ROW = 5;
+
     private interface Visitor {
         void visit(RocksIterator entry) throws RocksDBException;
     }
@@ -55,6 +62,7 @@ public final class RocksStore implements Store, AutoCloseable {
     private final boolean isKnownCurrent;
     private final boolean isKnownOld;
     private final WriteOptions unsynced = new WriteOptions();
+    private final AtomicInteger slowSyncs = new AtomicInteger();
     private volatile Consumer<CorruptException> onDamage = _ -> {};
 
     private RocksStore(StoreFolder folder, DiskReserve reserve, Options options, RocksDB database) throws IOException {
@@ -154,11 +162,19 @@ public final class RocksStore implements Store, AutoCloseable {
 
     @Override
     public void sync() {
+        long began = Clock.elapsed();
         try {
             database.syncWal();
+            boolean isSlow = Clock.elapsed() - began >= SLOW_SYNC_MILLIS;
+            slowSyncs.updateAndGet(count -> isSlow ? Math.min(count + 1, SLOW_SYNCS_IN_A_ROW) : 0);
         } catch (RocksDBException e) {
             throw failure(folder, e);
         }
+    }
+
+    @Override
+    public boolean isSlow() {
+        return slowSyncs.get() == SLOW_SYNCS_IN_A_ROW;
     }
 
     @Override

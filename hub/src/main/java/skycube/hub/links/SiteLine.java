@@ -458,6 +458,11 @@ public final class SiteLine {
         return currentAt <= now.elapsed() - UNREACHABLE_MILLIS;
     }
 
+    /** Whether frames are coming, but the newest that is applied is too old for a fresh answer. */
+    public boolean isOverdue(Now now) {
+        return isReachable(now) && isLate(now);
+    }
+
     boolean hasFrames() {
         return !inbox.isEmpty();
     }

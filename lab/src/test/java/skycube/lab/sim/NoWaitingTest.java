@@ -19,6 +19,7 @@ import skycube.hub.Store;
 import skycube.lab.sim.world.Machine;
 import skycube.lab.sim.world.Network;
 import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.Timeline;
 
 /** The site s0, whose home is east, does not wait for a slow hub, and its batches do not wait for an absent site. */
@@ -40,6 +41,34 @@ class NoWaitingTest implements Seams {
         hubWithSlowDisk = hubs.machine(slow).name();
 
         assertThat(longestDelayMillis(count, 90)).isLessThan(15_000);
+    }
+
+    @Test
+    void aHubThatFallsBehindOnASlowDiskIsNotHealthy() {
+        followCountBesideALargeListing(EAST);
+        Hub east = hubs.hub(EAST);
+
+        hubWithSlowDisk = "east";
+        hubs.runWhile(() -> east.healthWaitsFor().isEmpty());
+        assertThat(east.healthWaitsFor().orElse("")).contains("too slow");
+
+        hubWithSlowDisk = "";
+        hubs.run(5);
+        assertThat(east.healthWaitsFor()).isEmpty();
+    }
+
+    @Test
+    void aNewLeaderDoesNotWaitForItsHomeHubThatHasJustStopped() {
+        put("count", "SELECT count(*) AS n FROM requests", 5_000);
+        hubs.run(20);
+        SimulatedSite site = hubs.world().sites().getFirst();
+
+        hubs.machine(EAST).machine().pause();
+        site.leader().orElseThrow().kill();
+        hubs.runWhile(() -> site.leader().isEmpty());
+        hubs.run(2);
+
+        assertThat(hubs.status(WEST).sites().getFirst().silentMillis()).isLessThan(2_000);
     }
 
     @Test
@@ -137,6 +166,10 @@ class NoWaitingTest implements Seams {
             }
             return sync.get();
         });
-        return Tampering.replace(parts, Store.class, disk);
+        return Tampering.replace(
+                parts,
+                Store.class,
+                Tampering.around(
+                        Store.class, disk, "isSlow", (_, _) -> parts.name().equals(hubWithSlowDisk)));
     }
 }

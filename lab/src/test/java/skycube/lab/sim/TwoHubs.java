@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import skycube.cube.Now;
 import skycube.hub.Answer;
@@ -74,9 +75,13 @@ final class TwoHubs {
         world.timeline().runFor(Math.max(0, at(second) - world.timeline().now()));
     }
 
-    /** Runs in small steps until the hub serves, for a minute at most. */
     void awaitServing(int hub) {
-        for (int step = 0; step < 6_000 && machine(hub).serving().isEmpty(); step++) {
+        runWhile(() -> machine(hub).serving().isEmpty());
+    }
+
+    /** Runs in small steps, for a minute at most. */
+    void runWhile(BooleanSupplier condition) {
+        for (int step = 0; step < 6_000 && condition.getAsBoolean(); step++) {
             world.timeline().runFor(10);
         }
     }
