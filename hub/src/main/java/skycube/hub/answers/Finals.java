@@ -53,6 +53,16 @@ final class Finals {
         return newestEnd;
     }
 
+    /** No stored answer has a window that ends later. Unlike {@link #newestEnd}, it also knows those of earlier releases. */
+    long endOfLastHour() {
+        return expiry.lastHour().map(hour -> (hour + 1) * HOUR_MILLIS).orElse(0L);
+    }
+
+    /** The start of the first hour whose answers are all still here. Of earlier hours, only those with a hold can be. */
+    Optional<Long> startOfFirstWholeHour() {
+        return expiry.firstHourWithoutHold().map(hour -> hour * HOUR_MILLIS);
+    }
+
     boolean has(long plan, Span window) {
         return part(plan, window, 0) != null;
     }

@@ -67,6 +67,19 @@ final class FinalsExpiry {
                 .min(Long::compare);
     }
 
+    synchronized Optional<Long> lastHour() {
+        return Stream.concat(
+                        hours.reversed().stream().limit(1),
+                        holdsByHourAndPlan.descendingKeySet().stream().limit(1))
+                .max(Long::compare);
+    }
+
+    synchronized Optional<Long> firstHourWithoutHold() {
+        return hours.stream()
+                .filter(hour -> !holdsByHourAndPlan.containsKey(hour))
+                .findFirst();
+    }
+
     /** Keeps the plan's finals of that hour until that time at least, also those that are yet to be written. */
     synchronized void hold(long hour, long plan, long until) {
         Hold old = holdsByHourAndPlan.getOrDefault(hour, Map.of()).get(plan);

@@ -60,6 +60,21 @@ final class WindowExpiry {
                 GONE);
     }
 
+    /**
+     * Earlier releases deleted finals without a note, for as long as they heard a site. Call it at a start, before the
+     * retention can change.
+     */
+    void noteEarlierDeletions(long finalsMillis, Now now) {
+        if (sealed() == 0 && finals.startOfFirstWholeHour().orElse(null) instanceof Long keptFrom) {
+            long silentMillis = links.lines().stream()
+                    .mapToLong(line -> line.silentMillis(now))
+                    .min()
+                    .orElse(0);
+            long deletedBefore = Math.min(keptFrom, now.wall() - silentMillis - finalsMillis);
+            links.time().noteEarlierExpiry(Math.min(deletedBefore, firstOwedEnd()) - 1);
+        }
+    }
+
     /** Deletes some of the finals that have outlived that retention. */
     void tidy(long finalsMillis, long time, Now now) {
         topics.all().forEach(topic -> giveUp(unrecoverable(topic, time, now), tooOld(topic)));

@@ -121,6 +121,11 @@ public final class ClusterTime {
         store(sealed, Math.min(sealed, Math.max(expiredBy, time)));
     }
 
+    /** The other hub or an earlier release may have deleted the finals of the windows that ended by that time. */
+    public void noteEarlierExpiry(long time) {
+        store(sealed, Math.max(expiredBy, time));
+    }
+
     /** Whether a site or the other hub has told its time since this hub started. */
     public boolean hasSecondClock(Now now) {
         return peer.isPresent() || !opinions(now).isEmpty();
@@ -158,7 +163,7 @@ public final class ClusterTime {
 
     void onPeerClock(Message.Clock told, long arrivedAt) {
         peer = Optional.of(new PeerClock(told, arrivedAt));
-        store(sealed, Math.max(expiredBy, told.expiredBy()));
+        noteEarlierExpiry(told.expiredBy());
     }
 
     private void store(long nextSealed, long nextExpiredBy) {

@@ -15,8 +15,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.hub.Store;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
+import skycube.lab.sim.world.SimulatedHub;
 
 /** A final must be kept for as long as it is promised, since it cannot be made again once one of its sites is written off. */
 @Execution(CONCURRENT)
@@ -136,6 +138,30 @@ class KeptFinalsTest {
                 .isInstanceOfSatisfying(
                         Hub.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
+    }
+
+    @Test
+    void aRetentionThatIsMadeLongerDuringAnUpgradeDoesNotMakeADeletedFinalAgain() {
+        hubs.keepFinalsFor(Duration.ofHours(1));
+        put("q", COUNT, WINDOW_SECONDS);
+        hubs.runUntil(130);
+        writeOffS1();
+        leapTo(3 * HOUR);
+        for (SimulatedHub hub : hubs.world().hubs()) {
+            hub.kill();
+            // Earlier releases had no note of how far finals have expired.
+            hub.disk().write(List.of(new Store.Delete(new byte[] {'C'})));
+            hub.keepFinalsFor(Duration.ofHours(6));
+        }
+
+        hubs.world().hubs().forEach(SimulatedHub::start);
+        hubs.run(30);
+
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(hubs.hub(hub).fleet().finalsMillis()).isEqualTo(6_000L * HOUR);
+            assertThat(hubs.read(hub, "q", WINDOW_SECONDS)).isInstanceOf(Hub.Expired.class);
+            assertThat(hubs.answer(hub, "q", 2 * HOUR + 600).isFinal()).isTrue();
+        }
     }
 
     private Answer putAndAwaitFinal(String name, String sql) {
