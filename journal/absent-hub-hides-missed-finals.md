@@ -5,7 +5,7 @@
 
 **Cause.** Only a disk that might be old began a recovery. That could also end before the other hub's queries were known.
 
-**Fix.** A hub that meets the other while ten minutes behind that hub's newest final recovers too. No recovery that has met the other hub ends before it has that hub's queries.
+**Fix.** A hub that met the other while ten minutes behind that hub's newest final recovered too; [now it does at every meeting](absent-hub-removes-other.md). No recovery that has met the other hub ends before it has that hub's queries.
 
 **Tried and lost.** To go by the hub's own time. With a clock a year ahead it asked for millions of windows, and `WrongClocksTest` timed out.
 

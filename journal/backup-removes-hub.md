@@ -9,8 +9,7 @@ second independent check of the fixes found it.
 **Fix.** The removal waits whenever the status warns: while the hub lacks the final of a window that had ended when it started without
 its hint. So the special case is gone. After a mere reboot the sites fill that gap within seconds, and the removal goes ahead.
 
-**Cost.** After a reboot with both the other hub and a site lost, the removal needs `--lost`. So it does while a new query has a `since`
-older than `retention.finals`, because only the other hub knows which of those windows had a final. The status says so. No format changes.
+**Cost.** After a reboot with both the other hub and a site lost, the removal needs `--lost`. The status says so. No format changes.
 
 **Tests.** `LostHubDisksTest.aHubOnABackupDoesNotRemoveTheOtherAfterARebootEither`, and for the ordinary case
 `aHubThatHasOnlyRebootedRemovesTheOtherOnceTheSitesHaveFilledItsGap`.

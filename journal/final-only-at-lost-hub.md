@@ -13,9 +13,8 @@ disk or is removed first, a write-off records up to when, and a window that ende
 been final. An absence now counts from 15 s. The independent check of this fix found that a restart made a hub forget that it was cut
 off, and that a reboot long after an absence still cost windows. Both are mended.
 
-**What remains.** A site that was silent before the absence, and still is, may have come and gone within it. The hub hears just what it
-would if the site had been dead all along. To assume the worst would turn every window of a site's long outage into 410 after one reboot
-of both hubs, where a write-off promises finals. An accepted loss of records is not covered either, and its answers carry `data_loss`.
+**What remains.** See [the later fix](unsuspected-lost-final.md) for short absences, and for sites that were silent before.
+An accepted loss of records is not covered either, and its answers carry `data_loss`.
 
 **Cost.** If a site dies during such an absence, the windows from then to its end are 410 and not final without the site. A reboot
 counts as a lost disk, so that also holds if both hubs and a site lose power together. One new message,

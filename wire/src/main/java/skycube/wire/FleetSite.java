@@ -154,10 +154,14 @@ public record FleetSite(
                                 .isPresent());
     }
 
-    /** See {@link WriteOff#lostUpTo}. It is the least long if the window does not do without this site. */
-    public long finalsLostUpTo(Span window) {
+    /**
+     * See {@link WriteOff#lostUpTo}. It is the least long if the window does not do without this site.
+     *
+     * @param foundLater the same, as a hub has found it since the write-off
+     */
+    public long finalsLostUpTo(Span window, long foundLater) {
         return writeOff.filter(_ -> existsIn(window) && isWrittenOffIn(window))
-                .map(WriteOff::lostUpTo)
+                .map(off -> Math.max(off.lostUpTo, Math.min(foundLater, off.agreedBy)))
                 .orElse(Long.MIN_VALUE);
     }
 

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
@@ -14,15 +15,17 @@ import skycube.cube.Span;
 import skycube.hub.Store;
 import skycube.hub.links.Links;
 import skycube.wire.Message;
+import skycube.wire.Session;
 
 /**
- * Regains the other hub's final answers after a start on a disk that may be empty or old, or after a long absence. It goes through each query's past
- * windows, newest first, and has the {@link Copier} ask for those that have no final here. It opens no question, so it needs
- * no site, and little memory. At all times it also copies the finals in the hours that the
- * {@link HeldHoursExchange} names, since this hub would not make those by itself.
+ * Copies the final answers that only the other hub has. Whenever the hubs meet, this one goes through each query's windows that
+ * it does not know to be final, newest first, and has the {@link Copier} ask for them. It opens no question, so it needs no site,
+ * and little memory. It also copies the finals in the hours that the {@link HeldHoursExchange} names.
+ *
+ * <p>A hub that has a reason to suspect such finals goes on without the other, until it has made or copied them all.
  *
  * <pre>
- * 'R'     a recovery is under way. The value is empty if this hub is known to lack finals, and one byte if its disk only may be old
+ * 'R'     there is such a reason. The value is empty if this hub is known to have lost finals, and else one byte
  * </pre>
  */
 final class FinalsRecovery {
@@ -31,9 +34,6 @@ final class FinalsRecovery {
 
     /** Each is one read of the store, so they take some milliseconds of a turn together. */
     private static final int WINDOWS_AT_ONCE = 2_048;
-
-    /** A hub whose oldest open window is this much older than the other hub's newest final may have missed many. */
-    private static final long LONG_BEHIND_MILLIS = 600_000;
 
     private record Wanted(Topic topic, Span window) {}
 
@@ -62,18 +62,15 @@ final class FinalsRecovery {
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
     private final HeldHoursExchange heldHours;
 
-    private boolean isUnderWay;
-    /** False after a mere reboot, until the other hub has been in reach: nothing then shows that it has more. */
+    /** The disk may be old, the hub was long away, or the other has had a final that this one lacked when they met. */
+    private boolean hasReason;
+    /** If so, the windows that this hub has given up are asked for too. */
     private boolean isKnownToLack;
 
     private boolean hasBegun;
-    /** Whether the queries of the other hub have been among those that it goes through. */
-    private boolean hasPeersQueries;
-
-    /** The end of the other hub's newest final, as of the session's start. */
-    private long peersNewestEnd;
-
-    private boolean hasJustMet;
+    private boolean isUnfinished;
+    /** The meeting that the present or last walks are for; null if they began without the other hub. */
+    private @Nullable Session begunOn;
 
     FinalsRecovery(Store store, Finals finals, Copier copier, Links links) {
         this.store = store;
@@ -83,17 +80,17 @@ final class FinalsRecovery {
         heldHours = new HeldHoursExchange(finals, links.peer());
         byte[] note = store.get(KEY);
         isKnownToLack = note != null && note.length == 0;
-        isUnderWay = note != null || !store.isKnownCurrent();
-        if (isUnderWay && note == null) {
-            store.write(List.of(new Store.Put(KEY, new byte[1])));
+        if (links.missedReports().takeLongAbsence() || note != null || !store.isKnownCurrent()) {
+            noteReason();
         }
     }
 
     /** The disk has turned out to be empty or old, or the other hub may now have finals that it has denied. */
     void startOver() {
-        isUnderWay = true;
         hasBegun = false;
-        noteLack();
+        isKnownToLack = true;
+        noteReason();
+        store.sync();
     }
 
     /** A wrong time may have left out windows that have ended. */
@@ -102,72 +99,64 @@ final class FinalsRecovery {
     }
 
     boolean isUnderWay() {
-        return isUnderWay;
+        return hasReason || isUnfinished;
     }
 
     void onCopyEnded(Copier.Outcome outcome) {
-        unanswered.remove(new Wanted(outcome.topic(), outcome.window()));
+        boolean wasWanted = unanswered.remove(new Wanted(outcome.topic(), outcome.window()));
+        if (wasWanted && outcome.isCopied() && isUnfinished && !hasReason) {
+            noteReason();
+        }
     }
 
     void onHeldHours(Message.HeldHours hours) {
-        if (heldHours.onHeard(hours)) {
-            peersNewestEnd = hours.newestEnd();
-            hasJustMet = true;
-        }
+        heldHours.onHeard(hours);
     }
 
-    /** Returns true once, when nothing is left to ask for. */
+    /** Returns true once for each time through the windows, when nothing is left to ask for. */
     boolean poll(Collection<Query> queries, long time, Now now) {
         heldHours.poll(now);
-        if (links.hasPeersCatalog() && heldHours.isHeard()) {
-            beginIfFinalsWereMissed(queries, time);
+        if (links.missedReports().takeLongAbsence()) {
+            hasBegun = false;
+            noteReason();
         }
-        if (isUnderWay && (!hasBegun || (links.hasPeersCatalog() && !hasPeersQueries))) {
-            begin(queries, time);
-            hasPeersQueries = links.hasPeersCatalog();
+        Session meeting =
+                links.hasPeersCatalog() && heldHours.isHeard() ? links.peer().session() : null;
+        if (meeting == null && !hasReason) {
+            dropWalks();
+        } else if (!hasBegun || (meeting != null && meeting != begunOn)) {
+            begin(meeting, queries, meeting == null ? time : peersNewestEnd(now));
         }
-        if (walks.isEmpty() && links.hasPeersCatalog()) {
+        if (walks.isEmpty() && meeting != null) {
             heldHours.takeUnchecked().ifPresent(start -> walkHour(start, queries));
         }
         askAgain(now);
         walk(now);
-        if (!isUnderWay) {
-            return false;
-        }
-        if (links.peer().name().isEmpty() || hasNothingLeft(queries, now)) {
-            finish();
+        boolean isOnlyHub = links.peer().name().isEmpty();
+        boolean hasFinished = isUnfinished && (isOnlyHub || hasNothingLeft(queries, now));
+        if (isOnlyHub || (meeting != null && (hasFinished || !isUnfinished))) {
             links.missedReports().onFinalsCopied();
-            return true;
         }
-        if (links.peer().isUp()) {
-            noteLack();
+        if (hasFinished) {
+            finish();
         }
-        return false;
+        return hasFinished;
     }
 
-    /** This hub's clock may be years ahead, so the walks begin only a little after what the other hub or the sites have reached. */
-    private void beginIfFinalsWereMissed(Collection<Query> queries, long time) {
-        boolean isBehind = hasJustMet
-                && !isUnderWay
-                && queries.stream().anyMatch(query -> isLongBehind(query, Math.min(time, peersNewestEnd)));
-        hasJustMet = false;
-        if (links.missedReports().takeNeedOfCopying() || isBehind) {
-            isUnderWay = true;
-            hasPeersQueries = true;
-            long reached = Math.max(0, Math.max(peersNewestEnd, links.time().sealed()));
-            begin(queries, Math.min(time, reached + LONG_BEHIND_MILLIS));
-        }
+    /** This hub's clock may be years ahead, so the other's finals say where to begin. */
+    private long peersNewestEnd(Now now) {
+        return Math.min(heldHours.newestEnd(), links.time().latest(now));
     }
 
-    private void begin(Collection<Query> queries, long time) {
+    private void begin(@Nullable Session meeting, Collection<Query> queries, long time) {
+        dropWalks();
+        begunOn = meeting;
         hasBegun = true;
-        walks.clear();
-        unanswered.clear();
+        isUnfinished = true;
         heldHours.checkAllAgain();
         for (Query query : queries) {
             if (!query.definition().isLookBack()) {
                 Series kept = query.keptWindows(sealedFor(query));
-                // Unless an earlier try was cut short, the disk's own note of how far the query is final holds.
                 walks.add(new Walk(query, isKnownToLack ? kept : kept.startingFrom(query.neededFrom()), time));
             }
         }
@@ -182,16 +171,16 @@ final class FinalsRecovery {
         }
     }
 
-    private static boolean isLongBehind(Query query, long time) {
-        return !query.definition().isLookBack()
-                && query.windows().window(query.neededFrom()).end() + LONG_BEHIND_MILLIS < time;
+    private boolean hasNothingLeft(Collection<Query> queries, Now now) {
+        return walks.isEmpty()
+                && unanswered.isEmpty()
+                && (!heldHours.hasUnchecked() || queries.stream().noneMatch(this::keepsOlderWindows))
+                && (begunOn != null || (!links.peer().isUp() && knowsWhatItLacks(queries, now)));
     }
 
-    private boolean hasNothingLeft(Collection<Query> queries, Now now) {
-        return (hasPeersQueries || (!links.peer().isUp() && (!isKnownToLack || links.hasAllQueries(now))))
-                && walks.isEmpty()
-                && unanswered.isEmpty()
-                && (heldHours.areAllTaken() || queries.stream().noneMatch(this::keepsOlderWindows));
+    /** Without the other hub. After a mere reboot nothing shows that it has other queries, or finals that were made on a read. */
+    private boolean knowsWhatItLacks(Collection<Query> queries, Now now) {
+        return !isKnownToLack || (links.hasAllQueries(now) && queries.stream().noneMatch(this::keepsOlderWindows));
     }
 
     /** Whether the query has windows that are past the retention, and is itself so new that their finals are kept. */
@@ -242,22 +231,26 @@ final class FinalsRecovery {
         return finals.has(wanted.topic.plan().fingerprint(), wanted.window);
     }
 
-    private void noteLack() {
-        if (!isKnownToLack) {
-            isKnownToLack = true;
-            store.write(List.of(new Store.Put(KEY, new byte[0])));
-            store.sync();
-        }
+    private void noteReason() {
+        hasReason = true;
+        store.write(List.of(new Store.Put(KEY, new byte[isKnownToLack ? 0 : 1])));
     }
 
     private void finish() {
         if (isKnownToLack) {
             LOG.info("This hub has no final answer left to copy from another");
         }
-        store.write(List.of(new Store.Delete(KEY)));
-        store.sync();
-        isUnderWay = false;
+        if (hasReason) {
+            store.write(List.of(new Store.Delete(KEY)));
+            store.sync();
+        }
+        hasReason = false;
         isKnownToLack = false;
+        dropWalks();
+    }
+
+    private void dropWalks() {
+        isUnfinished = false;
         walks.clear();
         unanswered.clear();
     }

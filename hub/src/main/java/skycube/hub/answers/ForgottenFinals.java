@@ -8,13 +8,14 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.Store;
 import skycube.hub.links.Announcement;
+import skycube.hub.links.MissedReports;
 import skycube.hub.links.Peer;
 import skycube.wire.Message.ForgottenUpTo;
 
 /**
  * Tells which final answers may have been lost with both hubs' disks, and cannot be made the same again: those with a site that
  * has since been written off, or has lost records. Each hub knows up to when its own disk may lack finals, and tells the other.
- * One lost disk is enough if the other hub was away before, which the site's write-off then records.
+ * One lost disk is enough if the other hub was away before, as {@link MissedReports} tells.
  *
  * <pre>
  * 'G'     the time up to which this disk may lack finals that were given
@@ -28,14 +29,16 @@ final class ForgottenFinals {
     private final Store store;
     private final Announcement<ForgottenUpTo> announcement;
     private final Peer peer;
+    private final MissedReports missed;
     private long upTo;
     private long otherHubsUpTo;
     private long fleetVersion;
 
     private @Nullable ForgottenUpTo heard;
 
-    ForgottenFinals(Store store, Peer peer) {
+    ForgottenFinals(Store store, Peer peer, MissedReports missed) {
         this.store = store;
+        this.missed = missed;
         announcement = new Announcement<>(peer);
         this.peer = peer;
         upTo = load(KEY);
@@ -83,7 +86,7 @@ final class ForgottenFinals {
         if (!question.needsPeersWord()) {
             return false;
         }
-        if (question.topic().mayHaveLostFinal(question.window())) {
+        if (question.topic().mayHaveLostFinal(question.window(), missed::lostUpTo)) {
             return true;
         }
         long bothUpTo = Math.min(upTo, peersUpTo().orElse(Long.MAX_VALUE));

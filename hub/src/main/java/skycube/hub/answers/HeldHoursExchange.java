@@ -25,6 +25,7 @@ final class HeldHoursExchange {
     private @Nullable Session toldOn;
     private @Nullable Session heardOn;
     private long toldAt = Now.LONG_AGO;
+    private long newestEnd;
 
     HeldHoursExchange(Finals finals, Peer peer) {
         this.finals = finals;
@@ -36,23 +37,27 @@ final class HeldHoursExchange {
         if (isNewSession || now.since(toldAt) >= TELL_EVERY_MILLIS) {
             List<Long> starts = finals.takeHeldHours(isNewSession);
             if (isNewSession || !starts.isEmpty()) {
-                peer.send(new HeldHours(starts, finals.newestEnd()), now);
+                peer.send(new HeldHours(starts, finals.endOfLastHour()), now);
             }
             toldOn = peer.session();
             toldAt = now.elapsed();
         }
     }
 
-    /** Returns whether it is the first word in this session. */
-    boolean onHeard(HeldHours hours) {
-        boolean isFirst = heardOn != peer.session();
-        if (isFirst) {
+    void onHeard(HeldHours hours) {
+        if (heardOn != peer.session()) {
             heardOn = peer.session();
             heard.clear();
+            unchecked.clear();
         }
         heard.addAll(hours.starts());
         unchecked.addAll(hours.starts());
-        return isFirst;
+        newestEnd = hours.newestEnd();
+    }
+
+    /** When the other hub last spoke of its hours, it had no final of a window that ends later. */
+    long newestEnd() {
+        return newestEnd;
     }
 
     void checkAllAgain() {
@@ -69,7 +74,7 @@ final class HeldHoursExchange {
         return peer.isUp() && heardOn == peer.session();
     }
 
-    boolean areAllTaken() {
-        return isHeard() && unchecked.isEmpty();
+    boolean hasUnchecked() {
+        return !unchecked.isEmpty();
     }
 }

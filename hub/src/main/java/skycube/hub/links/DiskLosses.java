@@ -9,23 +9,25 @@ import skycube.hub.Store;
 import skycube.wire.Message.DiskLostAt;
 
 /**
- * When each hub last may have lost what only its disk held: it started on a disk that it could not prove to be current, or
- * it was removed. The hubs tell each other. A time is the least long if there was no such event.
+ * When each hub last may have lost what only its disk held, and when it surely did. A start after a reboot is only a possible
+ * loss. A disk that has turned out to be empty or old is a sure one, and so is a removal. The hubs tell each other.
  *
  * <pre>
- * 'L'     own otherHubs
+ * 'L'     ownPossibly otherHubsPossibly [ownSurely otherHubsSurely]
  * </pre>
  */
 public final class DiskLosses {
     private static final byte[] KEY = {'L'};
+    private static final long NEVER = Long.MIN_VALUE;
 
     /** A smaller correction of the time is not worth a message. */
     private static final long TOLERANCE_MILLIS = 1_000;
 
     private final Store store;
     private final Announcement<DiskLostAt> announcement;
-    private long own = Long.MIN_VALUE;
-    private long otherHubs = Long.MIN_VALUE;
+    private final boolean wasCurrentAtStart;
+    private DiskLostAt own = new DiskLostAt(NEVER, NEVER);
+    private DiskLostAt otherHubs = own;
     /** When this process started, for as long as {@link #own} names that moment and may rest on a wrong clock. */
     private @Nullable Now start;
 
@@ -34,49 +36,59 @@ public final class DiskLosses {
         announcement = new Announcement<>(peer);
         if (store.get(KEY) instanceof byte[] stored) {
             var in = new ByteReader(stored);
-            own = in.signed();
-            otherHubs = in.signed();
+            long ownPossibly = in.signed();
+            long otherHubsPossibly = in.signed();
+            own = new DiskLostAt(ownPossibly, in.remaining() > 0 ? in.signed() : NEVER);
+            otherHubs = new DiskLostAt(otherHubsPossibly, in.remaining() > 0 ? in.signed() : NEVER);
         }
-        if (!store.isKnownCurrent()) {
+        wasCurrentAtStart = store.isKnownCurrent();
+        if (!wasCurrentAtStart) {
             this.start = start;
-            save(start.wall(), otherHubs);
+            save(new DiskLostAt(start.wall(), own.surely()), otherHubs);
         }
     }
 
-    public long atOtherHub() {
+    DiskLostAt atOtherHub() {
         return otherHubs;
     }
 
+    /** The last possible loss. */
     public long atEitherHub() {
-        return Math.max(own, otherHubs);
+        return Math.max(own.possibly(), otherHubs.possibly());
+    }
+
+    /** The write of the fleet that follows makes the note last. */
+    public void onDiskFoundOld(long time) {
+        save(new DiskLostAt(own.possibly(), wasCurrentAtStart ? time : own.possibly()), otherHubs);
     }
 
     /** The write of the fleet that follows makes the note last. */
     public void onOtherHubRemoved(long time) {
-        save(own, time);
+        save(own, new DiskLostAt(time, time));
     }
 
     void onPeersWord(DiskLostAt word) {
-        if (word.time() != otherHubs) {
-            save(own, word.time());
+        if (!word.equals(otherHubs)) {
+            save(own, word);
         }
     }
 
     void poll(ClusterTime time, Now now) {
         if (start != null) {
             long startedAt = time.now(now) - now.since(start.elapsed());
-            if (Math.abs(startedAt - own) > TOLERANCE_MILLIS) {
-                save(startedAt, otherHubs);
+            if (Math.abs(startedAt - own.possibly()) > TOLERANCE_MILLIS) {
+                save(new DiskLostAt(startedAt, own.surely() == own.possibly() ? startedAt : own.surely()), otherHubs);
             }
             start = time.isVouchedFor(now) ? null : start;
         }
-        announcement.keepTold(new DiskLostAt(own), now);
+        announcement.keepTold(own, now);
     }
 
-    private void save(long nextOwn, long nextOtherHubs) {
+    private void save(DiskLostAt nextOwn, DiskLostAt nextOtherHubs) {
         own = nextOwn;
         otherHubs = nextOtherHubs;
+        var out = new ByteWriter().signed(own.possibly()).signed(otherHubs.possibly());
         store.write(List.of(new Store.Put(
-                KEY, new ByteWriter().signed(own).signed(otherHubs).toArray())));
+                KEY, out.signed(own.surely()).signed(otherHubs.surely()).toArray())));
     }
 }

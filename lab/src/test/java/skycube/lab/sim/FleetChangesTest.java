@@ -340,7 +340,7 @@ class FleetChangesTest {
         site(1).nodes().forEach(SimulatedNode::kill);
         runUntil(60);
         hubs.machine(EAST).setFile(Topologies.withHubs(founded, List.of("east")));
-        hubs.machine(EAST).start();
+        hubs.machine(EAST).start(hub -> hub.declareLost("west"));
         runUntil(75);
         writeOff(EAST, "s1", 20);
 

@@ -20,7 +20,6 @@ import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
-import skycube.testing.KnownBug;
 
 /** What becomes of the finals that only the hubs have, when their disks are lost. */
 @Execution(CONCURRENT)
@@ -151,6 +150,7 @@ class LostHubDisksTest {
         hubs.stopSite(1);
         hubs.machine(EAST).kill();
         hubs.run(20);
+        hubs.machine(WEST).setLostHub(Optional.of("east"));
         hubs.machine(WEST).start();
         hubs.askToRemoveOtherAt(WEST);
 
@@ -251,26 +251,6 @@ class LostHubDisksTest {
     }
 
     @Test
-    @KnownBug(value = "a site's return while a hub is away leaves no trace at that hub", failsWith = "the final")
-    void aFinalWithASiteThatCameAndWentWhileAHubWasAwayIsNotMadeAgainWithoutIt() {
-        hubs.separate("s1", "east", "west");
-        hubs.runUntil(40);
-        hubs.machine(WEST).kill();
-        hubs.join("s1", "east");
-        hubs.runUntil(70);
-        Answer first = hubs.answer(EAST, "all", 30);
-        hubs.stopSite(1);
-        hubs.restartOn(EAST, new Disk());
-        hubs.machine(WEST).start();
-
-        writeOffAt(WEST);
-
-        if (hubs.read(WEST, "all", 30) instanceof Hub.Found(Answer again)) {
-            assertThat(again.sites()).as("the final").isEqualTo(first.sites());
-        }
-    }
-
-    @Test
     void aHubThatKnowsItsBackupToBeOldDoesNotRemoveTheOther() {
         assertOtherHubStaysAfterRestoring(hubs.machine(WEST).copyOfDisk().besideNewerHint());
     }
@@ -291,6 +271,14 @@ class LostHubDisksTest {
         hubs.run(30);
 
         assertThat(hubs.hub(WEST).fleet().hubNames()).containsExactly("west");
+    }
+
+    @Test
+    void soItDoesIfAQueryBeginsBeforeTheRetention() {
+        var since = new Hub.Request("old", COUNT, 3_600_000, 3_600_000, 5_000, false, OptionalLong.of(0), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(since, now));
+
+        aHubThatHasOnlyRebootedRemovesTheOtherOnceTheSitesHaveFilledItsGap();
     }
 
     private void writeOffAt(int hub) {

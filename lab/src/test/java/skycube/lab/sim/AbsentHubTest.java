@@ -1,0 +1,164 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.lab.sim.world.Bottleneck;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+import skycube.testing.KnownBug;
+
+/** East makes a final with s1 while west is away. East's disk and s1 are then lost, and s1 is written off. */
+@Execution(CONCURRENT)
+class AbsentHubTest {
+    private static final String COUNT = "SELECT count(*) AS n FROM requests";
+
+    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+
+    @BeforeEach
+    void putQuery() {
+        hubs.put(EAST, "all", COUNT);
+    }
+
+    @Test
+    void theFinalIsNotMadeAgainAfterWestHasMovedToAnEmptyFolder() {
+        hubs.machine(WEST).kill();
+        hubs.runUntil(50);
+        loseEastsDiskAndS1();
+        hubs.run(20);
+
+        assertThat(hubs.status(EAST).isCopyingFinals()).isFalse();
+        hubs.restartOn(WEST, new Disk());
+
+        assertWindowIsGoneAfterWriteOff();
+    }
+
+    @Test
+    void norIfTheDiskIsLostJustAfterTheWriteOff() {
+        hubs.machine(WEST).kill();
+        hubs.runUntil(200);
+        hubs.stopSite(1);
+        hubs.world().network().setRate("east", "west", 2_000);
+        hubs.machine(WEST).start();
+        hubs.awaitServing(WEST);
+        var _ = hubs.hub(WEST)
+                .writeOff("s1", at(30), hubs.machine(WEST).machine().now());
+        hubs.runWhile(() -> hubs.hub(WEST).fleet().version() == 1);
+
+        assertThat(hubs.status(WEST).isCopyingFinals()).isTrue();
+        hubs.restartOn(EAST, new Disk());
+        hubs.world().network().setRate("east", "west", Bottleneck.USUAL_BYTES_PER_SECOND);
+
+        assertWindowIsGoneAfterWriteOff();
+    }
+
+    @Test
+    void norIfTheSiteCameAndWentMeanwhile() {
+        hubs.separate("s1", "east", "west");
+        hubs.runUntil(40);
+        hubs.machine(WEST).kill();
+        hubs.join("s1", "east");
+        hubs.runUntil(70);
+        loseEastsDiskAndS1();
+
+        assertWindowIsGoneAfterWriteOff();
+    }
+
+    @Test
+    void norIfWestWasOnlyRestarted() {
+        hubs.runUntil(34);
+        hubs.machine(WEST).disk().sync();
+        hubs.machine(WEST).kill();
+        hubs.runUntil(42);
+        loseEastsDiskAndS1();
+
+        assertWindowIsGoneAfterWriteOff();
+    }
+
+    @Test
+    void norIfTheSitesLinkWasStarvedAndEastWasDownWhenWestLeft() {
+        hubs.machine(EAST).kill();
+        hubs.separate("s1", "west");
+        hubs.runUntil(60);
+        hubs.join("s1", "west");
+        hubs.world().network().setRate("s1", "east", 20);
+        hubs.runUntil(70);
+        hubs.machine(WEST).kill();
+        hubs.world().network().setRate("s1", "east", Bottleneck.USUAL_BYTES_PER_SECOND);
+        hubs.machine(EAST).start();
+        hubs.runUntil(140);
+        loseEastsDiskAndS1();
+
+        assertWindowIsGoneAfterWriteOff();
+    }
+
+    @Test
+    @KnownBug(value = "a site's and a hub's return while the other hub is away leave no trace", failsWith = "the final")
+    void norIfBothTheSiteAndEastCameAndWent() {
+        hubs.machine(EAST).kill();
+        hubs.separate("s1", "east", "west");
+        hubs.runUntil(40);
+        hubs.machine(WEST).kill();
+        hubs.machine(EAST).start();
+        hubs.join("s1", "east");
+        hubs.runUntil(110);
+        loseEastsDiskAndS1();
+
+        assertWindowIsGoneAfterWriteOff();
+    }
+
+    @Test
+    void westDoesNotRemoveEastUnlessThatIsDeclaredLost() {
+        hubs.machine(WEST).kill();
+        hubs.runUntil(50);
+        hubs.stopSite(1);
+        hubs.machine(EAST).kill();
+        hubs.machine(WEST).start();
+
+        hubs.askToRemoveOtherAt(WEST);
+        hubs.run(30);
+
+        assertThat(hubs.status(WEST).isCopyingFinals()).isTrue();
+        assertThat(hubs.status(WEST).warnings()).singleElement().asString().contains("--lost east");
+    }
+
+    @Test
+    void aOneTimeQuestionStillGetsThatWindow() {
+        norIfWestWasOnlyRestarted();
+
+        Hub.Lookup found = hubs.call(WEST, (hub, now) -> hub.lookBack(COUNT, new Span(at(30), at(35)), 10_000, now));
+
+        assertThat(found).isInstanceOfSatisfying(Hub.Found.class, it -> {
+            assertThat(it.answer().exact()).isTrue();
+            assertThat(it.answer().sites()).hasSize(2).allMatch(Answer.Coverage::complete);
+        });
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Hub.Expired.class);
+    }
+
+    private void loseEastsDiskAndS1() {
+        Answer first = hubs.answer(EAST, "all", 30);
+        assertThat(first.isFinal()).as("whether east has finished the window").isTrue();
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, new Disk());
+        hubs.machine(WEST).start();
+    }
+
+    private void assertWindowIsGoneAfterWriteOff() {
+        hubs.run(20);
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        hubs.run(30);
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(hubs.read(hub, "all", 30)).as("the final").isInstanceOf(Hub.Expired.class);
+        }
+    }
+}
