@@ -15,7 +15,9 @@ import skycube.hub.links.Links;
  * answer from the other hub does.
  */
 final class WindowExpiry {
-    private static final Hub.Expired GONE = new Hub.Expired("the sites no longer keep that window's records");
+    private static final Hub.Expired GONE =
+            new Hub.Expired("the sites no longer keep that window's records, or its final answer"
+                    + " may have been lost with a hub's disk and cannot be made the same again");
 
     private static final Hub.Expired DELETED =
             new Hub.Expired("that window has expired, and a longer retention does not bring it back");
@@ -54,7 +56,7 @@ final class WindowExpiry {
         giveUp(
                 topics.all().stream()
                         .flatMap(topic -> topic.questions().values().stream())
-                        .filter(question -> forgotten.includes(question)
+                        .filter(question -> (forgotten.includes(question) && isOwedByStandingQuery(question))
                                 || (question.isExpiredAtSite() && (isOnlyHub || question.isLostAtPeer())))
                         .toList(),
                 GONE);
@@ -98,6 +100,14 @@ final class WindowExpiry {
                         topic.plan().fingerprint(), window, query.definition().id());
             }
         }
+    }
+
+    /** A one-time question is given the open answer instead. A final one could be copied, and pass for the one that was lost. */
+    private static boolean isOwedByStandingQuery(Question question) {
+        return question.topic().queries().stream()
+                .anyMatch(query -> !query.definition().isLookBack()
+                        && query.windows().has(question.window())
+                        && !query.hasGivenUp(question.window()));
     }
 
     private static boolean hasAllRecords(Answer answer) {
