@@ -64,7 +64,8 @@ public record Fault(Kind kind, int target, long from, long to, int amount) {
         CUT_LEADERS_WAY_TO_HUBS(Part.SITE_NODES, Weight.TOLERATED),
         CUT_HUBS_WAY_TO_LEADER(Part.SITE_NODES, Weight.TOLERATED),
         CUT_TWO_NODES_FROM_HUBS(Part.SITE_NODES, Weight.TOLERATED),
-        CUT_LEADER_FROM_ONE_HUB(Part.SITE_NODES, Weight.NONE);
+        CUT_LEADER_FROM_ONE_HUB(Part.SITE_NODES, Weight.NONE),
+        REBOOT_HUB(Part.HUB, Weight.EXCUSED);
 
         private final Part part;
         private final Weight weight;

@@ -153,11 +153,11 @@ final class HubFiles {
                         file, world.hubs().stream().map(SimulatedHub::name).toList());
     }
 
-    /** It holds for the hub's next try. A hub that has kept its disk must let the other be removed without it. */
+    /** It holds for the hub's next try. A hub that has no reason to lack finals must let the other be removed without it. */
     private void declareLostIfAdvised(SimulatedHub hub) {
         hub.setLostHub(hub.fleet()
                 .flatMap(fleet -> fleet.otherHub(hub.name()))
-                .filter(_ -> hub.disksLost() > 0 && warning(hub).contains("--lost")));
+                .filter(_ -> judge.mayLackFinals(hub) && warning(hub).contains("--lost")));
     }
 
     private boolean hasSettled(SimulatedHub hub) {

@@ -61,6 +61,8 @@ final class Lottery {
     /** Each seed above this changes regions, besides what it draws otherwise. */
     private static final long SEEDS_WITH_FEW_REGION_CHANGES = 20_000;
 
+    private static final long SEEDS_WITHOUT_REBOOTS = 100_000;
+
     private static final List<Kind> AROUND_HUBS = List.of(
             Kind.CUT_HUB_LINK,
             Kind.CUT_HUB_LINK,
@@ -193,7 +195,23 @@ final class Lottery {
                 actions.add(new Action(Action.Kind.EDIT_REGION_AT_HUB, random.nextInt(2), random.nextInt(2), start()));
             }
         }
+        if (seed > SEEDS_WITHOUT_REBOOTS) {
+            addLostSiteAndReboots(faults, actions);
+        }
         return new Scenario(seed, sites, load, memoryBytes, queries, lookBacks, faults, actions);
+    }
+
+    /** One hub is away while a site is lost, and the other reboots or loses its disk at about that time. */
+    private void addLostSiteAndReboots(List<Fault> faults, List<Action> actions) {
+        long at = start();
+        int away = random.nextInt(2);
+        actions.add(new Action(Action.Kind.WRITE_OFF, random.nextInt(1, sites), random.nextInt(2), at));
+        for (int hub : List.of(away, 1 - away)) {
+            Kind kind = hub == away ? one(Kind.KILL_HUB, Kind.REBOOT_HUB) : one(Kind.REBOOT_HUB, Kind.WIPE_HUB);
+            add(
+                    fault(kind, hub, at + random.nextInt(one(3_000, 30_000)), 200 + random.nextInt(one(3_000, 30_000))),
+                    faults);
+        }
     }
 
     /** The queries and faults of {@link #operated}, with one slip in the place of its actions. */

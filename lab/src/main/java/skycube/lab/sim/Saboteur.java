@@ -66,6 +66,7 @@ final class Saboteur {
             // Always the same node, since a site is only promised to withstand one wrong clock.
             case NODE_CLOCK -> skew(site(fault).nodes().getFirst().machine(), fault.amount());
             case KILL_HUB -> kill(hub(fault));
+            case REBOOT_HUB -> reboot(hub(fault));
             case PAUSE_HUB -> pause(hub(fault).machine());
             case WIPE_HUB, ROLL_BACK_HUB -> loseDisk(hub(fault), new Disk());
             case HUB_CLOCK -> skew(hub(fault).machine(), fault.amount());
@@ -147,6 +148,12 @@ final class Saboteur {
     private static Runnable kill(SimulatedHub hub) {
         hub.kill();
         return hub::start;
+    }
+
+    private static Runnable reboot(SimulatedHub hub) {
+        Runnable restart = kill(hub);
+        hub.reboot();
+        return restart;
     }
 
     private static Runnable kill(List<SimulatedNode> nodes) {

@@ -21,6 +21,7 @@ class RandomOperatorsTest {
                         LongStream.rangeClosed(1, 100),
                         LongStream.rangeClosed(5_001, 5_040),
                         LongStream.rangeClosed(20_001, 20_020),
+                        LongStream.rangeClosed(100_001, 100_015),
                         LongStream.of(PAST_FINDS))
                 .flatMapToLong(seeds -> seeds)
                 .mapToObj(Scenario::operated);

@@ -60,15 +60,19 @@ public final class FleetJudge {
     private final Map<SimulatedHub, Fleet> lastSeen = new HashMap<>();
     private final List<Replaced> replaced = new ArrayList<>();
     private final DiskLosses diskLosses = new DiskLosses();
-    private final HubAbsences absences;
+    private final List<HubAbsences> absences;
     private @Nullable Fleet newest;
 
     /** @param histories grows when a site is added */
     public FleetJudge(World world, List<History> histories) {
         this.world = world;
         this.histories = histories;
-        absences = new HubAbsences(world);
-        world.timeline().every(LOOK_MILLIS, () -> absences.look(LOOK_MILLIS));
+        absences = world.hubs().stream()
+                .flatMap(hub -> world.hubs().stream()
+                        .filter(other -> other != hub)
+                        .map(other -> new HubAbsences(world, hub, other)))
+                .toList();
+        world.timeline().every(LOOK_MILLIS, () -> absences.forEach(HubAbsences::look));
         permitted = Setting.allOf(world.layout());
         world.timeline().every(LOOK_MILLIS, this::look);
     }
@@ -220,8 +224,13 @@ public final class FleetJudge {
                         .filter(site -> isBetweenTimes(site, window)
                                 && question.where().covers().test(site.placeAt(window.start())))
                         .anyMatch(site -> (haveBothLostDisks && hasWithdrawnRecords(site, window))
-                                || (window.end() <= site.finalsLostUpTo(window)
-                                        && absences.mayHaveHidden(site.name(), window)));
+                                || (window.end() <= site.finalsLostUpTo(window, Long.MAX_VALUE)
+                                        && absences.stream().anyMatch(hub -> hub.mayHaveHidden(site.name(), window))));
+    }
+
+    /** Whether that hub has lost its disk, rebooted or been long away since it last compared finals with the other. */
+    public boolean mayLackFinals(SimulatedHub hub) {
+        return absences.stream().anyMatch(one -> one.mayLackFinals(hub));
     }
 
     private static boolean hasWithdrawnRecords(FleetSite site, Span window) {

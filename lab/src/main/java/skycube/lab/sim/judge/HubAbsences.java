@@ -2,110 +2,202 @@ package skycube.lab.sim.judge;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.World;
 
 /**
- * Knows when a hub lost its disk before the other had made up for an absence: a time in which that one was stopped, or apart
- * from a hub that ran. It goes by the machines and the network, and asks the hubs nothing.
+ * Follows one hub's absences, and knows when the other hub lost its disk, or rebooted, before this one had made up for them. It
+ * keeps to the rule in {@code docs/fleet.md}, and goes by the machines, the disks and the network.
  */
 final class HubAbsences {
-    /** The hubs count an absence from 15 s on. It shows here only after some silence. */
-    private static final long LONG_MILLIS = 12_000;
+    private static final long NEVER = Long.MIN_VALUE;
+    private static final long LONG_MILLIS = 15_000;
+    private static final long LONG_IF_OTHER_WAS_DOWN_MILLIS = 60_000;
+    private static final long LONG_CUT_MILLIS = 11_000;
+    private static final long PAUSE_MILLIS = 5_000;
 
-    /** A crash sets a hub's note of when it last ran back to the last sync, which is at most a refresh and a second ago. */
-    private static final long CRASH_MILLIS = 11_000;
+    /** A hub notes once a second that it runs, and the judge looks ten times a second. */
+    private static final long SLACK_MILLIS = 1_200;
 
-    /** Hubs that are connected speak more often. */
+    /** Nodes that are connected speak more often, and have exchanged their catalogs by then. */
     private static final long SILENCE_MILLIS = 2_000;
 
-    /** Hubs that have been in touch for this long have compared their finals. */
-    private static final long COPY_MILLIS = 15_000;
+    /** A hub takes a site to be in reach for this long after its last word. */
+    private static final long REACH_MILLIS = 7_000;
 
-    /** A site that was silent for longer before an absence is taken to have been dead during it. */
-    private static final long GONE_MILLIS = 15_000 + CRASH_MILLIS;
+    /** A node that has been silent for longer is gone, in the eyes of a hub and of the sites that it hears. */
+    private static final long GONE_MILLIS = 15_000 + REACH_MILLIS;
+
+    /** Hubs that have been in touch for this long have compared their finals. */
+    private static final long COPY_MILLIS = 5_000;
 
     private static final class Absence {
-        final long from;
-        long awayMillis;
-        long inTouchMillis;
-        boolean hasOtherLostDisk;
+        final boolean isCut;
+        final Set<String> sitesThere = new HashSet<>();
+        long from;
+        long to;
+        long millis;
 
-        Absence(long from) {
+        Absence(boolean isCut, long from) {
+            this.isCut = isCut;
             this.from = from;
         }
     }
 
-    private record Seen(int life, int disksLost) {}
+    /** Until when a hub was out of service after the last of some kind of event. */
+    private static final class Setback {
+        int count;
+        boolean lasts;
+        long at = NEVER;
 
-    /** A final that ended by {@code to} may be lost, if its site has spoken since {@code from}. */
-    private record Doubt(long from, long to) {}
+        void look(SimulatedHub hub, int newCount, long now) {
+            boolean isServing = hub.serving().isPresent();
+            lasts = newCount != count || (lasts && !(isServing && hub.disk().isKnownCurrent()));
+            count = newCount;
+            at = lasts && !isServing ? now : at;
+        }
+    }
 
     private final World world;
-    /** By sender and receiver. */
-    private final Map<List<String>, Long> sentAt = new HashMap<>();
+    private final SimulatedHub hub;
+    private final SimulatedHub other;
+    private final NavigableSet<Long> otherRanAt = new TreeSet<>();
+    private final Setback otherLostDisk = new Setback();
+    private final Setback otherRebooted = new Setback();
+    private final List<Absence> uncopied = new ArrayList<>();
+    /** By site. */
+    private final Map<String, Long> lostUpTo = new HashMap<>();
 
-    private final Map<SimulatedHub, Seen> seen = new HashMap<>();
-    private final Map<SimulatedHub, Absence> open = new HashMap<>();
-    private final List<Doubt> doubts = new ArrayList<>();
+    private @Nullable Absence stop;
+    private @Nullable Absence cut;
+    private long apartAt;
+    private long awareAt;
+    private long comparedAt;
+    private long skewMillis;
 
-    HubAbsences(World world) {
+    HubAbsences(World world, SimulatedHub hub, SimulatedHub other) {
         this.world = world;
-        world.network().addTap((from, to, _, now) -> sentAt.put(List.of(from, to), now));
+        this.hub = hub;
+        this.other = other;
     }
 
-    /** @param stepMillis the time since the last look */
-    void look(long stepMillis) {
-        List<SimulatedHub> hubs = world.hubs();
-        if (hubs.size() == 2) {
-            look(hubs.getFirst(), hubs.getLast(), stepMillis);
-            look(hubs.getLast(), hubs.getFirst(), stepMillis);
-            hubs.forEach(hub -> seen.put(hub, seenOf(hub)));
-        }
-    }
-
-    /** Whether the window can have been final with that site at a hub that lost its disk, unknown to the other. */
+    /** Whether the window can have been final with that site at the other hub alone, which then lost it. */
     boolean mayHaveHidden(String site, Span window) {
-        long spokeAt = sentAt.entrySet().stream()
-                .filter(way -> way.getKey().getFirst().equals(site))
-                .mapToLong(Map.Entry::getValue)
-                .reduce(Long.MIN_VALUE, Math::max);
-        return doubts.stream().anyMatch(doubt -> window.end() <= doubt.to && spokeAt >= doubt.from - GONE_MILLIS);
+        return window.end() <= lostUpTo.getOrDefault(site, NEVER);
     }
 
-    private void look(SimulatedHub hub, SimulatedHub other, long stepMillis) {
+    /** By what this object sees: its hub's absences, and the other's disk. */
+    boolean mayLackFinals(SimulatedHub asked) {
+        return asked == hub
+                ? uncopied.stream().anyMatch(this::isLong)
+                : Math.max(otherLostDisk.at, otherRebooted.at) > comparedAt;
+    }
+
+    void look() {
         long now = world.timeline().now();
-        Seen before = seen.getOrDefault(hub, seenOf(hub));
-        boolean isInTouch = hasLatelySent(hub, other) && hasLatelySent(other, hub);
-        long awayMillis = (!hub.machine().isRunning() || (other.machine().isRunning() && !isInTouch) ? stepMillis : 0)
-                + (before.life != hub.machine().life() ? CRASH_MILLIS : 0)
-                + (before.disksLost != hub.disksLost() ? LONG_MILLIS : 0);
-        if (awayMillis > 0) {
-            Absence begun = open.computeIfAbsent(hub, _ -> new Absence(before.disksLost == hub.disksLost() ? now : 0));
-            begun.awayMillis += awayMillis;
+        if (other.machine().isRunning()) {
+            otherRanAt.add(now);
         }
-        if (open.get(hub) instanceof Absence absence) {
-            absence.hasOtherLostDisk |= seen.getOrDefault(other, seenOf(other)).disksLost != other.disksLost();
-            absence.inTouchMillis = isInTouch && awayMillis == 0 ? absence.inTouchMillis + stepMillis : 0;
-            if (absence.hasOtherLostDisk && absence.awayMillis >= LONG_MILLIS && absence.inTouchMillis <= stepMillis) {
-                doubts.removeIf(doubt -> doubt.from == absence.from);
-                doubts.add(new Doubt(absence.from, now));
-            }
-            if (absence.inTouchMillis >= COPY_MILLIS) {
-                open.remove(hub);
-            }
+        otherLostDisk.look(other, other.disksLost(), now);
+        otherRebooted.look(other, other.reboots(), now);
+        boolean areInTouch = hasHeard(hub, other.name(), SILENCE_MILLIS) && hasHeard(other, hub.name(), SILENCE_MILLIS);
+        apartAt = areInTouch && hub.serving().isPresent() && other.serving().isPresent() ? apartAt : now;
+        lookForStop(now);
+        lookForCut(now);
+        if (!uncopied.isEmpty()) {
+            world.sites().forEach(site -> noteLosses(site.layout().name()));
+        }
+        if (now - apartAt >= COPY_MILLIS) {
+            comparedAt = now;
+            uncopied.removeIf(absence -> absence != stop && absence != cut);
         }
     }
 
-    private boolean hasLatelySent(SimulatedHub from, SimulatedHub to) {
-        return sentAt.getOrDefault(List.of(from.name(), to.name()), 0L)
-                > world.timeline().now() - SILENCE_MILLIS;
+    /** A stop begins with the last that the hub's disk knows of its serving. A clock that leaps ahead looks like one. */
+    private void lookForStop(long now) {
+        long leapMillis = hub.machine().now().wall() - now - skewMillis;
+        skewMillis += leapMillis;
+        boolean hasLeapt = leapMillis >= PAUSE_MILLIS - SLACK_MILLIS;
+        if (stop != null) {
+            extend(stop, now);
+        }
+        if (hub.serving().isPresent() && !hasLeapt) {
+            stop = null;
+        } else if (hub.disk().servedAt() != NEVER) {
+            stop = stop == null ? begin(false, hub.disk().servedAt()) : stop;
+            stop.from = Math.min(stop.from, hub.disk().servedAt() + Math.min(0, skewMillis - leapMillis));
+            stop.from -= Math.max(0, leapMillis);
+            stop.millis = hub.machine().isRunning() && !hasLeapt ? stop.millis : now - stop.from;
+        }
     }
 
-    private static Seen seenOf(SimulatedHub hub) {
-        return new Seen(hub.machine().life(), hub.disksLost());
+    /** A hub is cut off from when it cannot tell what the other does, until it can again and hears a site. */
+    private void lookForCut(long now) {
+        boolean hearsSite = world.sites().stream()
+                .anyMatch(site -> hasHeard(hub, site.layout().name(), REACH_MILLIS));
+        boolean isOtherDown = otherRanAt.ceiling(now - REACH_MILLIS) == null;
+        boolean isAware = now - apartAt >= SILENCE_MILLIS || (hearsSite && isOtherDown);
+        if (cut == null && !isAware && hub.serving().isPresent()) {
+            cut = begin(true, awareAt - (isOtherDown ? REACH_MILLIS : SILENCE_MILLIS) + Math.min(0, skewMillis));
+        }
+        if (cut != null) {
+            extend(cut, now);
+            cut.millis = now - cut.from + Math.max(0, skewMillis);
+            cut = isAware && hearsSite ? null : cut;
+        }
+        awareAt = cut == null ? now : awareAt;
+    }
+
+    private Absence begin(boolean isCut, long from) {
+        uncopied.add(new Absence(isCut, from));
+        return uncopied.getLast();
+    }
+
+    private void extend(Absence absence, long now) {
+        absence.to = now + Math.max(0, skewMillis);
+        world.sites().stream()
+                .map(site -> site.layout().name())
+                .filter(site ->
+                        world.hubs().stream().anyMatch(at -> hasHeard(at, site, now - absence.from + GONE_MILLIS)))
+                .forEach(absence.sitesThere::add);
+    }
+
+    private void noteLosses(String site) {
+        Predicate<Absence> isLikely = absence -> isLong(absence) && absence.sitesThere.contains(site);
+        Predicate<Absence> isUnlikely = absence ->
+                wasOtherUp(absence) && (isLong(absence) || (!absence.isCut && absence.sitesThere.contains(site)));
+        noteLoss(site, isLikely, Math.max(otherLostDisk.at, otherRebooted.at));
+        noteLoss(site, isUnlikely, otherLostDisk.at);
+    }
+
+    private void noteLoss(String site, Predicate<Absence> counts, long lostAt) {
+        List<Absence> absences = uncopied.stream().filter(counts).toList();
+        if (absences.stream().anyMatch(absence -> absence.from - SLACK_MILLIS <= lostAt)) {
+            absences.forEach(absence -> lostUpTo.merge(site, Math.min(absence.to, lostAt) + SLACK_MILLIS, Math::max));
+        }
+    }
+
+    private boolean isLong(Absence absence) {
+        long ifStopped = wasOtherUp(absence) ? LONG_MILLIS : LONG_IF_OTHER_WAS_DOWN_MILLIS;
+        return absence.millis + SLACK_MILLIS >= (absence.isCut ? LONG_CUT_MILLIS : ifStopped);
+    }
+
+    private boolean wasOtherUp(Absence absence) {
+        return otherRanAt.ceiling(absence.from - REACH_MILLIS) instanceof Long time
+                && time <= absence.from + REACH_MILLIS;
+    }
+
+    private boolean hasHeard(SimulatedHub listener, String sender, long withinMillis) {
+        return world.network().deliveredAt(sender, listener.name())
+                > world.timeline().now() - withinMillis;
     }
 }

@@ -43,6 +43,9 @@ public final class Network {
     /** The name in a machine's certificate, if that was ever replaced. */
     private final Map<Machine, String> certificates = new HashMap<>();
 
+    /** By sender and receiver. */
+    private final Map<List<String>, Long> deliveredAt = new HashMap<>();
+
     private final List<Socket> sockets = new ArrayList<>();
     private final List<Tap> taps = new ArrayList<>();
 
@@ -57,6 +60,11 @@ public final class Network {
     /** Lets another party hear of each message too. */
     public void addTap(Tap tap) {
         taps.add(tap);
+    }
+
+    /** When bytes of the one site or hub last reached the other, or the least long if none ever have. */
+    public long deliveredAt(String from, String to) {
+        return deliveredAt.getOrDefault(List.of(from, to), Long.MIN_VALUE);
     }
 
     public Bottleneck way(String from, String to) {
@@ -173,6 +181,10 @@ public final class Network {
     void onSend(String from, String to, byte[] message) {
         timeline.note(Arrays.hashCode(message));
         taps.forEach(tap -> tap.onSend(from, to, message, timeline.now()));
+    }
+
+    void onDelivered(String from, String to) {
+        deliveredAt.put(List.of(from, to), timeline.now());
     }
 
     private void shakeHands(Socket socket, Machine hub, long waitedMillis) {

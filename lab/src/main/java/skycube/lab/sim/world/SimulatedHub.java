@@ -26,6 +26,7 @@ public final class SimulatedHub {
     private Disk disk = new Disk();
     private Duration finals = Duration.ofDays(30);
     private int disksLost;
+    private int reboots;
     private @Nullable Hub hub;
     private Layout file;
     private CatalogKeys keys = SimulatedKeys.FIRST;
@@ -148,6 +149,16 @@ public final class SimulatedHub {
         disksLost++;
     }
 
+    /** For a hub that is down: it keeps its disk, and loses the hint that proves that disk to be current. */
+    public void reboot() {
+        disk = copyOfDisk();
+        reboots++;
+    }
+
+    public int reboots() {
+        return reboots;
+    }
+
     /** For a hub that is down: one of another name takes its place, on an empty disk. */
     public void replaceBy(String name) {
         world.network().rename(machine, name);
@@ -209,6 +220,9 @@ public final class SimulatedHub {
         public void poll(Now now) {
             try {
                 running.poll(now);
+                if (running.waitingFor().isEmpty()) {
+                    disk.onServing(world.timeline().now());
+                }
             } catch (TopologyRefusedException refusal) {
                 exit(refusal);
             }

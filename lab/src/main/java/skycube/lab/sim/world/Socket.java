@@ -130,6 +130,7 @@ final class Socket implements Connection {
     }
 
     private void receive(byte @Nullable [] message) {
+        network.onDelivered(peer, owner.name());
         owner.post(0, () -> heardAt = owner.now().elapsed());
         if (message != null) {
             owner.turn(0, endpoint -> {
