@@ -15,6 +15,7 @@ import skycube.site.CatalogKeeper;
 import skycube.site.SiteLog;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
+import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.Layout;
 import skycube.wire.SignedEntry;
@@ -30,6 +31,7 @@ final class CompiledCatalog implements CatalogKeeper {
 
     private final SiteLog log;
     private final Schema schema;
+    private final ConfirmedSchema confirmed;
     private final Place place;
     private final Consumer<List<Demand>> keepViews;
     private final Demands compiler;
@@ -37,9 +39,11 @@ final class CompiledCatalog implements CatalogKeeper {
     private volatile Catalog shown = Catalog.EMPTY;
     private volatile OptionalLong shownInTerm = OptionalLong.empty();
 
-    CompiledCatalog(SiteLog log, Schema schema, Place place, Consumer<List<Demand>> keepViews) {
+    CompiledCatalog(
+            SiteLog log, Schema schema, ConfirmedSchema confirmed, Place place, Consumer<List<Demand>> keepViews) {
         this.log = log;
         this.schema = schema;
+        this.confirmed = confirmed;
         this.place = place;
         this.keepViews = keepViews;
         compiler = new Demands(sql -> Plan.compileStored(schema, sql), place.site());
@@ -77,12 +81,12 @@ final class CompiledCatalog implements CatalogKeeper {
         return committed.fleet().flatMap(fleet -> fleet.site(place.site())).orElseGet(() -> FleetSite.of(inFile));
     }
 
-    /** Stops the node if its topology gives a column another meaning than the cluster does. */
+    /** Stops the node if its topology may give a column another meaning than the cluster does. */
     private void requireAgreement(Catalog committed) {
-        committed
-                .fleet()
-                .flatMap(fleet -> fleet.conflictWith(schema))
-                .ifPresent(reason -> Halt.because(new TopologyRefusedException(reason)));
+        if (!confirmed.isConfirmed() && committed.fleet().orElse(null) instanceof Fleet fleet) {
+            fleet.conflictWith(schema)
+                    .ifPresentOrElse(reason -> Halt.because(new TopologyRefusedException(reason)), confirmed::confirm);
+        }
     }
 
     private Optional<String> regionIn(Catalog catalog) {

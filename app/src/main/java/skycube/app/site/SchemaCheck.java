@@ -1,5 +1,6 @@
 package skycube.app.site;
 
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import skycube.app.link.LinkLoop;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Schema;
+import skycube.site.log.ReplicatedLog;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
@@ -20,8 +22,8 @@ import skycube.wire.Messages;
 import skycube.wire.SchemaFormat;
 
 /**
- * Asks the hubs for the cluster's schema before a node begins a log, whose fields can never change. A site must also
- * start while it is cut off, so the node goes on if no hub has a fleet to show in time.
+ * Asks the hubs for the cluster's schema before a node begins a log, whose fields can never change, or goes by a fleet in its log, which may be forged.
+ * A site must also start while it is cut off, so the node goes on if no hub has a fleet to show in time.
  */
 final class SchemaCheck implements Endpoint {
     private static final long LIMIT_MILLIS = 5_000;
@@ -37,15 +39,21 @@ final class SchemaCheck implements Endpoint {
         this.hubs = hubs;
     }
 
-    /** @throws Failure if the cluster has other dimensions or measures than the node's topology */
-    static void run(Node node) {
+    /** @throws Failure if the node has no log yet, and the cluster has other dimensions or measures than its topology */
+    static ConfirmedSchema run(Node node) throws IOException {
         Schema own = node.topology().schema();
-        if (askHubs(node).orElse(null) instanceof Schema schema
-                && !schema.fields().equals(own.fields())) {
-            throw new Failure(("the topology has the schema %s, but the cluster has %s. This node has saved nothing."
-                            + " Give it the cluster's schema, and start it again")
-                    .formatted(SchemaFormat.describe(own), SchemaFormat.describe(schema)));
+        var confirmed = new ConfirmedSchema(node);
+        if (!confirmed.isConfirmed() && askHubs(node).orElse(null) instanceof Schema schema) {
+            if (schema.equals(own)) {
+                confirmed.confirm();
+            } else if (!schema.fields().equals(own.fields()) && !ReplicatedLog.existsIn(SiteNode.logFolder(node))) {
+                throw new Failure(
+                        ("the topology has the schema %s, but the cluster has %s. This node has saved nothing."
+                                        + " Give it the cluster's schema, and start it again")
+                                .formatted(SchemaFormat.describe(own), SchemaFormat.describe(schema)));
+            }
         }
+        return confirmed;
     }
 
     private static Optional<Schema> askHubs(Node node) {

@@ -12,7 +12,6 @@ import skycube.app.OverwriteDetector;
 import skycube.app.Subcommand;
 import skycube.app.http.HttpServer;
 import skycube.app.security.Identity;
-import skycube.site.log.ReplicatedLog;
 
 @Command(name = "site", description = "Run one of a site's three nodes.")
 public final class SiteCommand implements Subcommand, Callable<Integer> {
@@ -24,10 +23,7 @@ public final class SiteCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Node node = options.open(Identity.Role.SITE);
-        if (!ReplicatedLog.existsIn(SiteNode.logFolder(node))) {
-            SchemaCheck.run(node);
-        }
-        var site = new SiteNode(node);
+        var site = new SiteNode(node, SchemaCheck.run(node));
         IngestRehearsal.run(node.topology().schema()); // while the log looks for its peers
         HttpServer server = node.serve(site.routes());
         OverwriteDetector.watch(node.data());

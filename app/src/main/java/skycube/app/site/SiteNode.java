@@ -74,7 +74,7 @@ final class SiteNode {
     /** Until the uplink exists, nothing may expire. */
     private volatile LongSupplier hubsNeedFrom = () -> 0;
 
-    SiteNode(Node node) throws IOException {
+    SiteNode(Node node, ConfirmedSchema confirmed) throws IOException {
         this.node = node;
         schema = node.topology().schema();
         var disk = new NodeDisk(node.data().path());
@@ -83,7 +83,7 @@ final class SiteNode {
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());
         opened.complete(log);
-        catalog = new CompiledCatalog(log, schema, place(), cube::keepFor);
+        catalog = new CompiledCatalog(log, schema, confirmed, place(), cube::keepFor);
         TlsDialer dialer = node.dialer(loop);
         log.serveTunnelsWith(new TunnelServer(dialer)::serve);
         uplink = new Uplink(uplinkParts(dialer, new OutboxBudget(HEAP_BYTES, spill::capacityBytes)));
