@@ -45,5 +45,5 @@ can make a sheet exact while half of its tail is on disk, which the final answer
 
 ## What is left
 
-A sheet of more than 32 MB is not copied, nor any while the hubs are apart. The reader then waits for the sites, as before.
+No sheet is copied while the hubs are apart. The reader then waits for the sites, as before.
 So does one who has seen the *final* answer of a flood, until this hub has made or copied it.

@@ -14,7 +14,7 @@ Costly messages queued in front of all other sites', and empty frames were relay
 | `FairQueue` | peers share the loop's time equally |
 | `Messages.decodeFromSite`, `Links` | 4 MB for a piece of the catalog, 96 MB for all, 64 kB for anything else but frames |
 | `SiteLine` | 32 MB of waiting frames, a new chain a second, 100 relayed frames a second |
-| `DecodingLimit`, `FrameLimit` | a quarter of the heap and 30 s of CPU to decode a frame, the whole heap to apply it |
+| `DecodingLimit`, `FrameLimit` | a quarter of the heap and 30 s of CPU to decode a frame, and as many bytes as the heap has to copy |
 | `Shelf`, `SiteQuota` | boards leave a full heap at once. A site is refused when its windows would soon stop the hub |
 
 **A first attempt fell short.** The independent attack on it stopped both hubs with one frame of 60,000 reports of one view, each of which stored all
@@ -25,8 +25,7 @@ and hold no name that a record cannot have.
 each new chain. And in another site's outage, well-compressed totals counted as 200 times their room on disk. Now a site ends a frame at 16 MB of names, a
 frame may count as much as the whole heap, and nobody is refused for the disk until that is really nearly full.
 
-**Left.** Nothing bounds one report of a sound site by construction, so the hub's limit on a frame cannot be tight. A frame just within it can exhaust the heap, and so
-can one that names many large windows which lie on disk. To close that, a hub would have to apply a frame in parts. A thief can also load a hub as a flood does.
+**Left.** A frame just within these limits could still exhaust the heap, until hubs came to [apply a frame in parts](frame-fills-heap.md). A thief can load a hub as a flood does.
 
 **Cost.** Not measured. A sound site that has filled fifteen sixteenths of a hub's room on disk is now refused, where the hub would soon have paused.
 

@@ -34,7 +34,7 @@ import skycube.cube.Disk;
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
     /** Raise it with any change to what nodes store. An older release would take new files for damage, and drop them. */
-    private static final int VERSION = 6;
+    private static final int VERSION = 7;
 
     /** Such a folder is still read. It gets the present label before anything else is written. */
     private static final int OLDEST_VERSION = 4;

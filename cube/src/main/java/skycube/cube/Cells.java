@@ -33,6 +33,11 @@ public final class Cells extends Totals {
         return super.memoryBytes() + keys.memoryBytes();
     }
 
+    @Override
+    public long heapBytes() {
+        return super.heapBytes() + keys.heapBytes();
+    }
+
     /** The key's row, added if need be. */
     public int row(byte[] key, int from, int length) {
         return ensure(keys.add(key, from, length));

@@ -16,6 +16,9 @@ public final class Keys {
 
     private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
     private static final int MIN_SIZE_TO_FETCH_AHEAD = 256;
+    /** Fetching ahead copies the keys, which long ones are not worth. */
+    private static final int MAX_FETCHED_BYTES = 1 << 16;
+
     private static final long HASH_BITS = 0xffff_ffff_0000_0000L;
 
     private Slab bytes = new Slab(64);
@@ -67,6 +70,11 @@ public final class Keys {
 
     public long memoryBytes() {
         return bytes.size() + offsets.size() + slots.size();
+    }
+
+    /** What it takes of the heap at present. The rest has spilled. */
+    public long heapBytes() {
+        return bytes.heapBytes() + offsets.heapBytes() + slots.heapBytes() + scratch.length;
     }
 
     /** The key's row, which is {@code size()} if it is new. */
@@ -169,7 +177,10 @@ public final class Keys {
 
     /** Quickest if the other's rows come in their order, for then the misses of those to come overlap too. */
     public int add(Keys other, int row) {
-        if (row % KeyList.CAPACITY == 0 && size >= MIN_SIZE_TO_FETCH_AHEAD && other.size - row >= KeyList.CAPACITY) {
+        if (row % KeyList.CAPACITY == 0
+                && size >= MIN_SIZE_TO_FETCH_AHEAD
+                && other.size - row >= KeyList.CAPACITY
+                && other.offsets.word(row + (long) KeyList.CAPACITY) - other.offsets.word(row) <= MAX_FETCHED_BYTES) {
             fetchAhead(other, row);
         }
         return add(copyOf(other, row, row + 1), 0, other.length(row));

@@ -21,6 +21,11 @@ public final class Numbering {
         return values.size() + slots.size();
     }
 
+    /** What it takes of the heap at present. The rest has spilled. */
+    public long heapBytes() {
+        return values.heapBytes() + slots.heapBytes();
+    }
+
     public long get(int row) {
         return values.word(row);
     }

@@ -35,4 +35,9 @@ public record Partial(Cells groups, List<Cells> histograms) {
         return groups.memoryBytes()
                 + histograms.stream().mapToLong(Cells::memoryBytes).sum();
     }
+
+    public long heapBytes() {
+        return groups.heapBytes()
+                + histograms.stream().mapToLong(Cells::heapBytes).sum();
+    }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * fill the heap, and the operating system keeps in memory only what it has room for.
  */
 public final class Slab {
+    private static final long OBJECT_BYTES = 80;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final byte @Nullable [] heap;
@@ -27,6 +28,11 @@ public final class Slab {
 
     long size() {
         return heap != null ? heap.length : segment.byteSize();
+    }
+
+    /** What it takes of the heap, with its objects. */
+    long heapBytes() {
+        return OBJECT_BYTES + (heap != null ? heap.length : 0);
     }
 
     long word(long index) {

@@ -14,6 +14,8 @@ import java.util.TreeMap;
 public record Split(Range range, List<Piece> pieces) {
     public static final int WAYS = 32;
 
+    private static final long OBJECT_BYTES = 40;
+
     public record Piece(long low, long high, long count) {}
 
     /**
@@ -33,5 +35,10 @@ public record Split(Range range, List<Piece> pieces) {
 
     public static long pieceWidth(Range range) {
         return Math.ceilDiv(range.high() - range.low() + 1, WAYS);
+    }
+
+    /** About what it takes of the heap. */
+    public long bytes() {
+        return OBJECT_BYTES * (4L + pieces.size()) + range.group().bytes().length;
     }
 }

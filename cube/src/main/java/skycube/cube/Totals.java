@@ -18,6 +18,9 @@ public sealed class Totals permits Cells {
 
     private static final int LARGE_SUM_BYTES = 100;
 
+    /** They cannot spill. It takes 2^38 records, each of the greatest value, to make so many. */
+    private static final int MAX_LARGE_SUMS = 1 << 15;
+
     private final Fold[] folds;
     private Slab words = new Slab(64);
     /** By the index of their words. Null until there is one. */
@@ -39,6 +42,11 @@ public sealed class Totals permits Cells {
 
     public long memoryBytes() {
         return words.size() + objectBytes();
+    }
+
+    /** What it takes of the heap at present. The rest has spilled. */
+    public long heapBytes() {
+        return words.heapBytes() + objectBytes() + (long) Integer.BYTES * folds.length;
     }
 
     /** The part of {@link #memoryBytes} that cannot spill. */
@@ -76,7 +84,9 @@ public sealed class Totals permits Cells {
         set(row, measure, Sums.wordOf(sum));
         if (isLargeSum(row, measure) && Sums.isFinite(sum)) {
             largeSums = largeSums != null ? largeSums : new Long2ObjectOpenHashMap<>();
-            largeSums.put(index(row, measure), sum);
+            if (largeSums.put(index(row, measure), sum) == null && largeSums.size() > MAX_LARGE_SUMS) {
+                throw new IllegalStateException("more large sums than any site's records can make");
+            }
         }
     }
 

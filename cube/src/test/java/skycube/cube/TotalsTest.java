@@ -1,6 +1,7 @@
 package skycube.cube;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -18,6 +19,19 @@ final class TotalsTest {
         for (int row = 0; row < ROWS; row++) {
             totals.ensure(row);
         }
+    }
+
+    @Test
+    void sumsThatMustBeKeptInFullCannotFillTheHeap() {
+        var totals = new Totals(List.of(Fold.SUM));
+
+        assertThatThrownBy(() -> {
+                    for (int row = 0; row < 100_000; row++) {
+                        totals.merge(totals.ensure(row), 0, 3L << 61);
+                        totals.merge(row, 0, 3L << 61);
+                    }
+                })
+                .hasMessageContaining("more large sums");
     }
 
     @Test

@@ -29,6 +29,18 @@ public record Report(
         boolean slowed,
         List<Block> blocks,
         List<Status> statuses) {
+    /** For a report, and each window that it names: the objects here, and those of a hub that sorts it by window. */
+    private static final long ITEM_BYTES = 500;
+
+    long heapBytes() {
+        return ITEM_BYTES
+                + blocks.stream()
+                        .mapToLong(block -> block.totals.heapBytes() + ITEM_BYTES * block.windows.size())
+                        .sum()
+                + statuses.stream()
+                        .mapToLong(status -> ITEM_BYTES + status.detailBytes())
+                        .sum();
+    }
 
     /**
      * Totals to add to each of some windows, in ascending order. Overlapping windows share one block. A group may be
@@ -50,6 +62,15 @@ public record Report(
             @Nullable Withheld withheld,
             List<Split> splits) {
         public static final long OPEN = -1;
+
+        /** A hub stores a status in one piece, and refuses one with more {@link #detailBytes}. */
+        public static final long MAX_DETAIL_BYTES = 4 << 20;
+
+        /** About what its splits and coarse groups take. */
+        public long detailBytes() {
+            return splits.stream().mapToLong(Split::bytes).sum()
+                    + (withheld == null || withheld.coarse == null ? 0 : withheld.coarse.cells.memoryBytes());
+        }
     }
 
     /**

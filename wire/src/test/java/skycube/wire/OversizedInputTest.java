@@ -56,13 +56,15 @@ class OversizedInputTest {
         byte[] frame = encoder.finish();
         var clock = new AtomicLong();
 
-        assertThat(decode(frame, new DecodingLimit(1 << 24, 1_000, clock::incrementAndGet))
+        assertThat(decode(frame, new DecodingLimit(1 << 24, 1_000, clock::incrementAndGet, _ -> true))
                         .reports())
                 .hasSize(1);
-        assertThatThrownBy(() -> decode(frame, new DecodingLimit(1 << 20, 1_000, () -> 0)))
+        assertThatThrownBy(() -> decode(frame, new DecodingLimit(1 << 20, 1_000, () -> 0, _ -> true)))
                 .isInstanceOf(CorruptException.class);
-        assertThatThrownBy(() -> decode(frame, new DecodingLimit(1 << 24, 3, clock::incrementAndGet)))
+        assertThatThrownBy(() -> decode(frame, new DecodingLimit(1 << 24, 3, clock::incrementAndGet, _ -> true)))
                 .isInstanceOf(CorruptException.class);
+        assertThatThrownBy(() -> decode(frame, new DecodingLimit(1 << 24, 1_000, () -> 0, work -> work < 1 << 20)))
+                .hasMessageContaining("heap");
     }
 
     private static Frame decode(byte[] frame, DecodingLimit limit) {

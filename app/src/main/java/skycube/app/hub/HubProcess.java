@@ -125,6 +125,7 @@ record HubProcess(HttpServer http) {
         return new DecodingLimit(
                 Math.max(heapBytes / 4, LEAST_DECODING_BYTES),
                 MAX_DECODING_MILLIS,
-                () -> threads.getCurrentThreadCpuTime() / 1_000_000);
+                () -> threads.getCurrentThreadCpuTime() / 1_000_000,
+                DecodingRoom.ofThisProcess());
     }
 }

@@ -3,12 +3,15 @@ package skycube.hub.answers;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Keys;
 import skycube.cube.Now;
 import skycube.hub.Hub;
+import skycube.hub.asks.Focus;
 import skycube.hub.ledger.Board;
+import skycube.hub.ledger.Ledger;
 
 /**
  * Bounds the heap that evaluations take. Each makes arrays as long as its board, which unlike the board cannot spill to
@@ -21,6 +24,9 @@ final class EvaluationBudget {
     private static final long SLOT_BYTES = 16;
     /** An evaluation that takes no more than this fraction of the room never waits. */
     private static final int SMALL_DIVISOR = 1_024;
+
+    private static final int NAME_COPIES = 3;
+    private static final long FEW_KEY_BYTES = 4_000;
 
     /** A merge on disk holds a few lots of groups and a piece of every run, which is up to a quarter of this. */
     private static final long HEAP_BYTES_PER_MERGE = 250_000_000;
@@ -59,6 +65,11 @@ final class EvaluationBudget {
                 + Math.min(panelKeys, board.groupsOfAllSites()) * (slotBytes + ROW_BYTES);
     }
 
+    /** What it takes besides for the names that it watches, asks for and lists, if those are long. */
+    private static long nameBytesOf(Keys keys) {
+        return NAME_COPIES * Math.clamp(keys.keyBytes() - ROW_BYTES * keys.size(), 0, Focus.MOST_NAME_BYTES);
+    }
+
     /** Whether an evaluation of that size can never be made. */
     boolean isTooLarge(long bytes) {
         return bytes > workBytes;
@@ -70,7 +81,8 @@ final class EvaluationBudget {
     }
 
     /** Takes the room for an evaluation, if it may begin now. A large one need not wait until all others have ended. */
-    boolean reserve(Question question, long bytes) {
+    boolean reserve(Question question, @Nullable Board board) {
+        long bytes = board == null ? 0 : bytesOf(question, board) + nameBytesOf(board.keys());
         boolean hasRoom = bytes <= workBytes / SMALL_DIVISOR || bytesInWork <= workBytes / 2;
         if (hasRoom) {
             inWork.put(question, bytes);
@@ -85,18 +97,31 @@ final class EvaluationBudget {
         bytesInWork = inWork.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** Has the questions with the largest answers forget them until the rest fit. A reader then has one made again. */
-    void trim(Collection<Topic> topics, Now now) {
-        Supplier<Stream<Question>> questions =
-                () -> topics.stream().flatMap(topic -> topic.questions().values().stream());
-        long excess = questions.get().mapToLong(Question::keptBytes).sum() - keptBytes;
-        while (excess > 0) {
-            Question largest = questions
-                    .get()
-                    .max(Comparator.comparingLong(Question::keptBytes))
-                    .orElseThrow();
-            excess -= largest.keptBytes();
-            largest.evictAnswer(now);
+    /** Has the questions that keep the most forget it until the rest fit. A reader then has an answer made again. */
+    void trim(Collection<Topic> topics, Ledger ledger, Now now) {
+        record Kept(Question question, long bytes) {}
+        List<Kept> all = topics.stream()
+                .flatMap(topic -> topic.questions().values().stream())
+                .map(question -> new Kept(question, question.keptBytes(shown -> ownKeyBytes(shown, question, ledger))))
+                .toList();
+        long excess = all.stream().mapToLong(Kept::bytes).sum() - keptBytes;
+        if (excess > 0) {
+            var largest = all.stream()
+                    .sorted(Comparator.comparingLong(kept -> -kept.bytes))
+                    .iterator();
+            while (excess > 0) {
+                Kept next = largest.next();
+                excess -= next.bytes;
+                next.question.evict(now);
+            }
         }
+    }
+
+    /** An answer's keys cost nothing while its board has them too. */
+    private static long ownKeyBytes(Shown shown, Question question, Ledger ledger) {
+        return shown.keys()
+                .filter(keys -> keys.keyBytes() > FEW_KEY_BYTES && !ledger.sharesKeys(question.board(), keys))
+                .map(Keys::heapBytes)
+                .orElse(0L);
     }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -73,6 +74,7 @@ final class Question {
     private long shownBytes;
 
     private long heldBytes;
+    private long askBytes;
     private long shownAt;
     private boolean stale = true;
     private boolean trickled;
@@ -146,9 +148,20 @@ final class Question {
         isBeingAssembled = isInHand;
     }
 
-    /** About what the answers that it keeps cost. */
-    long keptBytes() {
-        return (shown == null ? 0 : shownBytes) + (held == null ? 0 : heldBytes);
+    /** About what the answers that it keeps cost, and the names in its asks. */
+    long keptBytes(ToLongFunction<Shown> bytesOfKeys) {
+        return askBytes
+                + (shown == null ? 0 : shownBytes + bytesOfKeys.applyAsLong(shown))
+                + (held == null ? 0 : heldBytes + bytesOfKeys.applyAsLong(held));
+    }
+
+    /** Lets go of its answer. Asks that take more than that go too, and are made again by the next evaluation. */
+    void evict(Now now) {
+        if (askBytes > (shown == null ? 0 : shownBytes)) {
+            want(Map.of(), haste, now);
+            touch();
+        }
+        evictAnswer(now);
     }
 
     /** Shows the newest answer if it was held back, and then lets go of it. */
@@ -177,6 +190,7 @@ final class Question {
             next.put(site, old != null && old.ask.equals(ask) ? old : new Want(ask, now));
         });
         wants = next;
+        askBytes = asks.values().stream().mapToLong(Ask::nameBytes).sum();
     }
 
     /** Something has changed that its answer depends on. */
@@ -505,6 +519,7 @@ final class Question {
         copyBeganAfterExpiry = false;
         lostAtPeer = false;
         wants = Map.of();
+        askBytes = 0;
         mergeFailures.end();
         askPeerAnew();
     }

@@ -1,15 +1,14 @@
 package skycube.hub.answers;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.IncomingSheet;
 import skycube.hub.ledger.Ledger;
 import skycube.hub.links.Peer;
 import skycube.wire.Message.SheetPart;
@@ -21,11 +20,10 @@ import skycube.wire.Plain;
  * site cannot tell which of its groups those held, and in a flood takes minutes to send them all.
  */
 final class SheetCopier {
-    private static final int AT_ONCE = 16;
-    private static final int PART_BYTES = 64_000;
+    static final int AT_ONCE = 16;
 
-    /** More would not cross a link of 20 Mbit/s in the time that a reader is promised. */
-    static final int MOST_BYTES = 32_000_000;
+    /** Names that compress well take hardly any of the link's room, but they take the hub's time. */
+    private static final int PARTS_IN_TURN = 64;
 
     /** When the other hub has been silent for this long, the sites are left time enough to stand in for it. */
     private static final long HOPE_MILLIS = 2_500;
@@ -37,16 +35,17 @@ final class SheetCopier {
 
     private static final class Copy {
         final SheetWanted request;
-        ByteWriter parts = new ByteWriter();
+        /** Kept until it is whole, and this hub's own sheet has come as far. */
+        @Nullable
+        IncomingSheet sheet;
+
         int nextPart;
         boolean isOver;
         long heardAt;
 
-        /** Kept until this hub's own sheet has come as far. */
-        byte @Nullable [] whole;
-
         Copy(Key key, Now now) {
             request = new SheetWanted(key.board.view(), key.board.window(), key.site, now.wall());
+            sheet = new IncomingSheet(key.board.window());
             heardAt = now.elapsed();
         }
     }
@@ -54,10 +53,10 @@ final class SheetCopier {
     private final Ledger ledger;
     private final Peer peer;
     private final Map<Key, Copy> copies = new LinkedHashMap<>();
-    private final Deque<SheetWanted> wanted = new ArrayDeque<>();
-    private final Deque<SheetPart> unsent = new ArrayDeque<>();
+    private final SheetSender sender;
 
-    SheetCopier(Ledger ledger, Peer peer) {
+    SheetCopier(Ledger ledger, Peer peer, long heapBytes) {
+        sender = new SheetSender(ledger, heapBytes);
         this.ledger = ledger;
         this.peer = peer;
     }
@@ -84,63 +83,45 @@ final class SheetCopier {
     }
 
     void onWanted(SheetWanted sheet) {
-        if (wanted.size() < 4 * AT_ONCE) {
-            wanted.add(sheet);
-        }
+        sender.onWanted(sheet);
     }
 
     void onPart(SheetPart part, Now now) {
         Copy copy = copies.get(new Key(boardOf(part.sheet()), part.sheet().site()));
-        if (copy == null || !copy.request.equals(part.sheet()) || part.part() != copy.nextPart) {
+        if (copy == null || copy.isOver || !copy.request.equals(part.sheet()) || part.part() != copy.nextPart) {
             return;
         }
-        byte[] bytes = Plain.decompress(part.bytes());
-        copy.parts.raw(bytes, 0, bytes.length);
+        // A failure here closes the connection. In a later poll it would stop the hub.
+        requireNonNull(copy.sheet).add(Plain.decompress(part.bytes()), part.isLast());
         copy.nextPart++;
-        // Those that were asked for later are waiting behind it.
-        copies.values().stream()
-                .dropWhile(one -> one != copy)
-                .filter(one -> !one.isOver)
-                .forEach(one -> one.heardAt = now.elapsed());
-        if (part.isLast()) {
-            byte[] whole = copy.parts.toArray();
-            // A failure here closes the connection. In a later poll it would stop the hub.
-            Ledger.checkCopy(boardOf(part.sheet()), whole);
-            copy.whole = whole;
-            copy.parts = new ByteWriter();
-            copy.isOver = true;
+        // Those that have begun take turns with it, and those that were asked for later may be waiting behind it.
+        boolean isLater = false;
+        for (Copy other : copies.values()) {
+            isLater |= other == copy;
+            if (!other.isOver && (isLater || other.nextPart > 0)) {
+                other.heardAt = now.elapsed();
+            }
         }
+        copy.isOver = part.isLast();
     }
 
     void poll(Consumer<Ledger.News> onNews, Now now) {
-        copies.values().removeIf(copy -> now.since(copy.heardAt) > TIMEOUT_MILLIS);
+        copies.values().removeIf(copy -> now.since(copy.heardAt) > TIMEOUT_MILLIS || !(copy.isOver || peer.isUp()));
         copies.forEach((key, copy) -> {
-            if (copy.whole != null) {
-                ledger.learnFrom(key.board, key.site, copy.whole).ifPresent(news -> {
-                    copy.whole = null;
+            if (copy.isOver && copy.sheet != null) {
+                ledger.learnFrom(key.board, key.site, copy.sheet).ifPresent(news -> {
+                    copy.sheet = null;
                     onNews.accept(news);
                 });
             }
         });
         if (!peer.isUp()) {
-            wanted.clear();
-            unsent.clear();
+            sender.abandonAll();
         }
-        if (unsent.isEmpty() && !wanted.isEmpty()) {
-            SheetWanted sheet = wanted.remove();
-            ledger.copyOf(boardOf(sheet), sheet.site(), MOST_BYTES).ifPresent(bytes -> split(sheet, bytes));
-        }
-        while (!unsent.isEmpty() && peer.hasSpareRoom()) {
-            SheetPart part = unsent.remove();
+        sender.beginNext();
+        for (int parts = 0; parts < PARTS_IN_TURN && sender.hasParts() && peer.hasSpareRoom(); parts++) {
+            SheetPart part = sender.nextPart();
             peer.offer(part, part.bytes().length, now);
-        }
-    }
-
-    private void split(SheetWanted sheet, byte[] bytes) {
-        for (int from = 0; from < bytes.length; from += PART_BYTES) {
-            int to = Math.min(bytes.length, from + PART_BYTES);
-            unsent.add(new SheetPart(
-                    sheet, from / PART_BYTES, to == bytes.length, Plain.compress(Arrays.copyOfRange(bytes, from, to))));
         }
     }
 

@@ -2,13 +2,15 @@ package skycube.hub.answers;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import skycube.cube.Keys;
 import skycube.cube.Now;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
-import skycube.sql.Rows;
+import skycube.sql.Listing;
 
 /**
  * An answer, with what it takes to tell whether it may follow another hub's.
@@ -21,11 +23,14 @@ record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSinc
         return new Shown(answer, Revision.ofFinal(answer.window()), true, Now.LONG_AGO, Freshness.UNLIMITED);
     }
 
-    /** What keeping it costs, beside the keys, which it shares with its board. */
+    /** What keeping it costs, beside the {@link #keys}. */
     long memoryBytes() {
-        Rows rows = answer.rows();
-        return rows.memoryBytes()
-                - rows.listing().map(listing -> listing.keys().memoryBytes()).orElse(0L);
+        return answer.rows().memoryBytes() - keys().map(Keys::memoryBytes).orElse(0L);
+    }
+
+    /** Those of its rows. They are usually its board's. */
+    Optional<Keys> keys() {
+        return answer.rows().listing().map(Listing::keys);
     }
 
     Shown remembering(Shown earlier) {

@@ -33,7 +33,7 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
     private static final double PROMISED_WIDTH = 0.02;
     private static final int MOST_WATCHED = 4_000;
     /** The most that the names in one answer's orders or asks may take of the heap. Strangers choose how long they are. */
-    static final int MOST_NAME_BYTES = 4 << 20;
+    public static final int MOST_NAME_BYTES = 4 << 20;
 
     public static final Focus NONE = new Focus(new int[0], new int[0], Blur.NONE, Optional.empty());
 

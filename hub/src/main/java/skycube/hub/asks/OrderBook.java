@@ -30,6 +30,8 @@ public final class OrderBook {
     private final Set<StandingOrders> touched = new LinkedHashSet<>();
     private final Map<BoardId, Asked> asked = new HashMap<>();
     private final List<Ask> asks = new ArrayList<>();
+    /** At least what the names in {@link #asked} take. */
+    private long askedBytes;
 
     public void steer(Steering.Wish wish, Now now) {
         var rhythm = new Rhythm(wish.board().view(), wish.board().window().length());
@@ -58,12 +60,24 @@ public final class OrderBook {
                 || !news.groups().isEmpty()
                 || !news.ranges().isEmpty()) {
             asks.add(news);
+            askedBytes += news.nameBytes();
         }
     }
 
     /** Forgets the standing orders of every view and window length that the test does not accept. */
     public void retain(BiPredicate<Long, Long> isInUse) {
         standing.keySet().removeIf(rhythm -> !isInUse.test(rhythm.view, rhythm.length));
+    }
+
+    /** Forgets what it has ordered, as in a new chain, if the names in that take more. The next evaluations order anew. */
+    public void forgetIfOver(long maxBytes) {
+        if (standing.values().stream().mapToLong(StandingOrders::nameBytes).sum() > maxBytes) {
+            standing.clear();
+        }
+        if (askedBytes > maxBytes) {
+            asked.clear();
+            askedBytes = 0;
+        }
     }
 
     public boolean hasNews() {

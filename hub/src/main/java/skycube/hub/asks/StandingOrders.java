@@ -49,6 +49,7 @@ final class StandingOrders {
     private final Map<Waiter, Long> waitingAt = new HashMap<>();
     private final Map<Waiter, Basis> ahead = new HashMap<>();
     private List<Sieve> toldSieves = List.of();
+    private long nameBytes;
     private boolean toldAwaited;
     private long renewedAt = Now.LONG_AGO;
     private long toldAt = Now.LONG_AGO;
@@ -83,6 +84,11 @@ final class StandingOrders {
         watch(wish.plan(), wish.watch(), now);
     }
 
+    /** Of the groups that are watched. */
+    long nameBytes() {
+        return nameBytes;
+    }
+
     private void watch(long plan, Watch watch, Now now) {
         Watched last = watched.get(plan);
         Watched earlier =
@@ -91,6 +97,7 @@ final class StandingOrders {
         for (Name group : watch.beyond(earlier.names)) {
             if (wantedAt.put(group, now.elapsed()) == null) {
                 untold.add(group);
+                nameBytes += group.bytes().length;
             }
         }
     }
@@ -114,6 +121,7 @@ final class StandingOrders {
                 .map(Map.Entry::getKey)
                 .toList();
         stale.forEach(wantedAt::remove);
+        nameBytes -= stale.stream().mapToLong(group -> group.bytes().length).sum();
         // The site drops every group that has one of these tags, so any that is still wanted is named again.
         Set<Integer> staleTags = stale.stream().map(Steer::tagOf).collect(Collectors.toSet());
         wantedAt.keySet().stream()

@@ -1,5 +1,6 @@
 package skycube.hub.ledger;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -50,12 +51,18 @@ final class BoardBudget {
         full.remove(id);
     }
 
-    /** @param copies how many copies of a board's totals the answers that rest on it hold */
-    void onGrown(List<Board> grown, ToIntFunction<BoardId> copies) {
-        List<Board> suspects = grown.stream()
-                .filter(board -> !full.contains(board.id()))
-                .filter(board -> hasManyGroups(board) || board.memoryBytes() > SMALL_BYTES)
-                .toList();
+    /** Whether withholding from it would save anything. Any thread may ask. */
+    boolean isWorthLimiting(Board board) {
+        return !full.contains(board.id()) && (hasManyGroups(board) || board.memoryBytes() > SMALL_BYTES);
+    }
+
+    /**
+     * @param grown only those that are {@linkplain #isWorthLimiting worth limiting}. One that the heap had no room to keep is full.
+     * @param copies how many copies of a board's totals the answers that rest on it hold
+     */
+    void onGrown(List<BoardId> grown, ToIntFunction<BoardId> copies) {
+        var suspects = new ArrayList<Board>();
+        grown.forEach(id -> shelf.ifInMemory(id).ifPresentOrElse(suspects::add, () -> full.add(id)));
         if (!suspects.isEmpty()) {
             List<Board> all = shelf.inMemory();
             limitGroups(suspects, all, copies);

@@ -8,7 +8,7 @@ import skycube.hub.ledger.SiteQuota.Usage;
  */
 final class BoardCharge {
     /** For its entry in the {@link Shelf}. */
-    private static final long INDEX_BYTES = 200;
+    static final long INDEX_BYTES = 200;
 
     private String site = "";
     private long lead;

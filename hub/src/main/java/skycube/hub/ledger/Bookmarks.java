@@ -8,6 +8,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
+import skycube.hub.Store;
 import skycube.wire.Chain;
 import skycube.wire.Plain;
 import skycube.wire.Report;
@@ -19,6 +20,8 @@ import skycube.wire.Report.Status;
  * position.
  */
 final class Bookmarks {
+    static final char TABLE = 'm';
+
     private static final long ABANDONED_MILLIS = 600_000;
 
     /** Of the marks that the site no longer reports. Beyond this the oldest go, and their windows are asked for once sealed. */
@@ -157,8 +160,17 @@ final class Bookmarks {
         return marks.size();
     }
 
+    /** With all else that a hub keeps for one view of one site, such as its shape and meters. */
     long heapBytes() {
-        return MARK_BYTES * (marks.size() + 2);
+        return MARK_BYTES * (marks.size() + 8);
+    }
+
+    static byte[] keyOf(long view, String site) {
+        return new ByteWriter().oneByte(TABLE).fixed(view).text(site).toArray();
+    }
+
+    Store.Put save(long view, String site) {
+        return new Store.Put(keyOf(view, site), toBytes());
     }
 
     byte[] toBytes() {

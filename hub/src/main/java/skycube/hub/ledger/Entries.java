@@ -2,6 +2,7 @@ package skycube.hub.ledger;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
@@ -16,11 +17,16 @@ import skycube.hub.Store;
  * value  one or more entries
  * entry  site, the board's keys that no earlier entry has, a body
  * </pre>
+ *
+ * Keys that would make a value too long go before it, in entries that have an empty site and no body.
  */
 final class Entries {
     static final char TABLE = 'b';
 
     record Entry(String site, byte[] body) {}
+
+    private static final int MAX_KEY_BYTES = 1 << 20;
+    private static final Entry ONLY_KEYS = new Entry("", new byte[0]);
 
     private final BoardId id;
     private final Keys keys;
@@ -55,17 +61,11 @@ final class Entries {
         writtenKeys = keys.size();
     }
 
-    Store.Put add(List<Entry> entries) {
-        var out = new ByteWriter();
-        for (Entry entry : entries) {
-            out.text(entry.site).varint(keys.size() - writtenKeys);
-            for (; writtenKeys < keys.size(); writtenKeys++) {
-                out.bytes(keys.get(writtenKeys));
-            }
-            out.raw(entry.body, 0, entry.body.length);
+    void add(List<Entry> entries, Consumer<Store.Change> changes) {
+        for (int end = endOfNextKeys(); end < keys.size(); end = endOfNextKeys()) {
+            changes.accept(put(List.of(ONLY_KEYS), end));
         }
-        bytes += out.size();
-        return new Store.Put(id.key(TABLE).fixed(values++).toArray(), out.toArray());
+        changes.accept(put(entries, keys.size()));
     }
 
     Store.Delete clear() {
@@ -75,13 +75,36 @@ final class Entries {
         return new Store.Delete(id.key(TABLE).toArray());
     }
 
+    private int endOfNextKeys() {
+        int end = writtenKeys;
+        for (long keyBytes = 0; end < keys.size() && keyBytes < MAX_KEY_BYTES; end++) {
+            keyBytes += 1 + keys.length(end);
+        }
+        return end;
+    }
+
+    private Store.Put put(List<Entry> entries, int endOfKeys) {
+        var out = new ByteWriter();
+        for (Entry entry : entries) {
+            out.text(entry.site).varint(endOfKeys - writtenKeys);
+            for (; writtenKeys < endOfKeys; writtenKeys++) {
+                out.bytes(keys.get(writtenKeys));
+            }
+            out.raw(entry.body, 0, entry.body.length);
+        }
+        bytes += out.size();
+        return new Store.Put(id.key(TABLE).fixed(values++).toArray(), out.toArray());
+    }
+
     private void read(ByteReader in, BiConsumer<String, ByteReader> visitor) {
         while (in.remaining() > 0) {
             String site = in.text();
             for (int left = in.count(); left > 0; left--) {
                 keys.add(in.bytes());
             }
-            visitor.accept(site, in);
+            if (!site.isEmpty()) {
+                visitor.accept(site, in);
+            }
         }
     }
 }

@@ -21,14 +21,21 @@ import skycube.wire.Report.Withheld;
  * <pre>
  * chain, frame, whether it voids the caps, status if any; for each block its groups (row, totals) and buckets (cell, count)
  * </pre>
+ *
+ * A large one is written in pieces of that form. Each has the next of the cells, and only the first has the status.
  */
 final class Posting {
     /** @param rows by cell, the board's row of its group */
     private record Table(Cells cells, boolean isHistogram, int[] rows) {}
 
+    /** A total takes ten bytes at most. */
+    private static final int TOTALS_IN_PIECE = 100_000;
+
     private final Update update;
     private final Shape shape;
     private final List<Table> tables = new ArrayList<>();
+    private long pieces;
+    private boolean isWritten;
 
     /** It only reads the keys, so many can be made at once. */
     Posting(Update update, Shape shape, Keys keys) {
@@ -68,22 +75,35 @@ final class Posting {
         }
     }
 
-    /** @param sheet as it is before this update */
-    void write(Sheet sheet, ByteWriter out) {
+    boolean isWritten() {
+        return isWritten;
+    }
+
+    /** @param sheet with the earlier pieces, and nothing else of this update */
+    void writeNextPiece(Sheet sheet, ByteWriter out) {
+        Status status = pieces == 0 ? update.status() : null;
         update.chain().write(out);
-        out.varint(update.frame()).flag(voidsCaps(sheet)).flag(update.status() != null);
-        if (update.status() != null) {
-            Plain.write(update.status(), out);
+        out.varint(update.frame()).flag(pieces == 0 && voidsCaps(sheet)).flag(status != null);
+        if (status != null) {
+            Plain.write(status, out);
         }
         out.varint(update.blocks().size());
+        long cellsInPiece = TOTALS_IN_PIECE / shape.width();
+        long first = cellsInPiece * pieces++;
         for (Table table : tables) {
-            out.varint(table.rows.length);
-            for (int cell = 0; cell < table.rows.length; cell++) {
-                out.varint(
-                        table.isHistogram ? Sheet.cellOf(table.rows[cell], bucketOf(table, cell)) : table.rows[cell]);
-                for (int measure = 0; measure < table.cells.width(); measure++) {
-                    table.cells.write(cell, measure, out);
-                }
+            int cells = table.rows.length;
+            write(table, Math.clamp(first, 0, cells), Math.clamp(first + cellsInPiece, 0, cells), out);
+            first -= cells;
+        }
+        isWritten = first + cellsInPiece >= 0;
+    }
+
+    private void write(Table table, int fromCell, int toCell, ByteWriter out) {
+        out.varint(toCell - fromCell);
+        for (int cell = fromCell; cell < toCell; cell++) {
+            out.varint(table.isHistogram ? Sheet.cellOf(table.rows[cell], bucketOf(table, cell)) : table.rows[cell]);
+            for (int measure = 0; measure < table.cells.width(); measure++) {
+                table.cells.write(cell, measure, out);
             }
         }
     }

@@ -190,9 +190,27 @@ public final class Sheet {
                 + 1_000L * (splits.size() + 1);
     }
 
+    /** About what it takes of the heap at present. Its larger tables may have spilled. */
+    long heapBytes() {
+        return objectBytes()
+                + groups.heapBytes()
+                + histograms.stream().mapToLong(Tally::heapBytes).sum()
+                + current.size() / Byte.SIZE
+                + (ceilings == null ? 0 : ceilings.heapBytes())
+                + (withheld() instanceof Withheld held && held.coarse() != null
+                        ? held.coarse().cells().heapBytes()
+                        : 0)
+                + OBJECT_BYTES * (10L + shape.width());
+    }
+
     /** About what it has in objects, which unlike its tables cannot spill. */
     long objectBytes() {
         return splitBytes + OBJECT_BYTES * sources.size() + groups.objectBytes();
+    }
+
+    /** Whether what {@link #write} writes is surely no more than about that. */
+    boolean fitsIn(long bytes) {
+        return memoryBytes() + objectBytes() <= bytes;
     }
 
     /** Comes before the update's cells. */
@@ -330,12 +348,7 @@ public final class Sheet {
     }
 
     private void addSplit(Split split) {
-        splitBytes += bytesOf(split) - (splits.put(split.range(), split) instanceof Split old ? bytesOf(old) : 0);
-    }
-
-    private static long bytesOf(Split split) {
-        return OBJECT_BYTES * (4L + split.pieces().size())
-                + split.range().group().bytes().length;
+        splitBytes += split.bytes() - (splits.put(split.range(), split) instanceof Split old ? old.bytes() : 0);
     }
 
     /** The last source stays that of the chain which this sheet follows. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,12 @@ import skycube.hub.Crew;
 import skycube.hub.Store;
 import skycube.wire.Plain;
 
-/** The boards: all on disk, and the ones in use in memory too. Several threads may find boards, and add those of different views. */
+/**
+ * The boards: all on disk, and the ones in use in memory too. Several threads may find boards, and add those of different views.
+ *
+ * <p>The boards in memory, the index of them all, the bookmarks and the frames in hand share half of the heap. So any board may leave memory
+ * whenever one is loaded or grows, and one that has changed must not be looked for again until its changes are written.
+ */
 final class Shelf {
     private static final char INDEX = 'i';
     private static final long IDLE_MILLIS = 120_000;
@@ -33,8 +39,9 @@ final class Shelf {
         @Nullable
         Shape shape;
 
-        @Nullable
-        Board board;
+        volatile @Nullable Board board;
+        /** The board's, when it last changed. */
+        volatile long heapBytes;
         /** Whether facts were thrown away, so that having no sheet no longer means having no records. */
         boolean wasCleared;
         /** Whether a failure threw them away, while answers still rested on them. */
@@ -44,23 +51,33 @@ final class Shelf {
         final BoardCharge charge = new BoardCharge();
     }
 
+    /** A slot as it was at one moment, while other threads go on using it. */
+    private record Use(Slot slot, Board board, long at) {}
+
     private final Store store;
     private final Crew crew;
     private final Map<BoardId, Slot> slots = new ConcurrentHashMap<>();
     private final long maxHeapBytes;
+    /** The boards are trimmed whenever they have grown by this much, and may always keep as much. */
+    private final long stepBytes;
+
+    private long untrimmedBytes;
+    private long reservedBytes;
     private long now;
 
-    /** @param heapBytes the hub's, of which the boards may take half */
+    /** @param heapBytes the hub's, of which the shelf may take half */
     Shelf(Store store, Crew crew, long heapBytes, Now start) {
         maxHeapBytes = heapBytes / 2;
+        stepBytes = heapBytes / 16;
         this.store = store;
         this.crew = crew;
         now = start.elapsed();
+        var shapes = new HashMap<Shape, Shape>();
         store.scan(new byte[] {INDEX}, (key, value) -> {
             var in = new ByteReader(value);
             Slot slot = slots.computeIfAbsent(BoardId.ofKey(key), _ -> new Slot());
             slot.wasCleared = in.flag();
-            slot.shape = in.flag() ? Plain.readShape(in) : null;
+            slot.shape = in.flag() ? shapes.computeIfAbsent(Plain.readShape(in), shape -> shape) : null;
             slot.hasLostFacts = in.remaining() > 0 && in.flag();
             slot.usedAt = now;
         });
@@ -68,7 +85,7 @@ final class Shelf {
         Iterator<BoardId> recent = slots.keySet().stream()
                 .filter(id -> id.window().end() > start.wall() - IDLE_MILLIS)
                 .iterator();
-        for (long loaded = 0; recent.hasNext() && loaded < maxHeapBytes; ) {
+        for (long loaded = 0; recent.hasNext() && loaded < roomBytes(); ) {
             loaded += find(recent.next()) instanceof Board board ? board.heapBytes() : 0;
         }
     }
@@ -79,28 +96,53 @@ final class Shelf {
         if (slot == null) {
             return null;
         }
+        Board board;
         synchronized (slot) {
             if (slot.shape == null) {
                 return null;
             }
-            if (slot.board == null) {
-                slot.board = load(id, slot.shape);
-            }
             slot.usedAt = now;
-            return slot.board;
+            if (slot.board instanceof Board inMemory) {
+                return inMemory;
+            }
+            board = load(id, slot.shape);
+            slot.board = board;
+            slot.heapBytes = 0;
+        }
+        if (board != null) {
+            onChanged(board);
+        }
+        return board;
+    }
+
+    /** Counts what the board now takes of the heap. */
+    void onChanged(Board board) {
+        if (slots.get(board.id()) instanceof Slot slot) {
+            long growth = board.heapBytes() - slot.heapBytes;
+            slot.heapBytes = board.heapBytes();
+            trimIfDue(growth);
         }
     }
 
-    Board findOrAdd(BoardId id, Shape shape, List<Store.Change> changes) {
+    /** Leaves that much of its share to frames and bookmarks, until the next call. */
+    void leaveRoomFor(long bytes) {
+        long more = bytes - reservedBytes;
+        reservedBytes = bytes;
+        trimIfDue(more);
+    }
+
+    Board findOrAdd(BoardId id, Shape shape, Consumer<Store.Change> changes) {
         if (find(id) instanceof Board board) {
             return board;
         }
         Slot slot = slots.computeIfAbsent(id, _ -> new Slot());
         slot.shape = shape;
-        slot.board = new Board(id, shape);
+        var board = new Board(id, shape);
+        slot.board = board;
+        slot.heapBytes = 0;
         slot.usedAt = now;
-        changes.add(index(id, slot));
-        return slot.board;
+        changes.accept(index(id, slot));
+        return board;
     }
 
     /** Changes every board in turn, and leaves in memory only those that were there. */
@@ -127,7 +169,11 @@ final class Shelf {
     }
 
     boolean isInMemory(BoardId id) {
-        return slots.get(id) instanceof Slot slot && slot.board != null;
+        return ifInMemory(id).isPresent();
+    }
+
+    Optional<Board> ifInMemory(BoardId id) {
+        return Optional.ofNullable(slots.get(id)).map(slot -> slot.board);
     }
 
     List<Board> inMemory() {
@@ -159,13 +205,13 @@ final class Shelf {
     }
 
     /** @param coveredBy a site whose bookmark still covers the window, so that the loss of its facts must be remembered */
-    void discard(BoardId id, Optional<String> coveredBy, List<Store.Change> changes) {
+    void discard(BoardId id, Optional<String> coveredBy, Consumer<Store.Change> changes) {
         Slot old = slots.remove(id);
         if (old != null && old.shape != null) {
             deleteFacts(id, changes);
         }
         if (coveredBy.isEmpty()) {
-            changes.add(new Store.Delete(id.key(INDEX).toArray()));
+            changes.accept(new Store.Delete(id.key(INDEX).toArray()));
             return;
         }
         var cleared = new Slot();
@@ -174,46 +220,60 @@ final class Shelf {
         cleared.usedAt = now;
         slots.put(id, cleared);
         if (old == null || old.shape != null || old.hasLostFacts) {
-            changes.add(index(id, cleared));
+            changes.accept(index(id, cleared));
         }
     }
 
     /** Throws away a board that answers still rest on, and remembers that. */
-    void discardAsLost(BoardId id, List<Store.Change> changes) {
+    void discardAsLost(BoardId id, Consumer<Store.Change> changes) {
         Slot slot = requireNonNull(slots.get(id));
         slot.shape = null;
         slot.board = null;
         slot.wasCleared = true;
         slot.hasLostFacts = true;
         deleteFacts(id, changes);
-        changes.add(index(id, slot));
+        changes.accept(index(id, slot));
     }
 
-    /** Lets go of the boards that were used longest ago. All their entries must have been written. */
+    /** Lets go of the boards that are idle. All their entries must have been written. */
     void trim(long memoryBytes, Now time) {
         now = time.elapsed();
-        trim(memoryBytes);
-    }
-
-    /** Lets go of only as many as the heap has no room for. */
-    void trimToHeap() {
-        trim(Long.MAX_VALUE);
-    }
-
-    private void trim(long memoryBytes) {
         long held = 0;
-        long heldInHeap = 0;
-        for (Slot slot : slots.values().stream()
-                .filter(one -> one.board != null)
-                .sorted(Comparator.comparingLong(one -> -one.usedAt))
-                .toList()) {
-            held += requireNonNull(slot.board).memoryBytes();
-            heldInHeap += slot.board.heapBytes();
+        for (Use use : latestUses()) {
+            held += use.board.memoryBytes();
             // A board that is still being reported to would only be read straight back, and large ones spill anyway.
-            if (now - slot.usedAt > (held > memoryBytes ? 10_000 : IDLE_MILLIS) || heldInHeap > maxHeapBytes) {
-                slot.board = null;
+            if (now - use.at > (held > memoryBytes ? 10_000 : IDLE_MILLIS)) {
+                use.slot.board = null;
             }
         }
+    }
+
+    /** Lets go of those that the heap has no room for. Other threads that add to the boards wait meanwhile. */
+    private synchronized void trimIfDue(long growth) {
+        untrimmedBytes += growth;
+        if (untrimmedBytes > stepBytes) {
+            untrimmedBytes = 0;
+            long left = roomBytes();
+            for (Use use : latestUses()) {
+                left -= use.slot.heapBytes;
+                if (left < 0) {
+                    use.slot.board = null;
+                }
+            }
+        }
+    }
+
+    private long roomBytes() {
+        return Math.max(stepBytes, maxHeapBytes - BoardCharge.INDEX_BYTES * slots.size() - reservedBytes);
+    }
+
+    /** Of the boards in memory, the latest first. */
+    private List<Use> latestUses() {
+        return slots.values().stream()
+                .map(slot -> slot.board instanceof Board board ? new Use(slot, board, slot.usedAt) : null)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(use -> -use.at))
+                .toList();
     }
 
     /**
@@ -230,15 +290,15 @@ final class Shelf {
         } catch (RuntimeException failure) {
             crew.report(id.window(), failure);
             var changes = new ArrayList<Store.Change>();
-            discardAsLost(id, changes);
+            discardAsLost(id, changes::add);
             store.write(changes);
             return null;
         }
     }
 
-    private static void deleteFacts(BoardId id, List<Store.Change> changes) {
-        changes.add(new Store.Delete(id.key(Entries.TABLE).toArray()));
-        changes.add(new Store.Delete(id.key(Run.TABLE).toArray()));
+    private static void deleteFacts(BoardId id, Consumer<Store.Change> changes) {
+        changes.accept(new Store.Delete(id.key(Entries.TABLE).toArray()));
+        changes.accept(new Store.Delete(id.key(Run.TABLE).toArray()));
     }
 
     private static Store.Put index(BoardId id, Slot slot) {

@@ -86,6 +86,10 @@ public final class Tally {
         return numbers.memoryBytes() + own.memoryBytes() + (inherited == null ? 0 : inherited.memoryBytes());
     }
 
+    long heapBytes() {
+        return numbers.heapBytes() + own.heapBytes() + (inherited == null ? 0 : inherited.heapBytes());
+    }
+
     long objectBytes() {
         return own.objectBytes() + (inherited == null ? 0 : inherited.objectBytes());
     }

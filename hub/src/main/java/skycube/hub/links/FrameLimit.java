@@ -15,12 +15,15 @@ import skycube.wire.Frame;
 import skycube.wire.Report;
 
 /**
- * Bounds what applying one frame takes of the heap, and so of the time. The codec bounds only what a frame decodes to, but a block is copied into
- * each window that it names, and each window may need a new board. The limit is the whole heap, because a sound site must
- * not be refused for a frame that the hub could have taken.
+ * Bounds the time and the disk that applying one frame takes, counted in bytes copied. The codec bounds only what a frame decodes to, but a block
+ * is copied into each window that it names, and each window may need a new board. The ledger holds only a part of that at a time.
+ * The limit is as much as the whole heap, far above a sound site's frames.
  */
 final class FrameLimit {
     private static final long REPORT_BYTES = 1_000;
+    /** For its bookmarks and meters, and its part of the commit. */
+    private static final long VIEW_BYTES = 8_000;
+
     private static final long BOARD_BYTES = 4_000;
     private static final long HISTOGRAM_BYTES = 500;
     private static final long CELL_BYTES = 8;
@@ -42,9 +45,10 @@ final class FrameLimit {
 
     /** @throws CorruptException if the frame is over the limit.  */
     void check(String site, Frame frame) {
+        long views = frame.reports().stream().mapToLong(Report::view).distinct().count();
         long bytes = frame.reports().stream()
                 .mapToLong(FrameLimit::bytesOf)
-                .reduce(COMPARISON_BYTES * comparisonsOf(site, frame), Fold::add);
+                .reduce(VIEW_BYTES * views + COMPARISON_BYTES * comparisonsOf(site, frame), Fold::add);
         if (bytes > maxBytes) {
             throw new CorruptException(
                     "the frame would take " + bytes + " bytes to apply, and the limit is " + maxBytes);

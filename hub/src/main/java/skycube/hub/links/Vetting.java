@@ -70,6 +70,7 @@ final class Vetting {
                     "a series");
             for (Block block : report.blocks()) {
                 require(block.windows().stream().allMatch(Vetting::isPossible), "a window");
+                require(areAscending(block.windows()), "an order of windows");
                 check(block.totals().groups(), shape, false);
                 block.totals().histograms().forEach(histogram -> check(histogram, shape, true));
             }
@@ -85,6 +86,11 @@ final class Vetting {
 
     private static boolean areInRange(long... numbers) {
         return Arrays.stream(numbers).allMatch(number -> number >= 0 && number <= MAX_NUMBER);
+    }
+
+    private static boolean areAscending(List<Span> windows) {
+        return IntStream.range(1, windows.size())
+                .allMatch(n -> windows.get(n - 1).compareTo(windows.get(n)) < 0);
     }
 
     private static boolean isPossible(Shape shape) {
@@ -121,6 +127,7 @@ final class Vetting {
 
     private static void check(Status status, Shape shape) {
         require(isPossible(status.window()), "a window");
+        require(status.detailBytes() <= Status.MAX_DETAIL_BYTES, "a status of a size");
         require(
                 areInRange(status.late()) && (status.sealedAt() == Status.OPEN || areInRange(status.sealedAt())),
                 "a seal");

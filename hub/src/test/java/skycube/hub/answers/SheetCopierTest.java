@@ -3,6 +3,7 @@ package skycube.hub.answers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
 import skycube.cube.Schema;
@@ -11,33 +12,69 @@ import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
 import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.IncomingSheet;
 import skycube.hub.ledger.Ledger;
 import skycube.sql.Plan;
-import skycube.testing.KnownBug;
 import skycube.wire.Fleet;
 import skycube.wire.Layout;
+import skycube.wire.Message.SheetPart;
+import skycube.wire.Message.SheetWanted;
+import skycube.wire.Plain;
 
 /** A hub that missed frames can follow a reader's {@code after} in time only if the other hub gives it a copy of its sheet. */
 final class SheetCopierTest {
+    private static final long HEAP_BYTES = 512 << 20;
     private static final Plan PLAN = Plan.compile(Schema.CDN, "SELECT path, count(*) FROM requests GROUP BY path");
     private static final Span WINDOW = new Span(0, 60_000);
 
+    private final Topic topic = new Topic(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
+    private final Ledger ours = newLedger();
+    private final Ledger theirs = newLedger();
+    private final SheetSender sender = new SheetSender(theirs, HEAP_BYTES);
+
     @Test
     void aSheetOfSomeMegabytesIsSent() {
-        assertThat(isSent(300)).isTrue();
+        assertThatIsLearned(300);
     }
 
     @Test
-    @KnownBug(value = "`after` waits for the sites' tails if a sheet is too large to copy", failsWith = "the copy")
     void aSheetOfOverThirtyTwoMegabytesIsSentToo() {
-        assertThat(isSent(2_100)).as("the copy is made").isTrue();
+        assertThatIsLearned(2_100);
     }
 
-    private static boolean isSent(int longPaths) {
-        var topic = new Topic(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
-        var ledger = new Ledger(new MemoryStore(), Crew.NONE, Hub.Capacity.USUAL, new Now(0, 0));
-        ledger.commit(List.of(SealedWindows.of(topic, WINDOW, longPaths, "x".repeat(16_000))), _ -> 1);
-        return ledger.copyOf(new BoardId(topic.view(WINDOW), WINDOW), "fra", SheetCopier.MOST_BYTES)
-                .isPresent();
+    @Test
+    void aSmallSheetDoesNotWaitForALargeOneThatWasWantedFirst() {
+        var later = new Span(60_000, 120_000);
+        want(WINDOW, 300);
+        want(later, 1);
+
+        assertThat(Stream.generate(sender::nextPart).limit(2).filter(SheetPart::isLast))
+                .extracting(part -> part.sheet().window())
+                .containsExactly(later);
+    }
+
+    /** This hub knows of as many records, but has none of those paths. */
+    private void assertThatIsLearned(int longPaths) {
+        ours.commit(List.of(SealedWindows.of(topic, WINDOW, longPaths, "")), _ -> 1);
+        want(WINDOW, longPaths);
+        var copy = new IncomingSheet(WINDOW);
+        while (sender.hasParts()) {
+            SheetPart part = sender.nextPart();
+            copy.add(Plain.decompress(part.bytes()), part.isLast());
+        }
+
+        var id = new BoardId(topic.view(WINDOW), WINDOW);
+        assertThat(ours.learnFrom(id, "fra", copy)).as("the copy is made").isPresent();
+        assertThat(ours.board(id).sheet("fra").groups().size()).isEqualTo(2 * longPaths);
+    }
+
+    private void want(Span window, int longPaths) {
+        theirs.commit(List.of(SealedWindows.of(topic, window, longPaths, "x".repeat(16_000))), _ -> 1);
+        sender.onWanted(new SheetWanted(topic.view(window), window, "fra", 0));
+        sender.beginNext();
+    }
+
+    private static Ledger newLedger() {
+        return new Ledger(new MemoryStore(), Crew.NONE, Hub.Capacity.USUAL.within(HEAP_BYTES), new Now(0, 0));
     }
 }

@@ -1,14 +1,17 @@
 package skycube.hub.asks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Name;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.hub.ledger.BoardId;
 import skycube.wire.Chain;
 import skycube.wire.Message.Ask;
 import skycube.wire.Message.Orders;
@@ -35,5 +38,25 @@ final class OrderBookTest {
         }
 
         assertThat(lacking).isEmpty();
+    }
+
+    @Test
+    void watchedNamesThatTakeTooMuchAreForgottenAndTheNextOrdersBeginAnew() {
+        var book = new OrderBook();
+
+        List<Boolean> anew = IntStream.range(0, 6)
+                .mapToObj(round -> {
+                    var watch = new Watch(List.of(new Name((round + "x".repeat(999)).getBytes(UTF_8))));
+                    var board = new BoardId(1, new Span(0, 5_000));
+                    var now = new Now(round, 0);
+                    book.steer(
+                            new Steering.Wish(1, board, List.of(), 1, watch, List.of(), true, false, List.of()), now);
+                    Orders orders = book.take(new Chain(1, 0), 0, now).orElseThrow();
+                    book.forgetIfOver(2_500);
+                    return orders.steers().getFirst().anew();
+                })
+                .toList();
+
+        assertThat(anew).containsExactly(true, false, false, true, false, false);
     }
 }

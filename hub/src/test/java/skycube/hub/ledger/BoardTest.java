@@ -18,6 +18,7 @@ import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.hub.Crew;
 import skycube.hub.MemoryStore;
+import skycube.hub.Store;
 import skycube.wire.Chain;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
@@ -141,21 +142,36 @@ final class BoardTest {
         beginAtTheOtherHub(0, 0, Map.of("a", 101L));
         report(OLD, true, true, 0, Map.of("a", 100L));
 
-        assertThat(board.learnFrom("fra", theirs.copyOf("fra", 10_000).orElseThrow()))
-                .isEmpty();
+        assertThat(board.learnFrom("fra", received(copyOfTheirs(), 30), this::write))
+                .isFalse();
         assertThat(known(board, "a")).isEqualTo(100);
     }
 
     @Test
     void aCopyThatIsCutShortIsRefusedBeforeItIsUsed() {
         beginAtTheOtherHub(0, 0, Map.of("a", 101L));
-        byte[] copy = theirs.copyOf("fra", 10_000).orElseThrow();
+        byte[] copy = copyOfTheirs();
 
-        Ledger.checkCopy(ID, copy);
-        for (int length = 0; length < copy.length; length++) {
+        received(copy, copy.length);
+        for (int length = 1; length < copy.length; length++) {
             byte[] cut = Arrays.copyOf(copy, length);
-            assertThatThrownBy(() -> Ledger.checkCopy(ID, cut)).isInstanceOf(CorruptException.class);
+            assertThatThrownBy(() -> received(cut, cut.length)).isInstanceOf(CorruptException.class);
         }
+    }
+
+    @Test
+    void aCopyMayBeCutIntoPartsAnywhereAfterItsHeading() {
+        beginAtTheOtherHub(0, 0, Map.of("a".repeat(200), 60L, "b".repeat(15), 30L, "c", 10L));
+        report(NEW, true, true, 60, Map.of());
+
+        for (int partBytes = 12; partBytes < 300; partBytes++) {
+            assertThat(board.learnFrom("fra", received(copyOfTheirs(), partBytes), this::write))
+                    .isTrue();
+        }
+
+        assertThat(board.keys().size()).isEqualTo(3);
+        assertThat(Stream.of("a".repeat(200), "b".repeat(15), "c").map(key -> known(board, key)))
+                .containsExactly(60L, 30L, 10L);
     }
 
     @Test
@@ -208,7 +224,7 @@ final class BoardTest {
         block.groups().set(block.groups().row(new Key().text("name" + frame)), 0, 1);
         var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
         var status = new Status(ID.window(), fresh, 7, 0, withheld, List.of());
-        disk.write(board.apply(List.of(new Update("fra", OLD, frame, false, status, List.of(block))), true, Crew.NONE));
+        apply(new Update("fra", OLD, frame, false, status, List.of(block)), true);
     }
 
     private void reportPressed(int site) {
@@ -216,8 +232,7 @@ final class BoardTest {
         block.groups().set(block.groups().row(new Key().text("name" + site)), 0, 1);
         var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
         var status = new Status(ID.window(), true, Status.OPEN, 0, withheld, List.of());
-        disk.write(
-                board.apply(List.of(new Update("s" + site, OLD, 0, true, status, List.of(block))), false, Crew.NONE));
+        apply(new Update("s" + site, OLD, 0, true, status, List.of(block)), false);
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {
@@ -225,16 +240,38 @@ final class BoardTest {
     }
 
     private void report(Chain chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
-        disk.write(board.apply(List.of(update(chain, fresh, advances, cap, held, counts)), false, Crew.NONE));
+        apply(update(chain, fresh, advances, cap, held, counts), false);
+    }
+
+    private void apply(Update update, boolean overflows) {
+        board.apply(List.of(update), overflows, Crew.NONE, this::write);
+        board.rewriteIfLong(Long.MAX_VALUE, this::write);
+    }
+
+    private void write(Store.Change change) {
+        disk.write(List.of(change));
     }
 
     private void beginAtTheOtherHub(long cap, long held, Map<String, Long> counts) {
-        theirs.apply(List.of(update(OLD, true, true, cap, held, counts)), false, Crew.NONE);
+        theirs.apply(List.of(update(OLD, true, true, cap, held, counts)), false, Crew.NONE, _ -> {});
     }
 
     private void learn() {
-        disk.write(List.of(board.learnFrom("fra", theirs.copyOf("fra", 10_000).orElseThrow())
-                .orElseThrow()));
+        assertThat(board.learnFrom("fra", received(copyOfTheirs(), 30), this::write))
+                .isTrue();
+    }
+
+    private byte[] copyOfTheirs() {
+        return theirs.copyOf("fra", 10_000).orElseThrow().nextPart(10_000);
+    }
+
+    private static IncomingSheet received(byte[] copy, int partBytes) {
+        var sheet = new IncomingSheet(ID.window());
+        for (int from = 0; from < copy.length; from += partBytes) {
+            int to = Math.min(copy.length, from + partBytes);
+            sheet.add(Arrays.copyOfRange(copy, from, to), to == copy.length);
+        }
+        return sheet;
     }
 
     private static Update update(

@@ -1,12 +1,12 @@
 package skycube.hub.links;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Column;
+import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Key;
 import skycube.cube.Now;
@@ -17,7 +17,6 @@ import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
 import skycube.hub.ledger.Ledger;
-import skycube.testing.KnownBug;
 import skycube.wire.Frame;
 import skycube.wire.Report;
 
@@ -32,11 +31,19 @@ class FrameLimitTest {
     }
 
     @Test
-    @KnownBug(value = "a hub cannot tell which frames it has the heap to apply", failsWith = "refused")
-    void aFrameWhoseNewNamesFillMostOfTheHeapIsRefused() {
-        assertThat(catchThrowable(() -> new FrameLimit(1 << 30, ledger).check("thief", longNames(100, 600))))
-                .as("refused")
-                .isNotNull();
+    void namesThatAreCopiedMoreThanTheHeapIsLargeAreRefused() {
+        assertThatThrownBy(() -> new FrameLimit(512 << 20, ledger).check("thief", longNames(100, 600)))
+                .isInstanceOf(CorruptException.class);
+    }
+
+    @Test
+    void emptyReportsOfFarMoreViewsThanACatalogHasAreRefused() {
+        var frame = new Frame(IntStream.range(0, 100_000)
+                .mapToObj(view -> new Report(view, SHAPE, 0, List.of(), false, List.of(), List.of()))
+                .toList());
+
+        assertThatThrownBy(() -> new FrameLimit(512 << 20, ledger).check("thief", frame))
+                .isInstanceOf(CorruptException.class);
     }
 
     private static Frame longNames(int names, int windows) {

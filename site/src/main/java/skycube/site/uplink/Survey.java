@@ -10,6 +10,7 @@ import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Shape;
 import skycube.wire.Report.Coarse;
+import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 
 /**
@@ -69,7 +70,8 @@ final class Survey {
         coarse = coarse != null ? coarse : largestCoarse();
         var copy = new Cells(shape.folds());
         copy.addAll(coarse.cells());
-        return new Withheld(caps.clone(), totals.clone(), true, new Coarse(copy, coarse.caps()));
+        boolean fits = copy.memoryBytes() <= Status.MAX_DETAIL_BYTES / 4;
+        return new Withheld(caps.clone(), totals.clone(), true, fits ? new Coarse(copy, coarse.caps()) : null);
     }
 
     private Coarse largestCoarse() {

@@ -3,6 +3,7 @@ package skycube.site.uplink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Coarsener;
@@ -16,6 +17,7 @@ import skycube.cube.Range;
 import skycube.cube.Schema;
 import skycube.cube.Shape;
 import skycube.cube.Span;
+import skycube.cube.Split;
 import skycube.wire.Message.Ask;
 import skycube.wire.Report.Status;
 import skycube.wire.Sieve;
@@ -41,6 +43,21 @@ final class OutboxTest {
         outbox.onAsk(new Ask(1, WINDOW, false, List.of(Sieve.OPEN), List.of(), List.of(range)), NOW);
 
         assertThat(drain().withheld()).isNull();
+    }
+
+    @Test
+    void splitsOfLongNamesGoInSeveralStatusesThatAHubTakes() {
+        var split = new Split(new Range(0, new Name(new byte[16_000]), 0, 0), List.of());
+        outbox.onSplits(Collections.nCopies(600, split));
+
+        int sent = 0;
+        while (outbox.backlog() > 0) {
+            Status status = outbox.drain(1_000_000, 0, new ArrayList<>(), NOW);
+            assertThat(status.detailBytes()).isLessThanOrEqualTo(Status.MAX_DETAIL_BYTES);
+            sent += status.splits().size();
+        }
+
+        assertThat(sent).isEqualTo(600);
     }
 
     private Status drain() {

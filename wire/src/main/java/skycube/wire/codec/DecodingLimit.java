@@ -1,5 +1,6 @@
 package skycube.wire.codec;
 
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -7,8 +8,9 @@ import java.util.function.LongSupplier;
  *
  * @param maxWork in units of about a byte of memory
  * @param millis a clock of the time that the calling thread has spent computing
+ * @param hasRoomAfter is asked again and again, with the work so far, whether the machine has the memory to go on
  */
-public record DecodingLimit(long maxWork, long maxMillis, LongSupplier millis) {
+public record DecodingLimit(long maxWork, long maxMillis, LongSupplier millis, LongPredicate hasRoomAfter) {
     /** Only what the format itself allows. */
-    public static final DecodingLimit NONE = new DecodingLimit(Coder.MAX_WORK, Long.MAX_VALUE, () -> 0);
+    public static final DecodingLimit NONE = new DecodingLimit(Coder.MAX_WORK, Long.MAX_VALUE, () -> 0, _ -> true);
 }

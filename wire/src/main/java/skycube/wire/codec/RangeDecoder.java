@@ -2,17 +2,18 @@ package skycube.wire.codec;
 
 /** Follows a {@link RangeEncoder}, keeping the distance from the interval's low end to the point that it named. */
 final class RangeDecoder extends Coder {
-    /** The clock is read after every so much work. */
+    /** The clock and the heap are looked at after every so much work. */
     private static final long TIMED_WORK = 1 << 18;
 
     private final byte[] bytes;
     private final DecodingLimit allowed;
     private final long beganAt;
+    private final long maxWork;
     private long untimedWork;
     private int at;
     private long distance;
     private long range = FULL_RANGE;
-    private long workLeft;
+    private long spentWork;
 
     RangeDecoder(byte[] bytes) {
         this(bytes, DecodingLimit.NONE);
@@ -22,7 +23,7 @@ final class RangeDecoder extends Coder {
         this.bytes = bytes;
         allowed = limit;
         beganAt = limit.millis().getAsLong();
-        workLeft = Math.min(Math.min(MAX_WORK, limit.maxWork()), FREE_WORK + WORK_PER_BYTE * bytes.length);
+        maxWork = Math.min(Math.min(MAX_WORK, limit.maxWork()), FREE_WORK + WORK_PER_BYTE * bytes.length);
         while (at < RANGE_BYTES) {
             shift();
         }
@@ -54,12 +55,13 @@ final class RangeDecoder extends Coder {
 
     @Override
     void spend(long work) {
-        require(work >= 0 && work <= workLeft, "more than its size allows");
-        workLeft -= work;
+        require(work >= 0 && work <= maxWork - spentWork, "more than its size allows");
+        spentWork += work;
         untimedWork += work;
         if (untimedWork >= TIMED_WORK) {
             untimedWork = 0;
             require(allowed.millis().getAsLong() - beganAt <= allowed.maxMillis(), "more than can be decoded in time");
+            require(allowed.hasRoomAfter().test(spentWork), "more than the heap has room for");
         }
     }
 

@@ -1,0 +1,193 @@
+package skycube.hub.ledger;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.hub.Crew;
+import skycube.hub.Store;
+import skycube.hub.ledger.Ledger.Arrival;
+import skycube.hub.ledger.Ledger.News;
+import skycube.hub.ledger.SiteQuota.Usage;
+import skycube.wire.Report;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+
+/**
+ * One view's part of a commit. Views share no bookmarks and no boards, so they are applied side by side. It holds one board at a time
+ * and none of the changes, so the heap that it takes does not grow with the windows that its reports name.
+ */
+final class ViewCommit {
+    /** Boards with larger sheets are rewritten one after the other. */
+    private static final long SMALL_SHEET_BYTES = 1 << 20;
+
+    /** What all views' parts of one commit share. */
+    record Shared(
+            Shelf shelf,
+            BoardBudget budget,
+            SiteQuota quota,
+            Crew crew,
+            long heapBytes,
+            Consumer<Store.Change> changes) {}
+
+    private record Filed(Arrival arrival, Report report) {}
+
+    /** @param changed the windows that its report has changed, to which its own may be added */
+    private record Pending(Update update, Shape shape, Set<Span> changed) {}
+
+    private final long view;
+    private final SortedMap<String, Bookmarks> bookmarks;
+    private final Shared shared;
+    private final List<Filed> reports = new ArrayList<>();
+    private final Map<Span, List<Pending>> byWindow = new LinkedHashMap<>();
+    private final Set<String> movedSites = new TreeSet<>();
+    private final Set<Span> pressed = new HashSet<>();
+    private final List<BoardId> grown = new ArrayList<>();
+
+    /** @param bookmarks the view's, by site */
+    ViewCommit(long view, SortedMap<String, Bookmarks> bookmarks, Shared shared) {
+        this.view = view;
+        this.bookmarks = bookmarks;
+        this.shared = shared;
+    }
+
+    void add(Arrival arrival, Report report) {
+        reports.add(new Filed(arrival, report));
+    }
+
+    List<News> apply() {
+        List<News> news =
+                reports.stream().map(filed -> sort(filed.arrival, filed.report)).toList();
+        bookmarks.forEach((site, marks) -> {
+            if (movedSites.contains(site)) {
+                shared.changes.accept(marks.save(view, site));
+            }
+        });
+        byWindow.forEach((window, pending) -> apply(new BoardId(view, window), pending));
+        return news.stream().map(this::inLightOfPressure).toList();
+    }
+
+    /** The boards that it has changed, and that are {@linkplain BoardBudget#isWorthLimiting worth limiting}. */
+    List<BoardId> grown() {
+        return grown;
+    }
+
+    /** Sorts a report's contents by window, and moves the site's bookmarks. Its news names windows only once those are applied. */
+    private News sort(Arrival arrival, Report report) {
+        long marksBytes = bookmarks.get(arrival.site()) instanceof Bookmarks old ? old.heapBytes() : 0;
+        Bookmarks marks = bookmarks.computeIfAbsent(arrival.site(), _ -> new Bookmarks());
+        var statuses = new TreeMap<Span, Status>();
+        report.statuses().forEach(status -> statuses.put(status.window(), status));
+        SortedMap<Span, List<Partial>> blocks = blocksByWindow(report);
+        var changed = new TreeSet<Span>();
+        blocks.forEach((window, partials) -> {
+            Status status = statuses.get(window);
+            long through = status != null && status.sealedAt() != Status.OPEN ? status.sealedAt() : report.position();
+            boolean advances = through > marks.through(window).orElse(-1);
+            var update = new Update(arrival.site(), arrival.chain(), arrival.number(), advances, status, partials);
+            byWindow.computeIfAbsent(window, _ -> new ArrayList<>(1)).add(new Pending(update, report.shape(), changed));
+        });
+        long grownFrom = marks.advance(arrival.chain(), report, arrival.cutAt().applyAsLong(report.position()));
+        shared.quota.addBookmarks(arrival.site(), marks.heapBytes() - marksBytes);
+        if (grownFrom != Long.MAX_VALUE || !statuses.isEmpty()) {
+            movedSites.add(arrival.site());
+        }
+        boolean unfinished = !statuses.isEmpty()
+                && statuses.size() == blocks.size()
+                && report.statuses().stream()
+                        .allMatch(status ->
+                                status.withheld() != null && status.withheld().pressed());
+        return new News(arrival.site(), view, changed, unfinished, grownFrom);
+    }
+
+    /** It has every window that the report names. */
+    private static SortedMap<Span, List<Partial>> blocksByWindow(Report report) {
+        var blocks = new TreeMap<Span, List<Partial>>();
+        report.statuses().forEach(status -> blocks.put(status.window(), new ArrayList<>(1)));
+        for (Block block : report.blocks()) {
+            block.windows()
+                    .forEach(window -> blocks.computeIfAbsent(window, _ -> new ArrayList<>(1))
+                            .add(block.totals()));
+        }
+        return blocks;
+    }
+
+    /**
+     * Two shapes can meet only if a site has lied about a view before the hub knew it. The board then starts over, and its
+     * sites are asked again, since none must count as empty because its totals were dropped.
+     */
+    private void apply(BoardId id, List<Pending> pending) {
+        Board board = shared.shelf.findOrAdd(id, pending.getFirst().shape, shared.changes);
+        var updates = new ArrayList<Update>();
+        for (Pending next : pending) {
+            if (!board.shape().equals(next.shape)) {
+                updates.clear();
+                shared.shelf.discardAsLost(id, shared.changes);
+                board = shared.shelf.findOrAdd(id, next.shape, shared.changes);
+            }
+            if (!board.onlyLengthensTail(next.update)) {
+                next.changed.add(id.window());
+            }
+            updates.add(next.update);
+        }
+        applyAndCharge(board, updates);
+        if (board.isPressed()) {
+            pressed.add(id.window());
+        }
+        if (shared.budget.isWorthLimiting(board)) {
+            grown.add(id);
+        }
+        shared.shelf.onChanged(board);
+    }
+
+    /**
+     * A failure leaves the board half changed, so its sites must send the window again. A failing disk stops the hub
+     * instead: nothing of these frames has taken effect there, so the next start finds the board as it was shown.
+     */
+    private void applyAndCharge(Board board, List<Update> updates) {
+        long bytesBefore = board.diskBytes();
+        Optional<Long> tailBytes = shared.crew.attempt(board.id().window(), () -> applyAndRewrite(board, updates));
+        if (tailBytes.isEmpty()) {
+            shared.shelf.discardAsLost(board.id(), shared.changes);
+        }
+        BoardCharge charge = shared.shelf.chargeOf(board.id());
+        shared.quota.add(charge.site(), Usage.NONE.minus(charge.usage()));
+        charge.onApplied(
+                Collections.max(updates, Comparator.comparingLong(Update::bytes))
+                        .site(),
+                bytesBefore,
+                board.diskBytes(),
+                tailBytes.orElse(0L),
+                board.objectBytes() > shared.heapBytes / 8 ? 2 * board.objectBytes() : 0);
+        shared.quota.add(charge.site(), charge.usage());
+    }
+
+    private long applyAndRewrite(Board board, List<Update> updates) {
+        long tailBytes = board.apply(updates, shared.budget.full().contains(board.id()), shared.crew, shared.changes);
+        board.rewriteIfLong(SMALL_SHEET_BYTES, shared.changes);
+        if (board.isLong()) {
+            synchronized (shared) {
+                board.rewriteIfLong(shared.heapBytes / 16, shared.changes);
+            }
+        }
+        return tailBytes;
+    }
+
+    /** That one site has finished a window changes little while another is still pressed for room. */
+    private News inLightOfPressure(News news) {
+        boolean unfinished = news.unfinished() || (!news.named().isEmpty() && pressed.containsAll(news.named()));
+        return new News(news.site(), view, news.named(), unfinished, news.grownFrom());
+    }
+}

@@ -1,0 +1,160 @@
+package skycube.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.hub.Crew;
+import skycube.hub.Hub;
+import skycube.hub.MemoryStore;
+import skycube.hub.Store;
+import skycube.wire.Chain;
+import skycube.wire.Frame;
+import skycube.wire.Message;
+import skycube.wire.Report;
+
+/** A frame that makes a ledger store and load about as much as its whole heap. */
+final class LargeFrameTest {
+    private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
+    private static final int HEAP_BYTES = 64 << 20;
+    private static final int LONG_NAMES = 12;
+    /** It is so much later than any window that a ledger loads none when it starts. */
+    private static final Now START = new Now(0, 1_000_000_000);
+
+    private final MemoryStore disk = new MemoryStore();
+    private final List<List<Store.Change>> writes = new ArrayList<>();
+    private final Ledger ledger = ledgerOn(new Store() {
+        @Override
+        public byte[] get(byte[] key) {
+            return disk.get(key);
+        }
+
+        @Override
+        public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+            disk.scan(prefix, visitor);
+        }
+
+        @Override
+        public void write(List<Change> changes) {
+            writes.add(List.copyOf(changes));
+            disk.write(changes);
+        }
+
+        @Override
+        public void sync() {}
+    });
+
+    @Test
+    void namesThatAreCopiedIntoManyWindowsReachTheStoreInSmallWrites() {
+        commit(ledger, 300, names(LONG_NAMES, 16_000), true);
+
+        assertThat(largestWriteBytes()).isLessThan(HEAP_BYTES / 16);
+        assertThat(records(ledgerOn(disk), 300)).containsOnly((long) LONG_NAMES);
+    }
+
+    @Test
+    void boardsThatOneFrameLoadsFromTheDiskDoNotAllStayInMemory() {
+        commit(ledger, 300, names(LONG_NAMES, 16_000), true);
+        Ledger restarted = ledgerOn(disk);
+
+        commit(restarted, 300, names(1, 0), false);
+
+        assertThat(heapBytesOfBoards(restarted, 300)).isLessThan(HEAP_BYTES * 6L / 10);
+        assertThat(records(restarted, 300)).containsOnly(LONG_NAMES + 1L);
+        assertThat(heapBytesOfBoards(restarted, 300))
+                .as("nor those that readers load")
+                .isLessThan(HEAP_BYTES * 6L / 10);
+    }
+
+    @Test
+    void oneWindowsManyNamesAndTotalsAreStoredInPiecesAndReadBackWhole() {
+        commit(ledger, 1, names(450_000, 20), true);
+
+        assertThat(largestWriteBytes()).isLessThan(HEAP_BYTES / 16);
+        Sheet sheet = ledgerOn(disk).board(board(0)).sheet("fra");
+        assertThat(sheet.groups().size()).isEqualTo(450_000);
+        assertThat(sheet.total(0)).isEqualTo(450_000);
+        assertThat(sheet.sources()).hasSize(1);
+    }
+
+    @Test
+    void aCrashAfterAnyWriteLeavesAllOfTheFrameOrNothing() {
+        commit(ledger, 30, names(1, 0), true);
+        int before = writes.size();
+        commit(ledger, 30, names(LONG_NAMES, 16_000), false);
+
+        var outcomes = new ArrayList<List<Long>>();
+        for (int done = before; done <= writes.size(); done++) {
+            var crashed = new MemoryStore();
+            writes.subList(0, done).forEach(crashed::write);
+            outcomes.add(records(ledgerOn(crashed), 30).stream().distinct().toList());
+            crashed.scan(new byte[] {'x'}, (_, _) -> outcomes.add(List.of()));
+        }
+
+        assertThat(outcomes).hasSizeGreaterThan(10).containsOnly(List.of(1L), List.of(LONG_NAMES + 1L));
+    }
+
+    private static Ledger ledgerOn(Store store) {
+        return new Ledger(store, Crew.NONE, Hub.Capacity.USUAL.within(HEAP_BYTES), START);
+    }
+
+    private long largestWriteBytes() {
+        return writes.stream()
+                .mapToLong(changes -> changes.stream()
+                        .mapToLong(change -> change instanceof Store.Put put ? put.value().length : 0)
+                        .sum())
+                .max()
+                .orElseThrow();
+    }
+
+    private static long heapBytesOfBoards(Ledger ledger, int windows) {
+        return IntStream.range(0, windows)
+                .filter(n -> ledger.isInMemory(board(n)))
+                .mapToLong(n -> ledger.board(board(n)).memoryBytes())
+                .sum();
+    }
+
+    private static List<Long> records(Ledger ledger, int windows) {
+        return IntStream.range(0, windows)
+                .mapToObj(n -> ledger.board(board(n)).sheet("fra").total(0))
+                .toList();
+    }
+
+    private static BoardId board(int window) {
+        return new BoardId(1, new Span(5_000L * window, 5_000L * (window + 1)));
+    }
+
+    private static Partial names(int count, int length) {
+        Partial totals = Partial.empty(SHAPE);
+        for (int name = 0; name < count; name++) {
+            totals.groups().merge(totals.groups().row(new Key().text(name + "x".repeat(length))), 0, 1);
+        }
+        return totals;
+    }
+
+    private static void commit(Ledger ledger, int windowCount, Partial totals, boolean isFirst) {
+        List<Span> windows =
+                IntStream.range(0, windowCount).mapToObj(n -> board(n).window()).toList();
+        List<Report.Status> statuses = windows.stream()
+                .map(window -> new Report.Status(window, isFirst, Report.Status.OPEN, 0, null, List.of()))
+                .toList();
+        var report = new Report(1, SHAPE, 1, List.of(), false, List.of(new Report.Block(windows, totals)), statuses);
+        var progress = new Message.Progress(1, 0, 0, 0, 0, 0);
+        var frame = new Frame(List.of(report));
+        ledger.commit(
+                List.of(new Ledger.Arrival(
+                        "fra", new Chain(1, 0), isFirst ? 0 : 1, progress, Optional.empty(), _ -> 0, frame)),
+                _ -> 1);
+    }
+}
