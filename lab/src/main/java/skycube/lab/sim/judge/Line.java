@@ -11,13 +11,17 @@ import skycube.sql.Row;
 
 /** A row of an answer or of the truth. An exact value is its own two ends, and NaN if it is null. */
 record Line(List<Object> key, double[] estimate, double[] low, double[] high, BitSet bounded, boolean maybe) {
+    /** A flood has the judge keep millions of exact lines, so they share this, and their keys' text. Nothing changes it. */
+    private static final BitSet NONE_BOUNDED = new BitSet();
+
     static Line exact(List<Object> key, double[] values) {
-        return new Line(key, values, values, values, new BitSet(), false);
+        return new Line(key, values, values, values, NONE_BOUNDED, false);
     }
 
     static Line of(Row row, List<String> columns, List<String> keys, List<Value> values) {
         List<Object> key = keys.stream()
                 .map(name -> requireNonNull(((Row.Exact) row.values().get(columns.indexOf(name))).value()))
+                .map(value -> value instanceof String text ? text.intern() : value)
                 .toList();
         return of(
                 key,
@@ -41,7 +45,7 @@ record Line(List<Object> key, double[] estimate, double[] low, double[] high, Bi
                 }
             }
         }
-        return line;
+        return line.bounded.isEmpty() && !maybe ? exact(key, line.estimate) : line;
     }
 
     /** Bounds cannot express null, so they all allow it. */

@@ -18,6 +18,7 @@ import skycube.hub.Answer;
 /** Holds one query's answers against the records. Which sites a final answer must have is for {@link FleetJudge}. */
 public final class Oracle {
     private static final int CACHED_TRUTHS = 8;
+    private static final int CACHED_GROUPS = 100_000;
 
     /** A window's covered records only ever grow at their ends, so their number at each site says which they are. */
     private record Covered(Span window, List<Receipts> logs, List<Integer> counts, Regions regions) {}
@@ -116,13 +117,17 @@ public final class Oracle {
     }
 
     private Truth truth(Covered covered, List<Hit> hits) {
-        if (truths.size() > CACHED_TRUTHS) {
+        while (!truths.containsKey(covered) && (truths.size() > CACHED_TRUTHS || cachedGroups() > CACHED_GROUPS)) {
             truths.pollFirstEntry();
         }
         return truths.computeIfAbsent(covered, _ -> {
             var groups = question.groups(question.keys(), hits);
             return new Truth(groups, question.rows(groups.values()));
         });
+    }
+
+    private int cachedGroups() {
+        return truths.values().stream().mapToInt(truth -> truth.groups.size()).sum();
     }
 
     private static void checkCoverage(Answer answer, Receipts log) {
