@@ -35,7 +35,7 @@ final class OutboxTest {
         for (int group = 0; group <= Outbox.FEW_GROUPS; group++) {
             groups.groups().set(groups.groups().row(new Key().text("g" + group)), 0, 1 + group);
         }
-        outbox.add(groups);
+        outbox.add(groups, () -> true);
         outbox.seal(1);
         assertThat(drain().withheld()).isNotNull();
 
@@ -52,7 +52,7 @@ final class OutboxTest {
 
         int sent = 0;
         while (outbox.backlog() > 0) {
-            Status status = outbox.drain(1_000_000, 0, new ArrayList<>(), NOW);
+            Status status = outbox.drain(1_000_000, true, 0, new ArrayList<>(), NOW);
             assertThat(status.detailBytes()).isLessThanOrEqualTo(Status.MAX_DETAIL_BYTES);
             sent += status.splits().size();
         }
@@ -61,6 +61,6 @@ final class OutboxTest {
     }
 
     private Status drain() {
-        return outbox.drain(1_000, 0, new ArrayList<>(), NOW);
+        return outbox.drain(1_000, true, 0, new ArrayList<>(), NOW);
     }
 }
