@@ -27,7 +27,7 @@ final class FrameInbox {
 
     private static final int MOST_IN_BATCH = 32;
 
-    /** A small frame can decode to much. A batch ends once applying it would take this, as {@link FrameLimit} counts. */
+    /** A small frame can decode to much. A batch ends once its heap and what {@link FrameLimit} counts come to this. */
     private static final long BATCH_WORK_BYTES = 16 << 20;
 
     /** A site leaves far less unacknowledged. Each frame counts for a kilobyte more than its length. */
@@ -137,7 +137,7 @@ final class FrameInbox {
         for (long work = 0; work < BATCH_WORK_BYTES && left.poll() instanceof Waiting next; ) {
             Frame frame = decoder.decode(next.facts.frame());
             batch.add(new Decoded(next, frame));
-            work += Math.min(BATCH_WORK_BYTES, FrameLimit.bytesOf(frame));
+            work += Math.min(BATCH_WORK_BYTES, FrameLimit.bytesOf(frame)) + frame.heapBytes();
         }
         return batch;
     }
