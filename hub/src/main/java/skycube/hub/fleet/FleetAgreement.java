@@ -66,6 +66,11 @@ final class FleetAgreement {
         return own != null;
     }
 
+    /** Whether that version can be what has become of this hub's proposal. */
+    boolean mayHaveLedTo(Fleet fleet) {
+        return own != null && fleet.version() <= own.next().version();
+    }
+
     /** Why this hub's last proposal was rejected. Each reason is given once. */
     Optional<String> takeRejection() {
         Optional<String> taken = rejection;

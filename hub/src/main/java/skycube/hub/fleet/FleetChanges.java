@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skycube.cube.Now;
+import skycube.hub.answers.FleetCertainty;
 import skycube.hub.fleet.ChangeOutcome.Made;
 import skycube.hub.fleet.ChangeOutcome.Refused;
 import skycube.hub.fleet.ChangeOutcome.Unsettled;
@@ -12,7 +13,10 @@ import skycube.hub.links.Links;
 import skycube.wire.Fleet;
 import skycube.wire.TopologyRefusedException;
 
-/** The changes that were asked of this hub. It proposes them one at a time, each as an edit of the present version. */
+/**
+ * The changes that were asked of this hub. It proposes them one at a time, each as an edit of the present version. None is proposed
+ * while a site that stays in service may have a newer version, since one of the two would be lost.
+ */
 final class FleetChanges {
     /** The time that the hubs give themselves to agree. It covers a round trip and the tolerance of their clocks. */
     private static final long AGREEMENT_MILLIS = 10_000;
@@ -36,6 +40,8 @@ final class FleetChanges {
         boolean isProposed;
         /** Whether it was ever proposed, or was found in force. */
         boolean mayHold;
+        /** The sites that kept it from being proposed, since they may have a newer fleet. */
+        List<String> awaitedSites = List.of();
 
         Change(Edit edit, long askedAt, boolean isCommand) {
             this.edit = edit;
@@ -49,6 +55,7 @@ final class FleetChanges {
     private final FleetAgreement agreement;
     private final SiteCopies copies;
     private final UnconfirmedChange unconfirmed;
+    private final FleetProof proof;
     private final List<Change> changes = new ArrayList<>();
 
     FleetChanges(
@@ -56,7 +63,9 @@ final class FleetChanges {
             Links links,
             FleetAgreement agreement,
             SiteCopies copies,
-            UnconfirmedChange unconfirmed) {
+            UnconfirmedChange unconfirmed,
+            FleetProof proof) {
+        this.proof = proof;
         this.unconfirmed = unconfirmed;
         this.copies = copies;
         this.active = active;
@@ -103,6 +112,10 @@ final class FleetChanges {
                         ? Optional.of(new Made())
                         : Optional.empty();
             }
+            change.awaitedSites = proof.sitesAwaitedUnder(next, now);
+            if (!change.awaitedSites.isEmpty()) {
+                return Optional.empty();
+            }
             if (change.isProposed && agreement.takeRejection().orElse(null) instanceof String reason) {
                 return Optional.of(new Refused(reason));
             }
@@ -121,7 +134,7 @@ final class FleetChanges {
             }
             // Finals wait while a proposal is in doubt, so none goes to a hub that may have died already.
             if (fleet.hubs().size() == 1 || links.hasHeardPeerSince(change.askedAt)) {
-                agreement.propose(next.succeeding(fleet, fleet.version() + 1));
+                agreement.propose(next.succeeding(fleet, versionAfter(fleet, time)));
                 changes.forEach(each -> each.isProposed = each == change);
                 change.mayHold = true;
             }
@@ -129,6 +142,15 @@ final class FleetChanges {
         } catch (TopologyRefusedException refusal) {
             return Optional.of(new Refused(String.valueOf(refusal.getMessage())));
         }
+    }
+
+    /**
+     * A site that is written off unheard may have later versions than this hub, and must not undo the write-off if it returns. No
+     * fleet has had more versions than seconds since it was founded.
+     */
+    private long versionAfter(Fleet fleet, long time) {
+        boolean isProved = proof.certainty() == FleetCertainty.PROVED;
+        return Math.max(fleet.version() + 1, isProved ? 0 : (time - fleet.foundedAt()) / 1_000);
     }
 
     /**
@@ -147,6 +169,12 @@ final class FleetChanges {
     private Optional<ChangeOutcome> expire(Change change, Now now) {
         if (!change.isCommand || now.since(change.askedAt) < COMMAND_MILLIS) {
             return Optional.empty();
+        }
+        if (!change.mayHold && !change.awaitedSites.isEmpty()) {
+            return Optional.of(new Unsettled(
+                    ("nothing has changed, because the sites %s may have a change of the fleet that this hub has missed."
+                                    + " Bring them back and ask again. Or write off each of them within %d minutes: those write-offs take effect together, with the last")
+                            .formatted(change.awaitedSites, PendingWriteOffs.LIFE.toMinutes())));
         }
         return Optional.of(new Unsettled(
                 change.mayHold

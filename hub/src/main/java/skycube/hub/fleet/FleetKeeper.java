@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ public final class FleetKeeper {
     private final RemovalCheck removal;
     private final FleetProof proof;
     private final Answers answers;
+    private final PendingWriteOffs pendingWriteOffs = new PendingWriteOffs();
     private final Set<String> acceptingLoss = new HashSet<>();
     private TopologyRequest request;
     private List<String> outdated = List.of();
@@ -63,10 +65,10 @@ public final class FleetKeeper {
         copies = new SiteCopies(store, active, links);
         unconfirmed = new UnconfirmedChange(store, active, links, copies, answers);
         agreement = new FleetAgreement(self, store, active, links, answers, unconfirmed);
-        changes = new FleetChanges(active, links, agreement, copies, unconfirmed);
         this.answers = answers;
         removal = new RemovalCheck(links, answers);
         proof = new FleetProof(store, links, file, active.get());
+        changes = new FleetChanges(active, links, agreement, copies, unconfirmed, proof);
         // An emptied folder has no earlier file to compare with, so its file asks for nothing.
         Optional<Fleet> last = active.get().isDraft() ? Optional.empty() : ActiveFleet.read(store, LAST_FILE_KEY);
         request = new TopologyRequest(last.orElse(file), file);
@@ -93,7 +95,7 @@ public final class FleetKeeper {
         if (!fleet.supersedes(active.get())) {
             return;
         }
-        if (agreement.isInDoubt() && fleet.version() <= active.get().version() + 1) {
+        if (agreement.mayHaveLedTo(fleet)) {
             unconfirmed.adoptAgreed(fleet, now);
         } else {
             proof.onDiskInDoubt();
@@ -157,6 +159,9 @@ public final class FleetKeeper {
             return "its edit was refused: " + refusal.get();
         } else if (!isRequestSettled && hubToRemove().flatMap(removal::whyWait).orElse(null) instanceof String reason) {
             return reason;
+        } else if (!isRequestSettled && !sitesBlockingEdit(now).isEmpty()) {
+            return "its edit waits for the sites " + sitesBlockingEdit(now)
+                    + ", which may have a change of the fleet that this hub has missed. Bring them back, or write them off";
         } else if (!isRequestSettled) {
             List<String> sites = copies.sitesLackingRemoval(now);
             return sites.isEmpty()
@@ -176,11 +181,22 @@ public final class FleetKeeper {
     }
 
     public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {
+        active.get().site(site).ifPresent(_ -> pendingWriteOffs.add(site, from, now));
         return changes.askByCommand(
-                (fleet, agreedBy) -> fleet.with(writtenOff(
-                        siteOf(fleet, site),
-                        new FleetSite.WriteOff(
-                                Span.sliceOf(from), agreedBy, links.heardUpTo(site), links.finalsLostUpTo(site, now)))),
+                (fleet, agreedBy) -> {
+                    SortedMap<String, Long> times = pendingWriteOffs.of(proof.sitesAwaitedUnder(fleet, now), now);
+                    times.put(site, from);
+                    Fleet next = fleet;
+                    for (String name : times.keySet()) {
+                        var asked = new FleetSite.WriteOff(
+                                Span.sliceOf(times.get(name)),
+                                agreedBy,
+                                links.heardUpTo(name),
+                                links.finalsLostUpTo(name, now));
+                        next = next.with(writtenOff(siteOf(fleet, name), asked));
+                    }
+                    return next;
+                },
                 now);
     }
 
@@ -238,7 +254,10 @@ public final class FleetKeeper {
         if (active.get().isDraft()) {
             foundIfNew(isPatient, now);
         } else if (active.hasSelf()) {
-            if (!isRequestSettled && !isRequestAsked && isFleetConfirmed(isPatient, now)) {
+            if (!isRequestSettled
+                    && !isRequestAsked
+                    && isFleetConfirmed(isPatient, now)
+                    && sitesBlockingEdit(now).isEmpty()) {
                 askForRequest(isPatient, now);
             } else if (isRequestSettled && !isHistoryNoted && isFleetConfirmed(isPatient, now)) {
                 settleRequest();
@@ -276,6 +295,17 @@ public final class FleetKeeper {
         // Without the other hub, only a site's seal can show that this hub's clock is behind.
         boolean knowsTime = !isPatient || links.sealedTime(now) != Long.MIN_VALUE;
         return links.hasPeersCatalog() || (hasHeardSites(isPatient, now) && knowsTime);
+    }
+
+    /**
+     * The sites that may have a newer fleet, in which the file's edit is made already. A hub's removal does not wait for those that
+     * are to be written off, since a write-off waits for it.
+     */
+    private List<String> sitesBlockingEdit(Now now) {
+        List<String> awaited = proof.sitesAwaitedUnder(active.get(), now);
+        Set<String> givenUp =
+                hubToRemove().isPresent() ? pendingWriteOffs.of(awaited, now).keySet() : Set.of();
+        return awaited.stream().filter(site -> !givenUp.contains(site)).toList();
     }
 
     private Optional<String> hubToRemove() {

@@ -3,6 +3,7 @@ package skycube.hub.fleet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.hub.Store;
@@ -75,26 +76,32 @@ final class FleetProof {
         announcement.keepTold(new FleetSource(fleet.version(), isSecondHand), now);
     }
 
+    /** The sites that would still have to be heard if that fleet were in force. None once the present one is proved. */
+    List<String> sitesAwaitedUnder(Fleet fleet, Now now) {
+        return certainty() == FleetCertainty.PROVED
+                ? List.of()
+                : sitesInService(fleet, now)
+                        .filter(site -> !sitesHeard.contains(site))
+                        .toList();
+    }
+
     /** With no site in service, it takes the catalog of any other node, if there is another hub. */
     private boolean hasHeardEverySite(Fleet fleet, Now now) {
-        List<String> sites = links.linesInService(now).stream()
-                .map(line -> line.site().name())
-                .toList();
-        links.activeLines().stream()
-                .map(line -> line.site().name())
+        Stream.concat(links.activeLines().stream().map(line -> line.site().name()), sitesInService(fleet, now))
                 .filter(links::hasCatalogOf)
                 .forEach(sitesHeard::add);
-        long time = links.latestTime(now);
-        List<String> onlyInFile = file.sites().stream()
-                .filter(site ->
-                        site.isInServiceAt(time) && fleet.site(site.name()).isEmpty())
-                .map(FleetSite::name)
-                .toList();
-        onlyInFile.stream().filter(links::hasCatalogOf).forEach(sitesHeard::add);
-        return sitesHeard.containsAll(sites)
-                && sitesHeard.containsAll(onlyInFile)
+        return sitesAwaitedUnder(fleet, now).isEmpty()
                 && (!sitesHeard.isEmpty()
                         || links.hasPeersCatalog()
                         || links.peer().name().isEmpty());
+    }
+
+    private Stream<String> sitesInService(Fleet fleet, Now now) {
+        long time = links.latestTime(now);
+        Stream<FleetSite> onlyInFile =
+                file.sites().stream().filter(site -> fleet.site(site.name()).isEmpty());
+        return Stream.concat(fleet.sites().stream(), onlyInFile)
+                .filter(site -> site.isInServiceAt(time))
+                .map(FleetSite::name);
     }
 }

@@ -73,6 +73,9 @@ class LostHubDisksTest {
         hubs.machine(WEST).setLostHub(Optional.of("east"));
         hubs.machine(WEST).start();
         hubs.run(20);
+        assertThat(hubs.status(WEST).warnings()).singleElement().asString().contains("waits for the sites [s1]");
+
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(50), now));
         assertThat(hubs.hub(WEST).fleet().hubNames()).containsExactly("west");
         assertThat(hubs.status(WEST).isCopyingFinals()).isFalse();
     }

@@ -1,0 +1,34 @@
+package skycube.hub.fleet;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import skycube.cube.Now;
+
+/**
+ * The write-offs that were lately asked for. A hub whose fleet is not {@linkplain FleetProof proved} may change it only by writing
+ * off every site that it has yet to hear. An operator asks for one site at a time, so the last request carries out the earlier ones too.
+ */
+final class PendingWriteOffs {
+    static final Duration LIFE = Duration.ofMinutes(10);
+
+    private record Request(long from, long askedAt) {}
+
+    private final SortedMap<String, Request> bySite = new TreeMap<>();
+
+    void add(String site, long from, Now now) {
+        bySite.put(site, new Request(from, now.elapsed()));
+    }
+
+    /** For each of those sites that has such a request, the time from which it is to be written off. */
+    SortedMap<String, Long> of(List<String> sites, Now now) {
+        var times = new TreeMap<String, Long>();
+        bySite.forEach((site, request) -> {
+            if (sites.contains(site) && now.since(request.askedAt) < LIFE.toMillis()) {
+                times.put(site, request.from);
+            }
+        });
+        return times;
+    }
+}

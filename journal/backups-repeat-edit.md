@@ -1,0 +1,15 @@
+# Hubs on backups made an old edit again, and a final changed
+
+**How it showed.** A site's region was changed, and both hubs were then restored from earlier backups. They heard each other first, and agreed on the
+same edit again, from a later time. That version won, and a final of `africa, 50` became `europe, 50`. With an `until`, both hubs exited, since the edit was too late.
+The independent check of the operator's tools found it.
+
+**Cause.** A hub whose fleet was not proved made no finals, but did make changes. The fleet then forked, and a digest chose between the two versions.
+
+**Fix.** Such a hub changes nothing, with one exception, which ends the wait: the write-off of all sites that it has not heard. Earlier requests for single sites
+are kept for ten minutes, and go with the last. That change skips versions, so a site that returns cannot undo it. A hub's removal waits likewise.
+
+**Cost.** After both hubs have rebooted or lost their disks, edits and commands wait for every site in service, as finals did already.
+A change that only the written-off sites had is lost with them.
+
+**Tests.** `RestoredHubsTest`.
