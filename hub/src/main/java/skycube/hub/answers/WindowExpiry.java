@@ -15,7 +15,9 @@ import skycube.hub.links.Links;
  * answer from the other hub does.
  */
 final class WindowExpiry {
-    private static final Hub.Expired GONE = new Hub.Expired("the sites no longer keep that window's records");
+    private static final Hub.Expired GONE =
+            new Hub.Expired("the sites no longer keep that window's records, or its final answer"
+                    + " may have been lost with a hub's disk and cannot be made the same again");
 
     private static final Hub.Expired DELETED =
             new Hub.Expired("that window has expired, and a longer retention does not bring it back");
@@ -54,10 +56,25 @@ final class WindowExpiry {
         giveUp(
                 topics.all().stream()
                         .flatMap(topic -> topic.questions().values().stream())
-                        .filter(question -> forgotten.includes(question)
+                        .filter(question -> (forgotten.includes(question) && isOwedByStandingQuery(question))
                                 || (question.isExpiredAtSite() && (isOnlyHub || question.isLostAtPeer())))
                         .toList(),
                 GONE);
+    }
+
+    /**
+     * Earlier releases deleted finals without a note, for as long as they heard a site. Call it at a start, before the
+     * retention can change.
+     */
+    void noteEarlierDeletions(long finalsMillis, Now now) {
+        if (sealed() == 0 && finals.startOfFirstWholeHour().orElse(null) instanceof Long keptFrom) {
+            long silentMillis = links.lines().stream()
+                    .mapToLong(line -> line.silentMillis(now))
+                    .min()
+                    .orElse(0);
+            long deletedBefore = Math.min(keptFrom, now.wall() - silentMillis - finalsMillis);
+            links.time().noteEarlierExpiry(Math.min(deletedBefore, firstOwedEnd()) - 1);
+        }
     }
 
     /** Deletes some of the finals that have outlived that retention. */
@@ -83,6 +100,14 @@ final class WindowExpiry {
                         topic.plan().fingerprint(), window, query.definition().id());
             }
         }
+    }
+
+    /** A one-time question is given the open answer instead. A final one could be copied, and pass for the one that was lost. */
+    private static boolean isOwedByStandingQuery(Question question) {
+        return question.topic().queries().stream()
+                .anyMatch(query -> !query.definition().isLookBack()
+                        && query.windows().has(question.window())
+                        && !query.hasGivenUp(question.window()));
     }
 
     private static boolean hasAllRecords(Answer answer) {

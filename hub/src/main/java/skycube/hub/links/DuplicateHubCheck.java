@@ -53,6 +53,17 @@ final class DuplicateHubCheck {
         session.requestChanges(REQUEST, now);
     }
 
+    /** Whether the displaced session may yet reply. */
+    boolean isUnderWay() {
+        return displaced != null;
+    }
+
+    void onClose(Connection connection) {
+        if (isDisplaced(connection)) {
+            displaced = null;
+        }
+    }
+
     void onCallDuring(Session session, Connection from, long request, Now now) {
         closeCall();
         call = new Call(from, session, request, now.elapsed());

@@ -71,6 +71,19 @@ final class PeerTest {
     }
 
     @Test
+    void nothingIsAgreedWithAProcessWhileTheOneThatItDisplacedMayStillReply() {
+        var running = new LiveLink();
+        var resumed = new LiveLink();
+        peer.sessionOn(running, Catalog.EMPTY, now);
+        peer.sessionOn(resumed, Catalog.EMPTY, now);
+        assertThat(peer.checkedSession()).isNull();
+
+        peer.onClose(running, now);
+
+        assertThat(peer.checkedSession().connection()).isSameAs(resumed);
+    }
+
+    @Test
     void aSecondProcessOfTheHubThatIsDialedIsToldToStopOnceTheFirstHasReplied() {
         Peer dialer = dialerWithSession();
         var second = new LiveLink();
