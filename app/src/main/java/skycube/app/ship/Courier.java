@@ -21,7 +21,7 @@ final class Courier {
         /** It may leave the request under way, and return its reply at a later call. */
         Reply post(ShipperCheckpoint batch) throws InterruptedException;
 
-        /** Ends what is still under way. It is called before another batch is posted. */
+        /** Another node has judged the batch. Ends what is under way, and forgets how long that took. */
         default void abandon() {}
     }
 
@@ -99,7 +99,7 @@ final class Courier {
             node = (node + 1) % nodes.size();
             reply = nodes.get(node).post(batch);
         }
-        nodes.forEach(Destination::abandon);
+        nodes.stream().filter(other -> other != nodes.get(node)).forEach(Destination::abandon);
         if (reply.status() == 421 && reply.json().has("site")) {
             return Optional.of(new OtherSite(reply.json().path("site").asText(), failures == 0));
         }

@@ -29,7 +29,12 @@ final class SiteClient implements Courier.Destination {
     /** A slower request is taken to be broken. It may share its way with three others. */
     private static final int MIN_BYTES_PER_MILLI = 1;
 
-    private record Answered(Courier.Reply reply, long tookMillis) {}
+    private record Answered(Courier.Reply reply, long tookMillis) {
+        /** A late 503 comes from a node that was paused or had no quorum, and says nothing of the way. */
+        long patienceMillis() {
+            return reply.status() >= 500 ? 0 : 2 * tookMillis;
+        }
+    }
 
     private record Attempt(Future<?> request, CompletableFuture<Answered> outcome, long startNanos) {}
 
@@ -63,7 +68,7 @@ final class SiteClient implements Courier.Destination {
     @Override
     public Courier.Reply post(ShipperCheckpoint batch) throws InterruptedException {
         long longestMillis = usualTimeoutMillis + batch.body().length / MIN_BYTES_PER_MILLI;
-        abandonIfOfNoUse(longestMillis);
+        cancelOldestIfOfNoUse(longestMillis);
         // The oldest request may hang on a dead connection, so a new one goes beside it.
         Attempt newest = oldest != null && oldest.outcome.isDone() ? oldest : send(batch);
         oldest = Objects.requireNonNullElse(oldest, newest);
@@ -73,8 +78,8 @@ final class SiteClient implements Courier.Destination {
             Answered answered = oldest.outcome
                     .applyToEither(newest.outcome, Function.identity())
                     .get(timeoutMillis, TimeUnit.MILLISECONDS);
-            patienceMillis = 2 * answered.tookMillis;
-            abandon();
+            patienceMillis = answered.patienceMillis();
+            cancelOldest();
             return answered.reply;
         } catch (ExecutionException e) {
             throw new IllegalStateException(e);
@@ -88,22 +93,27 @@ final class SiteClient implements Courier.Destination {
     }
 
     /** A request that failed while other nodes were tried says nothing of this node now, and must not use up its turn. */
-    private void abandonIfOfNoUse(long longestMillis) {
+    private void cancelOldestIfOfNoUse(long longestMillis) {
         if (oldest == null) {
             return;
         }
         if (!oldest.outcome.isDone()) {
             if (millisSince(oldest.startNanos) > longestMillis) {
-                abandon();
+                cancelOldest();
             }
         } else if (oldest.outcome.join().reply.mayPass()) {
-            patienceMillis = 2 * oldest.outcome.join().tookMillis;
-            abandon();
+            patienceMillis = oldest.outcome.join().patienceMillis();
+            cancelOldest();
         }
     }
 
     @Override
     public void abandon() {
+        cancelOldest();
+        patienceMillis = 0;
+    }
+
+    private void cancelOldest() {
         if (oldest != null) {
             oldest.request.cancel(true);
             oldest = null;

@@ -8,10 +8,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(60)
 class SiteClientTest {
     private static final ShipperCheckpoint BATCH = ShipperCheckpoint.ofOneBatch("ship-1", 1, "fra", new byte[200_000]);
 
@@ -30,13 +35,13 @@ class SiteClientTest {
     }
 
     @Test
-    void aBatchThatNeedsLongerThanTheUsualTimeoutGetsThroughInTheEnd() throws InterruptedException {
+    void aBatchThatNeedsLongerThanTheUsualTimeoutGetsThroughInTheEnd() throws Exception {
         SiteClient client = clientOfNodeThatTakes(Duration.ofMillis(300));
+        loadHttpClasses();
 
         int status = 0;
         for (int attempts = 0; attempts < 12 && status == 0; attempts++) {
             status = client.post(BATCH).status();
-            Thread.sleep(status == 0 ? 1_000 : 0); // The other nodes would be tried meanwhile.
         }
 
         assertThat(status).isEqualTo(200);
@@ -74,6 +79,28 @@ class SiteClientTest {
         assertThat(client.post(BATCH).detail()).doesNotContain("IOException");
     }
 
+    @Test
+    void aRequestThatEndedLateEarnsNoLongerWaitOnceAnotherNodeHasTakenTheBatch() throws InterruptedException {
+        isCuttingOff = true;
+        SiteClient client = clientOfNodeThatTakes(Duration.ofSeconds(1));
+        while (client.post(BATCH).detail().contains("no reply in")) {
+            Thread.sleep(100);
+        }
+
+        client.abandon();
+
+        assertThat(client.post(BATCH).detail()).endsWith("no reply in 100 ms");
+    }
+
+    /** A JVM's first request can take longer than all of a test's attempts. */
+    private void loadHttpClasses() throws IOException, InterruptedException {
+        http.send(HttpRequest.newBuilder(url()).POST(BodyPublishers.ofByteArray(BATCH.body())).build(), BodyHandlers.ofString());
+    }
+
+    private URI url() {
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/");
+    }
+
     private SiteClient clientOfNodeThatTakes(Duration delay) {
         server.setExecutor(Thread::startVirtualThread);
         server.createContext("/", exchange -> {
@@ -88,7 +115,6 @@ class SiteClientTest {
             }
         });
         server.start();
-        var url = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/");
-        return new SiteClient(http, url, "token", Duration.ofMillis(100));
+        return new SiteClient(http, url(), "token", Duration.ofMillis(100));
     }
 }
