@@ -26,7 +26,7 @@ class LauncherTest {
     @BeforeEach
     void layOut() throws IOException {
         checkout = folder.resolve("a checkout");
-        for (String script : List.of("skycube", "dist", "jdk.sh", "site-compiler.json")) {
+        for (String script : List.of("skycube", "dist", "jdk.sh", "node-compiler.json")) {
             write(checkout.resolve("bin/" + script), Files.readString(Path.of("../bin", script)));
         }
         write(checkout.resolve("pom.xml"), "");
