@@ -27,6 +27,7 @@ final class HubLineTest implements Connection {
     private final HubLine line = new HubLine("fra", "east", _ -> this, new TreeMap<>(), budget);
     private long time;
     private long waitAtHub;
+    private long sentAt;
 
     @BeforeEach
     void greet() {
@@ -149,6 +150,17 @@ final class HubLineTest implements Connection {
         assertThat(line.confirmCatalog(10_000, now())).isEqualTo(5_000);
     }
 
+    /** The hub hangs up after 7.5 s of silence, and a report that is due after 5 s may take seconds to build. */
+    @Test
+    void theHubHasJustHeardTheSiteWhenItsNextReportIsBegun() {
+        line.send(frame(0), now());
+        while (time < 5_000) {
+            turn(50);
+        }
+
+        assertThat(time - sentAt).isLessThanOrEqualTo(1_000);
+    }
+
     private HubLine upAfter(long millis) {
         turn(millis);
         var other = new HubLine("fra", "west", _ -> this, new TreeMap<>(), budget);
@@ -197,7 +209,9 @@ final class HubLineTest implements Connection {
     }
 
     @Override
-    public void send(byte[] message) {}
+    public void send(byte[] message) {
+        sentAt = time;
+    }
 
     @Override
     public void close() {}
