@@ -1,16 +1,11 @@
 package skycube.app.site;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import skycube.app.http.Json;
 import skycube.cube.Batch;
 import skycube.cube.BatchCodec;
-import skycube.cube.Column;
 import skycube.cube.Schema;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Receipt;
@@ -31,23 +26,13 @@ final class IngestRehearsal {
 
     static void run(Schema schema) throws IOException {
         var intake = new Intake(schema, () -> SiteTime.exactly(0), submission -> pretendToSave(schema, submission), 0);
-        byte[] body = IntStream.range(0, LINES)
-                .mapToObj(number -> line(schema, number))
-                .collect(Collectors.joining("\n", "", "\na bad line"))
-                .getBytes(UTF_8);
+        byte[] body = new MadeUpLines(schema).next(LINES, 0);
         for (int batch = 0; batch < BATCHES; batch++) {
             var sequence = new Intake.Sequence("rehearsal", batch);
             var request =
                     new Intake.Request(new ByteArrayInputStream(body), Format.NDJSON, Encoding.IDENTITY, sequence, "");
             Json.MAPPER.writeValueAsBytes(RecordsApi.toJson((Receipt) intake.take(request)));
         }
-    }
-
-    private static String line(Schema schema, int number) {
-        return schema.fields().stream()
-                .map(field ->
-                        '"' + field.name() + "\":" + (field.type() == Column.Type.TEXT ? "\"" + number + '"' : number))
-                .collect(Collectors.joining(",", "{\"ts\":0,", ",\"other\":\"text\"}"));
     }
 
     private static CompletableFuture<SiteLog.Outcome> pretendToSave(Schema schema, SiteLog.Submission submission) {

@@ -11,6 +11,7 @@ final class Progress implements SiteLog.Listener {
 
     private final SiteLog.Listener cube;
     private volatile @Nullable Mark mark;
+    private volatile boolean awaitsFirstBatch = true;
 
     Progress(SiteLog.Listener cube) {
         this.cube = cube;
@@ -19,6 +20,11 @@ final class Progress implements SiteLog.Listener {
     /** Empty until the node has caught up for the first time. */
     Optional<Mark> mark() {
         return Optional.ofNullable(mark);
+    }
+
+    /** Whether the site has saved no records since this node caught up. */
+    boolean awaitsFirstBatch() {
+        return awaitsFirstBatch;
     }
 
     @Override
@@ -34,6 +40,7 @@ final class Progress implements SiteLog.Listener {
 
     @Override
     public void onBatch(Booked batch) {
+        awaitsFirstBatch = false;
         cube.onBatch(batch);
         mark = new Mark(batch.position(), batch.sealedBefore());
     }

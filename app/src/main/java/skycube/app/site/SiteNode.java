@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +87,8 @@ final class SiteNode {
         catalog = new CompiledCatalog(log, schema, place(), cube::keepFor);
         TlsDialer dialer = node.dialer(loop);
         log.serveTunnelsWith(new TunnelServer(dialer)::serve);
-        uplink = new Uplink(uplinkParts(dialer, new OutboxBudget(HEAP_BYTES, spill::capacityBytes)));
+        Uplink.Parts uplinkParts = uplinkParts(dialer, new OutboxBudget(HEAP_BYTES, spill::capacityBytes));
+        uplink = new Uplink(uplinkParts);
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
         var service = new ServicePeriodCheck(schema, this::member, log::append);
@@ -95,6 +97,7 @@ final class SiteNode {
         loop.start(uplink);
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
         repeat("panes", Duration.ofSeconds(1), () -> cube.freeDisk(disk.bytesToFree()));
+        repeat("rehearsal", Duration.ofMillis(500), rehearser(uplinkParts)::poll);
         repeat("catalog", PAUSE, () -> {
             catalog.refresh();
             long regionsKnownThrough = uplink.confirmRegions(log.figures().sealedBefore());
@@ -125,6 +128,13 @@ final class SiteNode {
 
     private FleetSite member() {
         return catalog.site(node.site().layout());
+    }
+
+    private IdleRehearser rehearser(Uplink.Parts uplinkParts) {
+        return new IdleRehearser(
+                progress::awaitsFirstBatch,
+                () -> catalog.leadingTerm().isPresent() ? catalog.demands() : List.of(),
+                demands -> new ReportRehearsal(uplinkParts, demands).run(progress::awaitsFirstBatch));
     }
 
     private static void repeat(String name, Duration pause, Runnable turn) {

@@ -352,7 +352,7 @@ public final class Uplink implements Endpoint {
             lastCatalog = catalog;
             catalogChangedAt = now.elapsed();
             if (broadcast != null) {
-                broadcast.feed().demand(demandsByView(), now);
+                broadcast.feed().demand(byView(parts.demands().get()), now);
             }
         }
         var unstored = new ArrayList<SignedEntry>();
@@ -397,13 +397,12 @@ public final class Uplink implements Endpoint {
                     storedCheckedEpoch);
             broadcast =
                     new Broadcast(new Feed(parts, now), new Delivery(chain, origin, lines, budget, now), now.elapsed());
-            broadcast.feed().demand(demandsByView(), now);
+            broadcast.feed().demand(byView(parts.demands().get()), now);
         }
     }
 
-    private SortedMap<Long, List<Demand>> demandsByView() {
-        return parts.demands().get().stream()
-                .collect(Collectors.groupingBy(Demand::id, TreeMap::new, Collectors.toList()));
+    static SortedMap<Long, List<Demand>> byView(List<Demand> demands) {
+        return demands.stream().collect(Collectors.groupingBy(Demand::id, TreeMap::new, Collectors.toList()));
     }
 
     private void endChain() {
