@@ -94,7 +94,11 @@ class SiteClientTest {
 
     /** A JVM's first request can take longer than all of a test's attempts. */
     private void loadHttpClasses() throws IOException, InterruptedException {
-        http.send(HttpRequest.newBuilder(url()).POST(BodyPublishers.ofByteArray(BATCH.body())).build(), BodyHandlers.ofString());
+        http.send(
+                HttpRequest.newBuilder(url())
+                        .POST(BodyPublishers.ofByteArray(BATCH.body()))
+                        .build(),
+                BodyHandlers.ofString());
     }
 
     private URI url() {
