@@ -172,17 +172,17 @@ final class Channel {
     }
 
     void refresh(Cube.Cut cut, long cutAt, long maxBytes, Draft draft, Now now) {
-        long millisBefore = draft.timer().frameMillis();
+        WorkTimer timer = draft.timer();
+        long millisBefore = timer.frameMillis();
         cadence.onReport(windows.open().anyMatch(Outbox::isPressed), cutAt, now);
         windows.unfollowIfSealHasLeapt(cut.sealedBefore());
-        BooleanSupplier hasTime = draft.timer()::hasRoundTime;
         int maxCells = refreshPrice.cellsWithin(maxBytes);
-        List<Block> blocks = handOutIncrements(maxCells, hasTime);
+        List<Block> blocks = handOutIncrements(maxCells, () -> timer.hasMergeTime(millisBefore));
         position = cut.position();
         windows.follow(cut.sealedBefore());
         windows.seal(cut.sealedBefore());
-        long bytes = report(blocks, List.of(), maxCells, hasTime, refreshPrice, draft, now);
-        cadence.onWork(draft.timer().frameMillis() - millisBefore);
+        long bytes = report(blocks, List.of(), maxCells, timer::hasRoundTime, refreshPrice, draft, now);
+        cadence.onWork(timer.frameMillis() - millisBefore);
         wantedBytes = bytes
                 + windows.all().stream()
                         .filter(outbox -> !outbox.isSealed())
