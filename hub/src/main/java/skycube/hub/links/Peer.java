@@ -165,7 +165,7 @@ public final class Peer {
      * @param request a new number for {@link Session#requestChanges}
      */
     void onCallWithoutSession(Connection from, long request, Now now) {
-        if (dialing != null && session != null) {
+        if (dialing != null && session != null && session.connection() != from) {
             duplicates.onCallDuring(session, from, request, now);
         } else {
             from.close();
