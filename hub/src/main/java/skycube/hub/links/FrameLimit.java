@@ -45,10 +45,7 @@ final class FrameLimit {
 
     /** @throws CorruptException if the frame is over the limit.  */
     void check(String site, Frame frame) {
-        long views = frame.reports().stream().mapToLong(Report::view).distinct().count();
-        long bytes = frame.reports().stream()
-                .mapToLong(FrameLimit::bytesOf)
-                .reduce(VIEW_BYTES * views + COMPARISON_BYTES * comparisonsOf(site, frame), Fold::add);
+        long bytes = Fold.add(bytesOf(frame), COMPARISON_BYTES * comparisonsOf(site, frame));
         if (bytes > maxBytes) {
             throw new CorruptException(
                     "the frame would take " + bytes + " bytes to apply, and the limit is " + maxBytes);
@@ -68,6 +65,12 @@ final class FrameLimit {
                     * (Math.min(report.series().size(), MAX_COUNTED_SERIES) + 1);
         }
         return comparisons;
+    }
+
+    /** The part that does not depend on the ledger. Any thread may ask. */
+    static long bytesOf(Frame frame) {
+        long views = frame.reports().stream().mapToLong(Report::view).distinct().count();
+        return frame.reports().stream().mapToLong(FrameLimit::bytesOf).reduce(VIEW_BYTES * views, Fold::add);
     }
 
     private static long bytesOf(Report report) {
