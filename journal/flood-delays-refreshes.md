@@ -14,11 +14,32 @@
 A view's next report was also timed from its last *report*, not from that report's cut, and a view that fell due just after a round had begun
 waited for all of it. And a top-up was sized by the price of the names before it: after known ones, 500 kB became 3.3 MB, 4 s to code and 4 s to decode.
 
-**Fix.** `WorkTimer` ends a frame after 0.5 s, and sizes top-ups by the measured speed, to 100,000 cells at most. After 1.5 s of a round, a large
+**Fix.** `WorkTimer` ends a frame after 0.5 s, and sizes top-ups by the measured speed, to 100,000 cells at most. After 1.5 s of a round, and 0.1 s of its own view, a large
 increment's small groups are not merged but kept as `DeferredGroups`, under caps, and the report looks only at the groups that have grown. They are merged
 between rounds. No view waits for a cut once its last is 7.5 s old, and one that could not wait for the next round joins the present one.
 
 **Cost.** Only while a round takes over 1.5 s: caps are wider by 0.005% of the window or by one record for each increment, there are no
 `rollups`, and finals wait for the merging. After 128 such increments a window keeps only bounds until it is sealed. No format changes.
 
-**Tests.** `SlowFeedTest`, `WithholdingTest`, `BusyUplinkTest`, `CadenceTest.aReportThatWasSecondsBehind…` and `ChannelTest.noTopUpHasMore…`.
+**Tests.** `SlowFeedTest`, `WorkTimerTest`, `WithholdingTest`, `BusyUplinkTest`, `CadenceTest.aReportThatWasSecondsBehind…` and `ChannelTest.noTopUpHasMore…`.
+
+## Runs
+
+One each, on a machine that others used too. The first three ended with the traffic.
+
+| two flooded sites on six cores | stalest answer in the flood | before it, with cold JVMs |
+| --- | --- | --- |
+| before | 33 s | 17 s |
+| timed frames and deferred groups | 23 s as it began, then 17 s | 21 s |
+| and cadence by the cut | 17 s as it began, then 15.3 s | 17 s |
+| and [the hub's waits](small-frames-wait.md) | under 15 s | 15.4 s, for one batch |
+
+The last was 11.5 s at p99, and every window was final 194 s after the flood. Listings were 5% wide at p99, and a leader had 4.2 GB resident.
+`lab/check/run flooded --seed 41` on crowded cores then waited 12.7 s at most, but **failed**: three of 577 listings were wide as the flood began.
+
+## What remains
+
+- A chain's frames are decoded in order, and the pace that a hub grants for tails is fixed. A hub that decodes far slower than that keeps a site's
+  refreshes behind its tail. `BusyHubsTest` shows it, expected to fail. A pace that follows the waits in acknowledgements should mend it; it was not tried.
+- Histograms are never deferred, so a percentile by a flood's keys still merges all its buckets in the round. That is by reading, and was not measured.
+- One step cannot be cut short: a table of millions that doubles, or a top-up that meets new names after known ones. We saw up to 3 s.

@@ -19,7 +19,7 @@ merges run at once, one for each 250 MB of heap, the smallest first. A view that
 
 **Cost.** A hub has more threads, up to 2.4 MB of frames decoded ahead, and up to six sorts on its disk.
 
-**What remains.** Answers are still late while the cores are overloaded. The threads of the links then waited for a core one to
+**What remained.** Answers were still late while the cores were overloaded ([the causes](flood-delays-refreshes.md)). The threads of the links then waited for a core one to
 three times as long as they ran. After the flood, the hubs' pace of 2 MB/s is what finals wait for.
 
 **Runs.** One each, on a machine that others used too. The ten sites, on 25 cores: every window was final 340 s after the flood, and none of
@@ -28,4 +28,4 @@ Two sites on six cores: every window was final after 181 s, and answers were up 
 of a merge of 3.6 million rows with ORDER BY, and then gave the right finals.
 
 **Tests.** `DecodeQueueTest`; in `AssemblerTest`, `aReportThatOnlyLengthensATail…` and `twoPlansOfOneBoard…`;
-`CadenceTest.aViewThatWithholdsAFlood…`; `FeedTest.aLargeWindowWhoseTail…`; `HubMemoryTest.theTimeToFinalCountsAMerge…`.
+`CadenceTest.aViewWhoseRefreshesTakeLong…` ([which now goes by time](refresh-ignored.md)); `FeedTest.aLargeWindowWhoseTail…`; `HubMemoryTest.theTimeToFinalCountsAMerge…`.

@@ -23,7 +23,9 @@ class BusyHubsTest implements Seams {
     private final List<SlowDecoder> decoders = new ArrayList<>();
 
     @Test
-    @KnownBug(value = "the pace that a hub grants does not follow what it can really decode", failsWith = "ANSWERS_ARE_FRESH")
+    @KnownBug(
+            value = "the pace that a hub grants does not follow what it can really decode",
+            failsWith = "ANSWERS_ARE_FRESH")
     void aCountDoesNotWaitBehindAFloodsTailAtTheHubs() {
         Scenario scenario = Scenario.calm(
                         new Load(30, 5_000, 1.1, false, 170),
