@@ -5,6 +5,7 @@ import static skycube.lab.sim.Fault.Kind.FLOOD;
 import static skycube.lab.sim.judge.Question.Order.DESC;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
@@ -32,22 +33,7 @@ class BusyUplinkTest {
         @Override
         public Uplink.Parts uplink(Uplink.Parts parts) {
             var time = new AtomicLong();
-            return new Uplink.Parts(
-                    parts.layout(),
-                    parts.site(),
-                    parts.cube(),
-                    parts.catalog(),
-                    parts.demands(),
-                    parts.leadingTerm(),
-                    parts.history(),
-                    parts.dialer(),
-                    parts.tunnels(),
-                    parts.codec(),
-                    parts.budget(),
-                    parts.random(),
-                    parts.memoryBytes(),
-                    parts.outboxes(),
-                    () -> time.addAndGet(1_600));
+            return Tampering.replace(parts, LongSupplier.class, () -> time.addAndGet(1_600));
         }
     }
 }
