@@ -21,7 +21,7 @@ disk came as a signal.
 **What failed.** The first fix stopped following those windows altogether, so they missed the 15 s, which come before narrow bounds.
 
 At first, on a nearly full disk, each new chain loaded the same owed windows at once and failed again, as the
-independent attempt to break the fix found. While the spill has less room than half the heap, a view now holds one large past window
-at a time (`FeedTest.withoutRoomToSpillItHoldsOneLargePastWindowAtATime`), and a slab is refused only after a collection.
+independent attempt to break the fix found. While the spill has less room than half the heap, a view now loads one large past window
+at a time ([and the views take turns](small-disk-never-final.md)), and a slab is refused only after a collection.
 
 **Not tried.** One copy of what is withheld for each slice, shared by its windows, would keep the bounds narrow too. It is a new outbox.

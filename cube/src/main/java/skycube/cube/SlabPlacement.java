@@ -21,6 +21,11 @@ public final class SlabPlacement {
 
     private static final long MAX_ARRAY_BYTES = 1 << 30;
 
+    /** With more of the heap in use, middling slabs spill. */
+    private static final double TIGHT_SHARE = 1.0 / 2;
+    /** With more in use, a slab that cannot spill is refused. The figure counts old garbage, so what is truly free is more. */
+    private static final double FULL_SHARE = 2.0 / 3;
+
     private static final SlabPlacement USUAL = new SlabPlacement(SlabPlacement::mapIfLarge);
     private static final ScopedValue<SlabPlacement> CURRENT = ScopedValue.newInstance();
 
@@ -65,16 +70,16 @@ public final class SlabPlacement {
     }
 
     private static @Nullable MemorySegment mapIfLarge(long bytes) {
-        if (bytes <= SMALL_BYTES || (bytes <= MAX_HEAP_BYTES && !isHeapTight(0))) {
+        if (bytes <= SMALL_BYTES || (bytes <= MAX_HEAP_BYTES && !isHeapFullerThan(TIGHT_SHARE, 0))) {
             return null;
         }
         try {
             return Spill.inUse().map(bytes);
         } catch (Spill.NoRoomException e) {
-            if (isHeapTight(bytes)) {
+            if (isHeapFullerThan(FULL_SHARE, bytes)) {
                 Spill.inUse().collect(); // What fills it may be garbage.
             }
-            if (bytes > MAX_ARRAY_BYTES || isHeapTight(bytes)) {
+            if (bytes > MAX_ARRAY_BYTES || isHeapFullerThan(FULL_SHARE, bytes)) {
                 throw e;
             }
             return null;
@@ -82,10 +87,10 @@ public final class SlabPlacement {
     }
 
     /**
-     * Whether more than half of the heap was still in use after the latest collection, or old and large objects take two
-     * thirds of it now. Many tables may all double before the next collection.
+     * Whether, with so many bytes more, that share of the heap was still in use after the latest collection, or old and large
+     * objects take a third of the rest too by now. Many tables may all double before the next collection.
      */
-    private static boolean isHeapTight(long moreBytes) {
+    private static boolean isHeapFullerThan(double share, long moreBytes) {
         long live = moreBytes;
         long old = moreBytes;
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
@@ -96,6 +101,6 @@ public final class SlabPlacement {
             }
         }
         long heap = Runtime.getRuntime().maxMemory();
-        return live > heap / 2 || old > heap / 3 * 2;
+        return live > heap * share || old > heap * (share + (1 - share) / 3);
     }
 }

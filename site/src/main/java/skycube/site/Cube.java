@@ -26,6 +26,16 @@ public interface Cube {
      */
     record Cut(long position, long sealedBefore, Map<Long, SortedMap<Long, Partial>> increments) {}
 
+    /** Takes the totals of a load each time that they outgrow its limit. One thread at a time calls it, but any. */
+    interface Overflow {
+        long maxBytes();
+
+        void take(Partial totals);
+
+        /** The load begins anew, so all that it has handed over is void. */
+        void startOver();
+    }
+
     /** From now on, keeps exactly these views. A new one is ready once it has caught up with the open slices. */
     void keep(Set<View> views);
 
@@ -43,6 +53,11 @@ public interface Cube {
      * expired.
      */
     CompletableFuture<Partial> load(View view, Span span);
+
+    /** The same, but the result lacks the totals that went to the overflow. */
+    default CompletableFuture<Partial> load(View view, Span span, Overflow overflow) {
+        return load(view, span);
+    }
 
     /** As {@link #load}, but the view's {@link ExactValues}. The span must be sealed by the latest cut. */
     CompletableFuture<Partial> loadValues(View view, Span span);

@@ -70,7 +70,7 @@ final class Channel {
     static Channel ofExactValues(Cube cube, long idOnLink, View view, Schema schema) {
         View values = ExactValues.viewOf(view);
         return new Channel(
-                idOnLink, values, new Windows(cube, values, schema, window -> cube.loadValues(view, window)));
+                idOnLink, values, new Windows(cube, values, schema, (window, _) -> cube.loadValues(view, window)));
     }
 
     boolean reports(View wanted) {

@@ -28,16 +28,28 @@ public final class OutboxBudget {
         return spillBytes.getAsLong() < heapBytes / 2;
     }
 
+    /** Whether the outboxes hold so little that another large window can be loaded beside them, however short the disk is. */
+    boolean hasSpareRoom(Collection<Channel> channels) {
+        return channels.stream()
+                        .flatMap(channel -> channel.windows().all().stream())
+                        .mapToLong(Outbox::memoryBytes)
+                        .sum()
+                <= roomBytes() / 2;
+    }
+
     void enforce(Collection<Channel> channels) {
-        // A table that doubles takes three times its size for a moment.
-        long room = heapBytes / 8 + spillBytes.getAsLong() / 3;
-        shed(
-                channels,
-                Channel::overlapBytes,
-                Math.min(heapBytes, room / 2),
-                windows -> windows.summarize(windows.overlapping()));
+        long room = roomBytes();
+        long overlapRoom = Math.min(heapBytes, room / 2);
+        boolean isDiskShort = isDiskShort();
+        channels.forEach(channel -> channel.windows().limitLoads(isDiskShort, overlapRoom));
+        shed(channels, Channel::overlapBytes, overlapRoom, windows -> windows.summarize(windows.overlapping()));
         shed(channels, channel -> channel.windows().queuedBytes(), room / 2, Windows::forgetQueued);
         shed(channels, Channel::openBytes, room, windows -> windows.summarize(windows.open()));
+    }
+
+    /** A table that doubles takes three times its size for a moment. */
+    private long roomBytes() {
+        return heapBytes / 8 + spillBytes.getAsLong() / 3;
     }
 
     private static void shed(

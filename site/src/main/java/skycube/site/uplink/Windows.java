@@ -1,7 +1,5 @@
 package skycube.site.uplink;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -9,12 +7,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -52,17 +48,13 @@ final class Windows {
     /** Each new try at an open window whose files are at another node makes all open windows start over. */
     private static final long PENDING_RETRY_MILLIS = 30_000;
 
-    /**
-     * A window that ended less than this long ago may have batches that no answer covers yet, although the site was in reach:
-     * it ended between two chains, or while the cube had dropped its increments. Older ones are an outage's.
-     */
-    private static final long RECENT_MILLIS = 120_000;
-
     /** Which of the past windows that hubs have asked for there is memory to load. */
     enum Room {
         FOR_ANY,
         /** For the recent ones whose seal the hubs lack, since the 15 s run for those. */
         FOR_UNCOVERED,
+        /** For the same, but only for bounds on those that are large. */
+        FOR_BOUNDS,
         FOR_NONE
     }
 
@@ -91,27 +83,27 @@ final class Windows {
 
     private final Cube cube;
     private final View view;
-    private final Function<Span, CompletableFuture<Partial>> loader;
+    private final BiFunction<Span, Cube.Overflow, CompletableFuture<Partial>> loader;
     private final Shape shape;
     private final Coarsener coarsener;
     private final List<Followed> followed = new ArrayList<>();
     private final Map<Long, Wish> wishes = new TreeMap<>();
     private final SortedMap<Span, Outbox> outboxes = new TreeMap<>();
-    private final SortedMap<Span, CompletableFuture<Partial>> loads = new TreeMap<>();
-    private final SortedMap<Span, List<Ask>> waiting = new TreeMap<>();
-    /** Those of the waiting windows that are recent, and whose seal the hubs lack. They are loaded first. */
-    private final SortedSet<Span> uncovered = new TreeSet<>();
-
+    private final SortedMap<Span, WindowLoad> loads = new TreeMap<>();
+    private final WaitingAsks waiting = new WaitingAsks();
     private final List<Splitting> splittings = new ArrayList<>();
-    private int pastLoadsAtOnce = PAST_LOADS_AT_ONCE;
+    private boolean isDiskShort;
+    private boolean wasLastLoadLarge;
+    private long loadedWholeAt = Now.LONG_AGO;
+    private long overlapBytes = Long.MAX_VALUE;
     private List<Demand> demanded = List.of();
     private long retryPendingAt = Long.MAX_VALUE;
 
     Windows(Cube cube, View view, Schema schema) {
-        this(cube, view, schema, window -> cube.load(view, window));
+        this(cube, view, schema, (window, overflow) -> cube.load(view, window, overflow));
     }
 
-    Windows(Cube cube, View view, Schema schema, Function<Span, CompletableFuture<Partial>> loader) {
+    Windows(Cube cube, View view, Schema schema, BiFunction<Span, Cube.Overflow, CompletableFuture<Partial>> loader) {
         this.loader = loader;
         this.cube = cube;
         this.view = view;
@@ -162,13 +154,23 @@ final class Windows {
         dropUndemanded();
         for (Series series : unsealed(sealedBefore)) {
             if (isNew(series)) {
-                LongStream.concat(LongStream.of(sealedBefore - 1), Arrays.stream(cube.openSlices()))
-                        .boxed()
-                        .flatMap(series::containing)
-                        .filter(window -> !isFollowed(window) && !outboxes.containsKey(window))
-                        .forEach(this::load);
+                loadOpen(series, sealedBefore);
                 followed.add(new Followed(series));
             }
+        }
+    }
+
+    /** All load at once, so each that overlaps gets a share of the room. It is doubled, since the newer ones are smaller. */
+    private void loadOpen(Series series, long sealedBefore) {
+        List<Span> lacking = LongStream.concat(LongStream.of(sealedBefore - 1), Arrays.stream(cube.openSlices()))
+                .boxed()
+                .flatMap(series::containing)
+                .distinct()
+                .filter(window -> !isFollowed(window) && !outboxes.containsKey(window))
+                .toList();
+        for (Span window : lacking) {
+            long undivided = isDiskShort ? overlapBytes : WindowLoad.ANY_SIZE;
+            load(window, overlaps(window) ? overlapBytes / Math.ceilDiv(lacking.size(), 2) : undivided);
         }
     }
 
@@ -194,7 +196,11 @@ final class Windows {
 
     /** The outboxes of the open windows that slide, less those that would be there if they did not. */
     Stream<Outbox> overlapping() {
-        return open().filter(outbox -> outbox.window().start() % outbox.window().length() != 0);
+        return open().filter(outbox -> overlaps(outbox.window()));
+    }
+
+    private static boolean overlaps(Span window) {
+        return window.start() % window.length() != 0;
     }
 
     Stream<Outbox> open() {
@@ -224,9 +230,23 @@ final class Windows {
                 .toList();
     }
 
-    /** How large a past window is shows only once it has loaded. */
-    void setLoadingOneAtATime(boolean isOneAtATime) {
-        pastLoadsAtOnce = isOneAtATime ? 1 : PAST_LOADS_AT_ONCE;
+    /** @param bytesForOverlaps what the open windows that overlap may hold together, and on a short disk any other one */
+    void limitLoads(boolean isOnShortDisk, long bytesForOverlaps) {
+        isDiskShort = isOnShortDisk;
+        overlapBytes = bytesForOverlaps;
+    }
+
+    /** Whether the next past window is likely to be large. Its size shows only once it has loaded. */
+    boolean hasLargeWindows() {
+        return wasLastLoadLarge;
+    }
+
+    long loadedWholeAt() {
+        return loadedWholeAt;
+    }
+
+    boolean isLoadingWhole() {
+        return loads.values().stream().anyMatch(WindowLoad::isWhole);
     }
 
     boolean isLoading() {
@@ -236,7 +256,6 @@ final class Windows {
     void close() {
         followed.clear();
         waiting.clear();
-        uncovered.clear();
         List.copyOf(outboxes.values()).forEach(this::forget);
     }
 
@@ -327,13 +346,7 @@ final class Windows {
         if (outbox != null) {
             serve(ask, outbox, now);
         } else if (window.end() <= sealedBefore && !isFollowed(window)) {
-            List<Ask> asks = waiting.computeIfAbsent(window, _ -> new ArrayList<>());
-            if (!asks.contains(ask)) {
-                asks.add(ask);
-            }
-            if (ask.restart() && window.end() > sealedBefore - RECENT_MILLIS) {
-                uncovered.add(window);
-            }
+            waiting.add(ask, sealedBefore);
         }
     }
 
@@ -352,11 +365,12 @@ final class Windows {
         }
         splittings.removeIf(one -> finishSplitting(one, onGone));
         while (mayLoadAnother(room)) {
-            Span window = uncovered.isEmpty() ? waiting.firstKey() : uncovered.removeFirst();
-            Outbox outbox = load(window);
+            List<Ask> asks = waiting.takeNext();
+            Span window = asks.getFirst().window();
+            Outbox outbox = load(window, room == Room.FOR_BOUNDS ? 0 : WindowLoad.ANY_SIZE);
             outbox.countLate(cube.late(window));
             outbox.seal(cube.sealPosition(window.end()));
-            requireNonNull(waiting.remove(window)).forEach(ask -> serve(ask, outbox, now));
+            asks.forEach(ask -> serve(ask, outbox, now));
         }
         boolean becameReady = false;
         for (Followed one : followed) {
@@ -385,21 +399,20 @@ final class Windows {
     }
 
     private boolean mayLoadAnother(Room room) {
-        return switch (room) {
-            case FOR_ANY -> !waiting.isEmpty() && loads.size() < pastLoadsAtOnce;
-            case FOR_UNCOVERED -> !uncovered.isEmpty() && loads.size() < pastLoadsAtOnce;
-            case FOR_NONE -> false;
-        };
+        boolean hasTurn = room == Room.FOR_ANY ? hasWaitingAsks() : room != Room.FOR_NONE && waiting.hasUncovered();
+        return hasTurn && loads.size() < (isDiskShort ? 1 : PAST_LOADS_AT_ONCE);
     }
 
     private void finishLoad(Span window, Consumer<Span> onGone, Now now) {
-        CompletableFuture<Partial> load = loads.get(window);
+        WindowLoad load = loads.get(window);
         Outbox outbox = outboxes.get(window);
-        if (load == null || outbox == null || !load.isDone()) {
+        if (load == null || outbox == null || !load.totals().isDone()) {
             return;
         }
         loads.remove(window);
-        finish(load, outbox::adopt, failure -> {
+        wasLastLoadLarge = load.wasLarge();
+        loadedWholeAt = load.isWhole() ? now.elapsed() : loadedWholeAt;
+        finish(load.totals(), _ -> load.giveTo(outbox), failure -> {
             // A followed window must never pass for empty, so its series begins after it, or else starts over.
             List<Followed> awaiting = followed.stream()
                     .filter(one -> !one.ready && one.series.has(window))
@@ -450,8 +463,8 @@ final class Windows {
         }
     }
 
-    private Outbox load(Span window) {
-        loads.put(window, loader.apply(window));
+    private Outbox load(Span window, long roomBytes) {
+        loads.put(window, new WindowLoad(shape, roomBytes, overflow -> loader.apply(window, overflow)));
         return outbox(window);
     }
 
@@ -468,9 +481,8 @@ final class Windows {
 
     private void forget(Outbox outbox) {
         outboxes.remove(outbox.window());
-        CompletableFuture<Partial> load = loads.remove(outbox.window());
-        if (load != null) {
-            load.cancel(false);
+        if (loads.remove(outbox.window()) instanceof WindowLoad load) {
+            load.totals().cancel(false);
         }
     }
 

@@ -1,5 +1,7 @@
 package skycube.site.uplink;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -79,6 +81,11 @@ final class Withholding {
 
     boolean isSummarized() {
         return summary != null;
+    }
+
+    /** It must be summarized. */
+    void addToSummary(Withheld more) {
+        requireNonNull(summary).add(more.caps(), more.totals());
     }
 
     /** Drops the groups, now and from now on, and keeps only bounds on them. */

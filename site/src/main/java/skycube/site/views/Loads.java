@@ -10,6 +10,7 @@ import skycube.cube.Partial;
 import skycube.cube.Range;
 import skycube.cube.Span;
 import skycube.cube.Split;
+import skycube.site.Cube;
 
 /**
  * Runs the uplink's loads and splits. Each kind has its own lane, so that neither an open window nor a percentile waits
@@ -37,7 +38,7 @@ final class Loads {
         splits = new Lanes(new TaskLane(executor, threads), sealed.repairs);
     }
 
-    CompletableFuture<Partial> load(BoundView view, Span span, Snapshot snapshot) {
+    CompletableFuture<Partial> load(BoundView view, Span span, Snapshot snapshot, Cube.Overflow overflow) {
         var result = new CompletableFuture<Partial>();
         var ask = new Reader.Ask(view, span, snapshot, result::isDone);
         if (reader.isEmpty(ask)) {
@@ -47,7 +48,7 @@ final class Loads {
                     ask,
                     span.end() > snapshot.sealedBefore() ? open : sealed,
                     result,
-                    () -> reader.totals(ask, Long.MAX_VALUE));
+                    () -> reader.totals(ask, overflow));
         }
         return result;
     }

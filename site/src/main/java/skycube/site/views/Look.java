@@ -58,7 +58,7 @@ public final class Look {
     }
 
     public CompletableFuture<Partial> load() {
-        return run(ask -> desk.reader.totals(ask, desk.maxBytes));
+        return run(ask -> desk.reader.totals(ask, new BoundedTotals.Refusal(desk.maxBytes)));
     }
 
     /** One {@link Split#of} for each range, in their order. */

@@ -17,6 +17,7 @@ import skycube.cube.View;
 import skycube.cube.aggregate.Chunk;
 import skycube.cube.aggregate.ExactValues;
 import skycube.cube.aggregate.Splitter;
+import skycube.site.Cube;
 import skycube.site.Horizon;
 import skycube.site.LostRecordsException;
 import skycube.site.Records;
@@ -65,19 +66,14 @@ final class Reader {
                 .toList();
     }
 
-    /** @throws TooCostlyException if they outgrow {@code maxBytes} */
-    Partial totals(Ask ask, long maxBytes) {
-        return gather(ask, Part.TOTALS, () -> Partial.empty(ask.view.view().shape()), (partial, chunk) -> {
-            Chunk.addTotals(chunk.totals(), partial);
-            if (partial.memoryBytes() > maxBytes) {
-                throw new TooCostlyException(partial.size());
-            }
-        });
+    Partial totals(Ask ask, Cube.Overflow overflow) {
+        return gather(ask, Part.TOTALS, () -> new BoundedTotals(ask.view.view().shape(), overflow), BoundedTotals::add)
+                .rest();
     }
 
     Partial exactValues(Ask ask) {
         View view = ask.view.view();
-        Partial totals = isEmpty(ask) ? Partial.empty(view.shape()) : totals(ask, Long.MAX_VALUE);
+        Partial totals = isEmpty(ask) ? Partial.empty(view.shape()) : totals(ask, BoundedTotals.Refusal.NEVER);
         return totals.size() == 0
                 ? new ExactValues(view, totals).cells()
                 : gather(

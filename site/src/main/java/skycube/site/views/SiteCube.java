@@ -250,7 +250,12 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
 
     @Override
     public CompletableFuture<Partial> load(View view, Span span) {
-        return loads.load(bind(view), span, latestCut);
+        return load(view, span, BoundedTotals.Refusal.NEVER);
+    }
+
+    @Override
+    public CompletableFuture<Partial> load(View view, Span span, Overflow overflow) {
+        return loads.load(bind(view), span, latestCut, overflow);
     }
 
     @Override

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import skycube.cube.Demand;
 import skycube.cube.Filter;
 import skycube.cube.Key;
@@ -70,18 +74,33 @@ final class FeedTest {
         assertThat(nextFrameBytes()).isBetween(10_000, 50_000);
     }
 
-    @Test
-    void withoutRoomToSpillItHoldsOneLargePastWindowAtATime() {
+    @ParameterizedTest(name = "{1} with a heap of {0} MB")
+    @CsvSource({"64, 1", "160, 2"})
+    void withoutRoomToSpillItHoldsOnlyAsManyLargePastWindowsAsItsHeapAllows(long heapMegabytes, int held) {
         List<Span> owed = List.of(WINDOW, new Span(60_000, 120_000), new Span(120_000, 180_000));
-        Feed cramped = feedOfFloods(owed, new OutboxBudget(512 << 20, () -> 0));
-        Feed withOne = feedOfFlood();
+        Feed cramped = feedOfFloods(owed, new OutboxBudget(heapMegabytes << 20, () -> 0));
+        IntStream.range(0, 10).forEach(_ -> cramped.poll(_ -> {}, NOW));
 
-        for (Feed one : List.of(cramped, withOne)) {
-            one.poll(_ -> {}, NOW);
-            one.build(0, 250_000, Long.MAX_VALUE, NOW);
-        }
+        Stream<Span> reported = Stream.generate(() -> cramped.build(framesRead++, 2_500_000, Long.MAX_VALUE, NOW))
+                .takeWhile(Optional::isPresent)
+                .flatMap(built -> decoder.decode(built.orElseThrow().frame()).reports().stream())
+                .flatMap(report -> report.statuses().stream())
+                .map(Report.Status::window);
 
-        assertThat(cramped.backlogBytes()).isPositive().isLessThan(withOne.backlogBytes() * 3 / 2);
+        assertThat(reported.distinct()).hasSize(held);
+    }
+
+    @Test
+    void aRecentWindowThatTheHubsLackIsCoveredByBoundsWhileASmallDiskHasNoRoomForItsGroups() {
+        var recent = new Span(600_000, 660_000);
+        Feed cramped = feedOf(List.of(WINDOW, recent), new OutboxBudget(64 << 20, () -> 0), 0);
+        askForAll(cramped, List.of(WINDOW), false);
+        askForAll(cramped, List.of(recent), true);
+
+        assertThat(statusesIn(cramped, 3))
+                .filteredOn(status -> status.window().equals(recent))
+                .singleElement()
+                .satisfies(status -> assertThat(status.withheld().totals()).containsExactly(100_000));
     }
 
     @Test

@@ -25,6 +25,15 @@ class SealedCube implements Cube {
     }
 
     @Override
+    public CompletableFuture<Partial> load(View view, Span span, Overflow overflow) {
+        if (windows.get(span).memoryBytes() <= overflow.maxBytes()) {
+            return load(view, span);
+        }
+        overflow.take(windows.get(span));
+        return CompletableFuture.completedFuture(Partial.empty(view.shape()));
+    }
+
+    @Override
     public long sealPosition(long millis) {
         return 0;
     }

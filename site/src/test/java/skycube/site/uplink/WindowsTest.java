@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import skycube.cube.Batch;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Booked;
 import skycube.cube.Column;
 import skycube.cube.Demand;
 import skycube.cube.Filter;
@@ -25,6 +28,7 @@ import skycube.site.views.CubeSettings;
 import skycube.site.views.MemoryPaneStore;
 import skycube.site.views.SiteCube;
 import skycube.wire.Message.Ask;
+import skycube.wire.Report;
 
 class WindowsTest {
     private static final long MINUTE = Horizon.MINUTE_MILLIS;
@@ -116,6 +120,40 @@ class WindowsTest {
         windows.poll(Windows.Room.FOR_ANY, gone::add, now);
 
         assertThat(gone).containsExactly(window);
+    }
+
+    @Test
+    void aNewLeaderWithoutRoomForItsOverlappingWindowsLoadsOnlyBoundsOnThem() {
+        for (int slice = 0; slice < 12; slice++) {
+            records.add(new Booked(1, START, floodAt(SEALED - MINUTE + 5_000 * slice)));
+        }
+        var sliding = new Series(2 * MINUTE, 5_000, SEALED - MINUTE - 5_000);
+        var windows = new Windows(cubeWithExpiredRecords(), VIEW, Schema.CDN);
+        windows.demand(List.of(demand(sliding)));
+        windows.limitLoads(true, 1 << 20);
+
+        windows.follow(SEALED);
+        runTasks();
+        windows.poll(Windows.Room.FOR_ANY, _ -> {}, new Now(0, 0));
+
+        assertThat(windows.readySeries()).containsExactly(sliding);
+        assertThat(windows.overlapping().mapToLong(Outbox::memoryBytes).sum()).isLessThan(1 << 20);
+        Outbox oldest = windows.overlapping().findFirst().orElseThrow();
+        Report.Withheld bounds =
+                oldest.drain(1_000, true, 0, new ArrayList<>(), new Now(0, 0)).withheld();
+        assertThat(bounds.totals()).containsExactly(12 * 1_001);
+        assertThat(bounds.caps()[0])
+                .as("the count of the path that every slice has")
+                .isGreaterThanOrEqualTo(12);
+    }
+
+    private static Batch floodAt(long time) {
+        var builder = new BatchBuilder(Schema.CDN);
+        builder.add(time, "a.example", "/", 200, 1, 1);
+        for (int name = 0; name < 1_000; name++) {
+            builder.add(time, "a.example", "/%d/%080d".formatted(time, name), 404, 1, 1);
+        }
+        return builder.build();
     }
 
     private SiteCube cubeWithExpiredRecords() {

@@ -1,0 +1,117 @@
+package skycube.site.uplink;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.site.uplink.Windows.Room;
+
+/**
+ * Decides which views may load past windows, and makes room for those by dropping the windows that are idle. Views that hold
+ * little are never kept waiting by the others.
+ *
+ * <p>While the disk is short, tables must fit the heap. Large windows that load side by side could all fail, again and again, so
+ * the views then take turns.
+ */
+final class LoadAdmission {
+    /** A window or a view that takes less counts as small. */
+    static final long SMALL_BYTES = 1 << 20;
+
+    /** Weighing every outbox is most of an idle uplink's work. Only a load has to wait for a fresh figure. */
+    private static final long TIDY_MILLIS = 2_000;
+
+    private static final long IDLE_MILLIS = 45_000;
+    /** Long enough for the hub's next ask to arrive. */
+    private static final long IDLE_WHEN_SHORT_MILLIS = 3_000;
+    /** A window that fits the heap is quick to load again, and a hub keeps what it has learned of it. */
+    private static final long IDLE_WHEN_DISK_IS_SHORT_MILLIS = 1_500;
+
+    private final OutboxBudget budget;
+    private final long sealedLimitBytes;
+
+    private long tidiedAt = Now.LONG_AGO;
+    private boolean isShort;
+    private boolean isDiskShort;
+    /** While the disk is short, the one view that may begin to load a large window now. */
+    private @Nullable Windows turn;
+
+    /** @param sealedLimitBytes how much all views may hold for sealed windows while the disk has room */
+    LoadAdmission(OutboxBudget budget, long sealedLimitBytes) {
+        this.budget = budget;
+        this.sealedLimitBytes = sealedLimitBytes;
+    }
+
+    /** Call it before each round of {@link #roomOf}. */
+    void tidy(Collection<Channel> channels, Now now) {
+        if (now.since(tidiedAt) < TIDY_MILLIS
+                && viewsOf(channels).noneMatch(view -> view.hasWaitingAsks() || view.isLoading())) {
+            return;
+        }
+        tidiedAt = now.elapsed();
+        budget.enforce(channels);
+        List<Windows> views = viewsOf(channels).toList();
+        isDiskShort = budget.isDiskShort();
+        isShort = isDiskShort
+                ? !budget.hasSpareRoom(channels)
+                : views.stream().mapToLong(LoadAdmission::sealedBytes).sum() > sealedLimitBytes;
+        forgetIdle(views, now);
+        turn = isDiskShort ? nextInTurn(views) : null;
+    }
+
+    /** A flood's tails take minutes to send. What is loaded meanwhile goes into the spill, within the {@link OutboxBudget}. */
+    Room roomOf(Windows view) {
+        if (!view.hasWaitingAsks()) {
+            return Room.FOR_NONE;
+        }
+        if (!isDiskShort) {
+            return mayHoldAnother(view) ? Room.FOR_ANY : Room.FOR_UNCOVERED;
+        }
+        if (view == turn || (!view.hasLargeWindows() && !view.isLoading() && mayHoldAnother(view))) {
+            return Room.FOR_ANY;
+        }
+        // No query demands exact values, and no open answer rests on them, so bounds on those are of no use.
+        return view.hasDemands() ? Room.FOR_BOUNDS : Room.FOR_NONE;
+    }
+
+    private void forgetIdle(List<Windows> views, Now now) {
+        // A hub asks for a full window's tail only some time after its seal, so it is kept unless its room is needed.
+        boolean needsRoom = isShort && (isDiskShort || views.stream().anyMatch(Windows::hasWaitingAsks));
+        long idleMillis = isDiskShort ? IDLE_WHEN_DISK_IS_SHORT_MILLIS : IDLE_WHEN_SHORT_MILLIS;
+        for (Windows view : views) {
+            view.forgetIdle(now.elapsed() - IDLE_MILLIS, 0);
+            if (needsRoom) {
+                view.forgetIdle(now.elapsed() - idleMillis, SMALL_BYTES / 4);
+            }
+        }
+    }
+
+    /** Of the views that wait to load a large window, the one that did so longest ago. Null while one is loading. */
+    private @Nullable Windows nextInTurn(List<Windows> views) {
+        List<Windows> large = views.stream().filter(Windows::hasLargeWindows).toList();
+        if (large.stream().anyMatch(Windows::isLoadingWhole)) {
+            return null;
+        }
+        return large.stream()
+                .filter(view -> view.hasWaitingAsks() && !view.isLoading() && mayHoldAnother(view))
+                .min(Comparator.comparingLong(Windows::loadedWholeAt))
+                .orElse(null);
+    }
+
+    private boolean mayHoldAnother(Windows view) {
+        return !isShort || sealedBytes(view) < SMALL_BYTES;
+    }
+
+    private static Stream<Windows> viewsOf(Collection<Channel> channels) {
+        return channels.stream().map(Channel::windows);
+    }
+
+    private static long sealedBytes(Windows view) {
+        long bytes = 0;
+        for (Outbox outbox : view.all()) {
+            bytes += outbox.isSealed() ? outbox.memoryBytes() : 0;
+        }
+        return bytes;
+    }
+}
