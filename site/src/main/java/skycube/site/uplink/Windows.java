@@ -58,27 +58,6 @@ final class Windows {
         FOR_NONE
     }
 
-    private static final class Followed {
-        final Series demanded;
-        /** The demanded windows, less the first ones if the cube can no longer give those. */
-        Series series;
-        /** The windows that have not been sealed here yet. */
-        Series open;
-        /** Whether its first windows have loaded, so that reports speak for it. */
-        boolean ready;
-
-        Followed(Series series) {
-            this.demanded = series;
-            this.series = series;
-            this.open = series;
-        }
-
-        void skipThrough(Span window) {
-            series = series.endingAfter(window.end());
-            open = open.endingAfter(window.end());
-        }
-    }
-
     private record Splitting(Outbox outbox, CompletableFuture<List<Split>> splits) {}
 
     private final Cube cube;
@@ -86,7 +65,7 @@ final class Windows {
     private final BiFunction<Span, Cube.Overflow, CompletableFuture<Partial>> loader;
     private final Shape shape;
     private final Coarsener coarsener;
-    private final List<Followed> followed = new ArrayList<>();
+    private final List<FollowedSeries> followed = new ArrayList<>();
     private final Map<Long, Wish> wishes = new TreeMap<>();
     private final SortedMap<Span, Outbox> outboxes = new TreeMap<>();
     private final SortedMap<Span, WindowLoad> loads = new TreeMap<>();
@@ -155,7 +134,7 @@ final class Windows {
         for (Series series : unsealed(sealedBefore)) {
             if (isNew(series)) {
                 loadOpen(series, sealedBefore);
-                followed.add(new Followed(series));
+                followed.add(new FollowedSeries(series));
             }
         }
     }
@@ -275,7 +254,7 @@ final class Windows {
 
     /** Brings late counts and seals up to the cube's latest cut. */
     void seal(long sealedBefore) {
-        for (Followed one : followed) {
+        for (FollowedSeries one : followed) {
             one.open.begunBy(sealedBefore).forEach(window -> {
                 long late = cube.late(window);
                 if (late > 0 || window.end() <= sealedBefore) {
@@ -296,7 +275,7 @@ final class Windows {
             return false;
         }
         boolean awaited = false;
-        for (Followed one : followed) {
+        for (FollowedSeries one : followed) {
             if (one.series.has(window) && one.ready) {
                 return true;
             }
@@ -373,7 +352,7 @@ final class Windows {
             asks.forEach(ask -> serve(ask, outbox, now));
         }
         boolean becameReady = false;
-        for (Followed one : followed) {
+        for (FollowedSeries one : followed) {
             if (!one.ready && loads.keySet().stream().noneMatch(one.series::has)) {
                 one.ready = true;
                 becameReady = true;
@@ -414,7 +393,7 @@ final class Windows {
         loadedWholeAt = load.isWhole() ? now.elapsed() : loadedWholeAt;
         finish(load.totals(), _ -> load.giveTo(outbox), failure -> {
             // A followed window must never pass for empty, so its series begins after it, or else starts over.
-            List<Followed> awaiting = followed.stream()
+            List<FollowedSeries> awaiting = followed.stream()
                     .filter(one -> !one.ready && one.series.has(window))
                     .toList();
             if (failure instanceof ExpiredException || failure instanceof RollUpPendingException) {
