@@ -7,7 +7,6 @@ hours after the queries were deleted, every batch still got 507. The independent
 
 **Fix.** Once a second, a node whose disk has less than one and a half times its reserve deletes its oldest `views-` files until
 it has that again (`NodeDisk`). So they go before any record is refused. They are computed again from the records if needed.
-[Recent ones now last a little longer](small-disk-never-final.md).
 
 **Cost.** On such a disk, loading a window takes longer.
 

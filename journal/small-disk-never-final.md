@@ -7,18 +7,16 @@ With disks of 170 MB and 1,500 names a second, the number of unfinished windows 
 **Causes.**
 1. Every view loaded its next past window at the same time. Together they did not fit, so all failed, again and again.
 2. A new chain loaded all open windows whole, only to keep their caps. That ran out of room too, which began another chain.
-3. The spill made the node delete its newest panes. Each load then totalled the records again, and wrote panes that were deleted in turn.
-4. A window that only lacked its seal waited for room for all its groups, and each large window kept its room for 3 s after its last ask.
+3. A window that only lacked its seal waited for room for all its groups, and each large window kept its room for 3 s after its last ask.
 
 **Fix.** On a short disk the views take turns at large windows, hold several if there is room, and drop an idle one after 1.5 s (`LoadAdmission`). An open
-window, or one that lacks its seal, keeps only caps from the moment that it outgrows its share (`WindowLoad`). The spill leaves the last ten minutes' panes
-alone (`NodeDisk`). A table that cannot spill is refused once two thirds of the heap are in use, and not half.
+window, or one that lacks its seal, keeps only caps from the moment that it outgrows its share (`WindowLoad`).
+A table that cannot spill is refused once two thirds of the heap are in use, and not half.
 
-**Result.** With 260 MB and 1,500 names a second, all was final 4 s after the last flooded window had ended, and no open answer was over 13 s late.
+**Cost.** After a change of leader, a large window that overlaps may have wide bounds a little sooner.
 
-**Cost.** The spill has a quarter of the reserve less. After a change of leader, a large window that overlaps may have wide bounds a little sooner.
-
-**Tests.** `LoadAdmissionTest`, `WindowsTest.aNewLeaderWithoutRoom…`, `FeedTest.aRecentWindowThatTheHubsLackIsCoveredByBounds…` and `BadDiskTest.makingRoomForTheSpill…`.
+**Tests.** `LoadAdmissionTest`, `WindowsTest.aNewLeaderWithoutRoom…` and `FeedTest.aRecentWindowThatTheHubsLackIsCoveredByBounds…`.
 
 **What failed.** We suspected that a window which is loaded again loses its progress, but a hub keeps that, as the simulator showed with asks 8 s late.
-The fixes of 2 and 4 alone made it worse.
+The fixes of 2 and 3 alone were not enough. We also kept the last ten minutes' panes from giving way to the spill, which saves totalling the records for
+each load. But that left the spill almost no room, and the chain began anew every half minute.

@@ -3,10 +3,7 @@ package skycube.site;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/**
- * How a site node shares out its disk. What can be computed again gives way before the reserve is reached: first old panes, then
- * the spill, and last recent panes. Without those, each load of a window would total its records again.
- */
+/** How a site node shares out its disk. What can be computed again gives way before the reserve is reached. */
 public final class NodeDisk {
     private final Path folder;
     private final long reserveBytes;
@@ -24,17 +21,12 @@ public final class NodeDisk {
 
     /** How much more the spill may take. */
     public long bytesForSpill() {
-        return Math.max(0, freeBytes() - reserveBytes * 6 / 4);
+        return Math.max(0, freeBytes() - reserveBytes * 5 / 4);
     }
 
-    /** How much of the views' old panes should go. */
-    public long oldBytesToFree() {
-        return Math.max(0, reserveBytes * 7 / 4 - freeBytes());
-    }
-
-    /** How much of the views' panes should go, even if they are recent. */
+    /** How much of the views' panes should go, so that half as much as the reserve stays free beside it. */
     public long bytesToFree() {
-        return Math.max(0, reserveBytes * 5 / 4 - freeBytes());
+        return Math.max(0, reserveBytes * 3 / 2 - freeBytes());
     }
 
     private long freeBytes() {

@@ -94,10 +94,7 @@ final class SiteNode {
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
         repeat("roll-up", Duration.ofSeconds(1), cube::retryRollUp);
-        repeat("panes", Duration.ofSeconds(1), () -> {
-            cube.freeDiskOfOldPanes(disk.oldBytesToFree());
-            cube.freeDisk(disk.bytesToFree());
-        });
+        repeat("panes", Duration.ofSeconds(1), () -> cube.freeDisk(disk.bytesToFree()));
         repeat("catalog", PAUSE, () -> {
             catalog.refresh();
             long regionsKnownThrough = uplink.confirmRegions(log.figures().sealedBefore());

@@ -318,12 +318,9 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
      * only by the seals, which full disks stop. Safe for any thread.
      */
     public void freeDisk(long bytes) {
-        panes.deleteOldest(bytes, false);
-    }
-
-    /** The same, but it spares the panes that are recent, or that a load has just made. */
-    public void freeDiskOfOldPanes(long bytes) {
-        panes.deleteOldest(bytes, true);
+        if (bytes > 0) {
+            panes.deleteOldest(bytes);
+        }
     }
 
     /** While the totals are being worked on, their memory is given as it was last seen. */

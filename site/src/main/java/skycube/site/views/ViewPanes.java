@@ -162,18 +162,13 @@ final class ViewPanes {
                 && pane.span().end() + retentionMillis(Grain.of(pane.span())) <= sealedBefore);
     }
 
-    void deleteOldest(long bytes, boolean sparesRecent) {
-        if (bytes <= 0) {
-            return;
-        }
-        long oldBefore = sparesRecent ? panes.latest().orElse(0) - LEAST_LIFE.toMillis() : Long.MAX_VALUE;
+    void deleteOldest(long bytes) {
         var oldest = new HashSet<Panes.Pane>();
         long left = bytes;
-        for (Panes.Pane pane : panes.all()) {
-            if (left > 0 && Math.max(pane.writtenAt(), pane.span().end()) < oldBefore) {
-                oldest.add(pane);
-                left -= pane.bytes();
-            }
+        for (var all = panes.all().iterator(); left > 0 && all.hasNext(); ) {
+            Panes.Pane pane = all.next();
+            oldest.add(pane);
+            left -= pane.bytes();
         }
         panes.deleteIf(oldest::contains);
     }

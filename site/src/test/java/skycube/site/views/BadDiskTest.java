@@ -95,21 +95,6 @@ class BadDiskTest {
     }
 
     @Test
-    void makingRoomForTheSpillCostsOnlyThePanesThatAreOverTenMinutesOld() {
-        var rig = new Rig(Rig.plain());
-        rig.cube.keep(Set.of(VIEW));
-        rig.fillSlices(125, draws);
-        long scanned = rig.scannedSlices();
-
-        rig.cube.freeDiskOfOldPanes(Long.MAX_VALUE);
-
-        rig.assertLoads(VIEW, new Span(rig.sealedBefore - 600_000, rig.sealedBefore));
-        assertThat(rig.scannedSlices()).isEqualTo(scanned);
-        rig.assertLoads(VIEW, SLICE);
-        assertThat(rig.scannedSlices()).isEqualTo(scanned + 1);
-    }
-
-    @Test
     void aDiskThatIsShortLosesItsOldestPanesWithoutASealAndTheyAreComputedAgain() {
         var rig = new Rig(Rig.plain());
         rig.cube.keep(Set.of(VIEW));
