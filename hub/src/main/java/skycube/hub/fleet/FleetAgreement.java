@@ -66,6 +66,11 @@ final class FleetAgreement {
         return own != null;
     }
 
+    /** Whether that version can be what has become of this hub's proposal. */
+    boolean mayHaveLedTo(Fleet fleet) {
+        return own != null && fleet.version() <= own.next().version();
+    }
+
     /** Why this hub's last proposal was rejected. Each reason is given once. */
     Optional<String> takeRejection() {
         Optional<String> taken = rejection;
@@ -154,7 +159,7 @@ final class FleetAgreement {
         }
         if (active.get().otherHub(self).isEmpty()) {
             unconfirmed.adoptAgreed(own.next(), now);
-        } else if (links.peer().session() instanceof Session session
+        } else if (links.peer().checkedSession() instanceof Session session
                 && session != sentOn
                 && session.peerHasStored(active.get())) {
             session.send(own, now);
@@ -164,7 +169,7 @@ final class FleetAgreement {
 
     private void answer(Now now) {
         boolean ownGoesFirst = own != null && active.get().hubNames().getFirst().equals(self);
-        if (received == null || ownGoesFirst || !(links.peer().session() instanceof Session session)) {
+        if (received == null || ownGoesFirst || !(links.peer().checkedSession() instanceof Session session)) {
             return;
         }
         Fleet next = received.next();
