@@ -13,6 +13,9 @@ With disks of 170 MB and 1,500 names a second, the number of unfinished windows 
 window, or one that lacks its seal, keeps only caps from the moment that it outgrows its share (`WindowLoad`).
 A table that cannot spill is refused once two thirds of the heap are in use, and not half.
 
+**Result.** In the same check, on four crowded cores, no chain began anew for lack of room, and the windows became final steadily. But that is still one
+about every 6 s, and 20 were left when the check ended, three minutes after the flood. So it still fails, and the README gives the rate as a limit.
+
 **Cost.** After a change of leader, a large window that overlaps may have wide bounds a little sooner.
 
 **Tests.** `LoadAdmissionTest`, `WindowsTest.aNewLeaderWithoutRoom…` and `FeedTest.aRecentWindowThatTheHubsLackIsCoveredByBounds…`.
