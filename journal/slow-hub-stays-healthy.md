@@ -5,10 +5,12 @@ turned to the other hub, which was fresh. The independent check of the promises 
 
 **Cause.** A hub syncs for each frame of a site. It noticed only a single turn of over 5 s.
 
-**Fix.** `/health` is 503 while the last five syncs each took 300 ms or more, and a site that is in reach is 15 s behind. Both must hold, so that a starved link or a flood
+**Fix.** `/health` is 503 while the last five syncs each took 300 ms or more, and a site whose frames wait at the hub for over 2 s is 15 s behind. All that must hold, so that a flood
 does not make both hubs unhealthy. The hub goes on answering.
 
-**Cost.** None in speed. The hub still falls behind: to apply several frames of a site under one sync was not tried.
+**Tried and lost.** To go by the age of a site's reports. The independent check of this fix made both hubs unhealthy with one starved link.
+
+**Cost.** None in speed. A hub now also applies a site's small frames under one sync, so it falls behind less often.
 
 **Test.** `NoWaitingTest.aHubThatFallsBehindOnASlowDiskIsNotHealthy`. The timing of real syncs has no test of its own.
 

@@ -44,7 +44,7 @@ public final class RocksStore implements Store, AutoCloseable {
     /** Up to this size all checksums are read at the start, which takes seconds. Beyond it, as each block is used. */
     private static final long MAX_VERIFIED_BYTES = 2L << 30;
 
-    /** A hub syncs for each frame of a site, and a busy site sends several in a second. */
+    /** A hub syncs for each large frame of a site, and a busy site sends several in a second. */
     private static final long SLOW_SYNC_MILLIS = 300;
 
     private static final int SLOW_SYNCS_IN_A_ROW = 5;

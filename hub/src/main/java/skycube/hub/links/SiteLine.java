@@ -55,6 +55,8 @@ public final class SiteLine {
     /** An earlier term's chain is taken up only once the present one has gone quiet. */
     private static final long QUIET_MILLIS = 10_000;
 
+    private static final long LONG_WAIT_MILLIS = 2_000;
+
     /** A frame that was built this shortly before the hub woke is as good as a later one. */
     private static final long FRESH_MILLIS = 2_000;
 
@@ -90,6 +92,9 @@ public final class SiteLine {
 
     private long applied;
     private List<Waiting> unacknowledged = List.of();
+    /** Of the last batch's first frame, from its arrival until it was on disk. */
+    private long waitedMillis;
+
     private OrderBook orders = new OrderBook();
     private Progress progress = new Progress(0, 0, Long.MIN_VALUE, 0, 0, 0);
     /** Those of the present chain's cuts. */
@@ -432,9 +437,9 @@ public final class SiteLine {
         return currentAt <= now.elapsed() - UNREACHABLE_MILLIS;
     }
 
-    /** Whether frames are coming, but the newest that is applied is too old for a fresh answer. */
-    public boolean isOverdue(Now now) {
-        return isReachable(now) && isLate(now);
+    /** Whether the newest frame that is applied is too old for a fresh answer, and has waited long at this hub. */
+    public boolean isLateAtHub(Now now) {
+        return isReachable(now) && isLate(now) && waitedMillis > LONG_WAIT_MILLIS;
     }
 
     boolean hasFrames() {
@@ -512,8 +517,8 @@ public final class SiteLine {
      */
     void acknowledge(Now now) {
         for (Waiting frame : unacknowledged.reversed()) {
-            replies.addFirst(
-                    new Ack(frame.facts().chain(), frame.facts().number() + 1, false, now.since(frame.since())));
+            waitedMillis = now.since(frame.since());
+            replies.addFirst(new Ack(frame.facts().chain(), frame.facts().number() + 1, false, waitedMillis));
         }
         unacknowledged = List.of();
     }

@@ -26,8 +26,8 @@ import skycube.lab.sim.world.Timeline;
 @Execution(CONCURRENT)
 class NoWaitingTest implements Seams {
     private static final long WINDOW_MILLIS = 3_600_000;
-    private static final long SLOW_SYNC_MILLIS = 3_000;
 
+    private long syncMillis = 3_000;
     private String hubWithSlowDisk = "";
     private final TwoHubs hubs = new TwoHubs(this);
     private final Timeline timeline = hubs.world().timeline();
@@ -55,6 +55,18 @@ class NoWaitingTest implements Seams {
         hubWithSlowDisk = "";
         hubs.run(5);
         assertThat(east.healthWaitsFor()).isEmpty();
+    }
+
+    @Test
+    void oneThatKeepsUpIsHealthyAlthoughASitesLinkIsStarved() {
+        followCountBesideALargeListing(EAST);
+        hubWithSlowDisk = "east";
+        syncMillis = 0;
+
+        network.setRate("s0", "east", 30);
+
+        hubs.runWhile(() -> hubs.hub(EAST).healthWaitsFor().isEmpty());
+        assertThat(hubs.hub(EAST).healthWaitsFor()).isEmpty();
     }
 
     @Test
@@ -159,9 +171,9 @@ class NoWaitingTest implements Seams {
             if (parts.name().equals(hubWithSlowDisk)) {
                 Machine machine =
                         hubs.machine(parts.name().equals("east") ? EAST : WEST).machine();
-                if (machine.isRunning()) {
+                if (machine.isRunning() && syncMillis > 0) {
                     machine.pause();
-                    timeline.after(SLOW_SYNC_MILLIS, machine::resume);
+                    timeline.after(syncMillis, machine::resume);
                 }
             }
             return sync.get();
