@@ -16,4 +16,6 @@ windows. Not measured.
 
 **Tried and lost.** To let every unfinished comparison hold up a removal. In the simulator, a hub that was stopped just after a meeting then needed `--lost`.
 
+The independent check of this fix found that a cut which ended during a restart was still missed by the removal. That is mended.
+
 **Tests.** `AbsentHubTest.westDoesNotRemoveEastUnlessThatIsDeclaredLost`, `LostHubDisksTest.soItDoesIfAQueryBeginsBeforeTheRetention`.

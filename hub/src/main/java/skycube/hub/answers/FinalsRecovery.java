@@ -99,7 +99,8 @@ final class FinalsRecovery {
     }
 
     boolean isUnderWay() {
-        return hasReason || isUnfinished;
+        // A hub that is still catching up has not been polled.
+        return hasReason || isUnfinished || links.missedReports().wasLongAbsent();
     }
 
     void onCopyEnded(Copier.Outcome outcome) {

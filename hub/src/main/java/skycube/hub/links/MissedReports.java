@@ -70,6 +70,11 @@ public final class MissedReports {
         });
     }
 
+    /** Whether there is a long absence that has yet to be taken. */
+    public boolean wasLongAbsent() {
+        return wasLongAbsent;
+    }
+
     /** True once after each long absence. */
     public boolean takeLongAbsence() {
         boolean taken = wasLongAbsent;

@@ -10,6 +10,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
@@ -117,16 +119,22 @@ class AbsentHubTest {
         assertWindowIsGoneAfterWriteOff();
     }
 
-    @Test
-    void westDoesNotRemoveEastUnlessThatIsDeclaredLost() {
-        hubs.machine(WEST).kill();
+    @ParameterizedTest(name = "it was stopped, and not cut off: {0}")
+    @ValueSource(booleans = {true, false})
+    void westDoesNotRemoveEastUnlessThatIsDeclaredLost(boolean isStopped) {
+        hubs.cutOff(WEST);
+        if (isStopped) {
+            hubs.machine(WEST).kill();
+        }
         hubs.runUntil(50);
         hubs.stopSite(1);
         hubs.machine(EAST).kill();
-        hubs.machine(WEST).start();
+        if (isStopped) {
+            hubs.machine(WEST).start();
+        }
 
         hubs.askToRemoveOtherAt(WEST);
-        hubs.run(30);
+        hubs.reconnect(WEST);
 
         assertThat(hubs.status(WEST).isCopyingFinals()).isTrue();
         assertThat(hubs.status(WEST).warnings()).singleElement().asString().contains("--lost east");
