@@ -302,6 +302,10 @@ public final class FleetKeeper {
      * are to be written off, since a write-off waits for it.
      */
     private List<String> sitesBlockingEdit(Now now) {
+        if (TopologyRequest.differences(file, active.get(), links.latestTime(now))
+                .isEmpty()) {
+            return List.of(); // It changes nothing, and must be noted so that the next file counts as an edit.
+        }
         List<String> awaited = proof.sitesAwaitedUnder(active.get(), now);
         Set<String> givenUp =
                 hubToRemove().isPresent() ? pendingWriteOffs.of(awaited, now).keySet() : Set.of();

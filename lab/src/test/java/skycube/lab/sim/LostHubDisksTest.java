@@ -20,6 +20,7 @@ import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.wire.Layout;
 
 /** What becomes of the finals that only the hubs have, when their disks are lost. */
 @Execution(CONCURRENT)
@@ -77,6 +78,26 @@ class LostHubDisksTest {
         hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(50), now));
         assertThat(hubs.hub(WEST).fleet().hubNames()).containsExactly("west");
         assertThat(hubs.status(WEST).isCopyingFinals()).isFalse();
+    }
+
+    @Test
+    void anEmptiedHubThatBeganWithoutTheOtherInItsFileCanStillRemoveItWhileASiteIsLost() {
+        Layout both = hubs.machine(WEST).file();
+        hubs.stopSite(1);
+        hubs.machine(EAST).kill();
+        hubs.machine(WEST).setLostHub(Optional.of("east"));
+        hubs.machine(WEST).setFile(Topologies.withHubs(both, List.of("west")));
+        hubs.restartOn(WEST, new Disk());
+        hubs.run(20);
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).setFile(both);
+        hubs.machine(WEST).start();
+        hubs.run(20);
+
+        hubs.askToRemoveOtherAt(WEST);
+        writeOffAt(WEST);
+
+        assertThat(hubs.hub(WEST).fleet().hubNames()).containsExactly("west");
     }
 
     @Test

@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 /** {@code skycube simulate --operators --seeds A..B} runs more, and explains one with {@code --trace}. */
 class RandomOperatorsTest {
     /** Later seeds that have caught a bug; journal/simulator.md says which. */
-    private static final long[] PAST_FINDS = {118, 145, 175, 232, 357, 528, 665, 892, 989, 2629, 6451, 7793, 20251};
+    private static final long[] PAST_FINDS = {
+        118, 145, 175, 232, 357, 528, 665, 892, 989, 2629, 6451, 7793, 20251, 100234
+    };
 
     /** The same for {@code --slips}. */
     private static final long[] PAST_SLIP_FINDS = {39, 81, 554};
