@@ -60,7 +60,7 @@ class RehearsalTest {
 
     @Test
     void itRunsWhenQueriesHaveStoppedArrivingAndAgainOnlyForManyMore() {
-        pollWith(0, 0, 1, 2, 3, 3, 3, 5, 5, 400, 400, 400);
+        pollWith(0, 0, 1, 2, 3, 3, 3, 5, 5, 400, 400, 400, 20_000, 20_000);
 
         assertThat(rehearsed).containsExactly(3, 400);
     }

@@ -13,7 +13,7 @@ public final class UnsentFeed {
     private final Feed feed;
     private long frames;
 
-    /** @param real those of the node's uplink. Their cube is left alone, and the outboxes get half as much memory. */
+    /** @param real those of the node's uplink. Their cube is left alone, and the outboxes keep within their {@code memoryBytes}. */
     public UnsentFeed(Uplink.Parts real, Cube cube, List<Demand> demands, Now now) {
         var parts = new Uplink.Parts(
                 real.layout(),
