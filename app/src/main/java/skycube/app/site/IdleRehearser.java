@@ -12,9 +12,6 @@ import skycube.cube.Demand;
 final class IdleRehearser {
     private static final Logger LOG = LoggerFactory.getLogger(IdleRehearser.class);
 
-    /** More would run no other code, and each takes time and heap. */
-    private static final int MAX_QUERIES = 500;
-
     private final BooleanSupplier isIdle;
     private final Supplier<List<Demand>> demands;
     private final Consumer<List<Demand>> rehearsal;
@@ -30,7 +27,7 @@ final class IdleRehearser {
 
     /** It waits until no more queries are arriving. Later ones use other code, so it runs again when there are many more. */
     void poll() {
-        List<Demand> present = demands.get().stream().limit(MAX_QUERIES).toList();
+        List<Demand> present = demands.get();
         boolean isSettled = present.size() == countAtLastPoll;
         countAtLastPoll = present.size();
         if (isSettled && present.size() > 2 * countRehearsed && isIdle.getAsBoolean()) {

@@ -13,7 +13,6 @@ import skycube.cube.Booked;
 import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.cube.Schema;
-import skycube.cube.Series;
 import skycube.site.ingest.NdjsonReader;
 import skycube.site.ingest.Parsed;
 import skycube.site.log.state.MemoryRecords;
@@ -24,22 +23,20 @@ import skycube.site.views.MemoryPaneStore;
 import skycube.site.views.SiteCube;
 
 /**
- * Totals and reports made-up records under the site's queries, in a cube and frames of its own that are then dropped. The JVM
+ * Totals and reports made-up records under some of the site's queries, in a cube and frames of its own that are then dropped. The JVM
  * compiles that code meanwhile. Otherwise it would do so in the first seconds of traffic, when the node has no CPU to spare.
  */
 final class ReportRehearsal {
-    /** Any window will do. All records are of its first moment and none is sealed, so the cube writes no panes. */
-    private static final Series WINDOWS = new Series(60_000, 60_000, 60_000);
-
+    private static final long TIME = RehearsalPlan.WINDOWS.first();
     private static final int ROUNDS = 5;
     private static final int BATCHES_PER_ROUND = 20;
-    private static final int LINES = 2_000;
     private static final int FRAMES_PER_ROUND = 5;
 
     /** By the made-up clock. A round of frames then takes longer than any view's refresh. */
     private static final long FRAME_GAP_MILLIS = 2_000;
 
     private final Schema schema;
+    private final int linesPerBatch;
     private final MadeUpLines lines;
     private final NdjsonReader reader;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -49,6 +46,9 @@ final class ReportRehearsal {
     private long elapsedMillis;
 
     ReportRehearsal(Uplink.Parts uplink, List<Demand> demands) {
+        // The real uplink and the real requests hold nothing yet. Twice the uplink's share is a quarter of the heap.
+        var plan = RehearsalPlan.of(demands, 2 * uplink.memoryBytes());
+        linesPerBatch = plan.records() / (ROUNDS * BATCHES_PER_ROUND);
         schema = uplink.layout().schema();
         lines = new MadeUpLines(schema);
         reader = new NdjsonReader(schema);
@@ -57,10 +57,9 @@ final class ReportRehearsal {
         CubeSettings settings = usual.withLimits(usual.memoryBytes() / 2, 1).withoutRollUp();
         cube = new SiteCube(new SiteCube.Parts(
                 schema, uplink.site().place(), () -> noRecords, List::of, new MemoryPaneStore(), tasks::add, settings));
-        List<Demand> moved = demands.stream().map(ReportRehearsal::inOwnWindows).toList();
-        cube.onReset(position, WINDOWS.first());
-        cube.keepFor(moved);
-        feed = new UnsentFeed(uplink, cube, moved, now());
+        cube.onReset(position, TIME);
+        cube.keepFor(plan.demands());
+        feed = new UnsentFeed(uplink, cube, plan.demands(), now());
     }
 
     /** Returns how many bytes the frames had. It asks before each batch and each frame whether it may go on. */
@@ -68,7 +67,7 @@ final class ReportRehearsal {
         long bytes = report(mayGoOn); // The cube hands over increments only from its first cut on.
         for (int round = 0; round < ROUNDS; round++) {
             for (int batch = 0; batch < BATCHES_PER_ROUND && mayGoOn.getAsBoolean(); batch++) {
-                cube.onBatch(new Booked(++position, WINDOWS.first(), nextBatch()));
+                cube.onBatch(new Booked(++position, TIME, nextBatch()));
                 runTasks();
             }
             bytes += report(mayGoOn);
@@ -88,7 +87,7 @@ final class ReportRehearsal {
 
     private Batch nextBatch() {
         try {
-            Parsed parsed = reader.read(new ByteArrayInputStream(lines.next(LINES, WINDOWS.first())), WINDOWS.first());
+            Parsed parsed = reader.read(new ByteArrayInputStream(lines.next(linesPerBatch, TIME)), TIME);
             return BatchCodec.decode(schema, BatchCodec.encode(parsed.batch()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -102,11 +101,6 @@ final class ReportRehearsal {
     }
 
     private Now now() {
-        return new Now(elapsedMillis, WINDOWS.first() + elapsedMillis);
-    }
-
-    private static Demand inOwnWindows(Demand demand) {
-        return new Demand(
-                demand.view(), WINDOWS, demand.refreshMillis(), demand.whole(), demand.depth(), demand.listsAll());
+        return new Now(elapsedMillis, TIME + elapsedMillis);
     }
 }

@@ -2,6 +2,8 @@ package skycube.app.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,13 +12,18 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import skycube.cube.Booked;
 import skycube.cube.Demand;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.cube.aggregate.Aggregator;
 import skycube.site.CatalogKeeper;
 import skycube.site.Cube;
+import skycube.site.ingest.NdjsonReader;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
@@ -27,14 +34,8 @@ import skycube.wire.LinkControl;
 import skycube.wire.LogHistory;
 
 class RehearsalTest {
-    private static final Demand BY_DOMAIN = new Demand(
-            Plan.compileStored(Schema.CDN, "SELECT domain, count(*) AS n FROM requests GROUP BY domain")
-                    .view(),
-            new Series(3_600_000, 60_000, 1_799_002_800_000L),
-            5_000,
-            true,
-            0,
-            true);
+    private static final Demand BY_DOMAIN = demandOf("SELECT domain, count(*) AS n FROM requests GROUP BY domain");
+    private static final String PERCENTILE = "percentile_disc(0.99) WITHIN GROUP (ORDER BY latency_us)";
 
     private final List<Integer> rehearsed = new ArrayList<>();
     private boolean isIdle = true;
@@ -49,6 +50,27 @@ class RehearsalTest {
     }
 
     @Test
+    void itsTotalsFitItsMemoryHoweverManyAndWideTheViewsAre() throws IOException {
+        List<String> keys = List.of("domain, path", "path, domain, status", "path, status", "path, parent_domain");
+        List<Demand> costly = IntStream.range(0, 400)
+                .mapToObj(number -> demandOf(
+                        ("SELECT count(*) AS n, sum(bytes) AS b, %s AS p FROM requests WHERE bytes <> %d GROUP BY %s")
+                                .formatted(PERCENTILE, number, keys.get(number % keys.size()))))
+                .toList();
+        long memoryBytes = 32 << 20;
+
+        var plan = RehearsalPlan.of(costly, memoryBytes);
+
+        var aggregator =
+                new Aggregator(plan.demands().stream().map(Demand::view).toList(), Span.SLICE_MILLIS);
+        var lines = new ByteArrayInputStream(new MadeUpLines(Schema.CDN).next(plan.records(), 0));
+        aggregator.add(
+                new Booked(1, 0, new NdjsonReader(Schema.CDN).read(lines, 0).batch()), Aggregator.ALL_TIME);
+        assertThat(aggregator.slices()).hasSize(1);
+        assertThat(aggregator.memoryBytes()).isLessThan(memoryBytes / 3);
+    }
+
+    @Test
     void itStopsWhenItIsToldTo() {
         var steps = new AtomicInteger();
 
@@ -60,7 +82,7 @@ class RehearsalTest {
 
     @Test
     void itRunsWhenQueriesHaveStoppedArrivingAndAgainOnlyForManyMore() {
-        pollWith(0, 0, 1, 2, 3, 3, 3, 5, 5, 400, 400, 400, 20_000, 20_000);
+        pollWith(0, 0, 1, 2, 3, 3, 3, 5, 5, 400, 400, 400);
 
         assertThat(rehearsed).containsExactly(3, 400);
     }
@@ -72,6 +94,11 @@ class RehearsalTest {
         pollWith(3, 3, 3);
 
         assertThat(rehearsed).isEmpty();
+    }
+
+    private static Demand demandOf(String sql) {
+        var windows = new Series(3_600_000, 60_000, 1_799_002_800_000L);
+        return new Demand(Plan.compileStored(Schema.CDN, sql).view(), windows, 5_000, true, 0, true);
     }
 
     private void pollWith(int... queryCounts) {
