@@ -18,6 +18,8 @@ and a hub of 512 MB died. Tighter limits had refused sound sites, as the indepen
 
 **The first version fell short.** We sent 14 kinds of crafted frame to a real hub of 512 MB, and two still stopped it. One had empty reports of 500,000 views,
 so each view now counts for what a hub keeps of it. The other filled 550 windows of real top lists with long names, which is the table's last row.
+A third named over a million empty windows. The hub lived, but stood still for 6 s at a time, sorting them to find those that it could discard.
+It now sorts only those, 20,000 in a turn.
 
 **Cost.** The folders' format is 7. A commit of over 1/32 of the heap is written twice. A frame of over 1/16 of it may cause a collection, and ends its chain
 if there is still no room. A window whose sums break the limit is 503 until it is final. Speed was not measured. A thief can still keep a hub busy.

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
@@ -33,6 +34,7 @@ import skycube.wire.Plain;
 final class Shelf {
     private static final char INDEX = 'i';
     private static final long IDLE_MILLIS = 120_000;
+    private static final int MOST_DISCARDED_AT_ONCE = 20_000;
 
     private static final class Slot {
         /** Null while no fact has come. */
@@ -196,10 +198,13 @@ final class Shelf {
         return slot != null && slot.wasCleared;
     }
 
-    List<BoardId> unusedFor(long millis) {
+    /** Some of those that are not needed, and have not been used for so long. A site can make a million, and each takes time to discard. */
+    List<BoardId> unusedFor(long millis, Predicate<BoardId> isNeeded) {
         return slots.entrySet().stream()
                 .filter(entry -> now - entry.getValue().usedAt >= millis)
                 .map(Map.Entry::getKey)
+                .filter(isNeeded.negate())
+                .limit(MOST_DISCARDED_AT_ONCE)
                 .sorted()
                 .toList();
     }

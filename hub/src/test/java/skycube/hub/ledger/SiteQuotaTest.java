@@ -84,6 +84,19 @@ class SiteQuotaTest {
     }
 
     @Test
+    void aCrowdOfWindowsThatNobodyNeedsIsDiscardedOverSeveralTurns() {
+        List<Report.Status> statuses =
+                IntStream.range(0, 30_000).mapToObj(n -> status(n, List.of())).toList();
+        commit("thief", report(0, List.of(), List.of(), statuses));
+        Runnable tidy = () -> ledger.tidy(_ -> false, _ -> List.of(), (_, _) -> false, 0, new Now(60_000, 0));
+
+        tidy.run();
+        assertThat(store.size()).isGreaterThan(10_000);
+        tidy.run();
+        assertThat(store.size()).isLessThan(10);
+    }
+
+    @Test
     void endlessViewsAreCharged() {
         List<Series> series =
                 IntStream.range(0, 60).mapToObj(n -> Series.once(window(n))).toList();
