@@ -22,6 +22,9 @@ import skycube.wire.Message.Stored;
  * each end lacks, and {@link CatalogSender} sends that and all later changes.
  */
 public final class Session {
+    /** A piece that is not stored for so long may never be, and the rest of the peer's catalog waits behind it. */
+    private static final long HELD_UP_MILLIS = 3_000;
+
     private final Connection connection;
     private final long openedAt;
     private final Catalog greetedWith;
@@ -40,6 +43,9 @@ public final class Session {
     private boolean hasSummarized;
     private long unstoredBytes;
     private long storedMessages;
+    /** When it last confirmed a piece of the peer's catalog, or had none to confirm. */
+    private long keptUpAt;
+
     private long sentAt;
     private long toldTimeAt = Now.LONG_AGO;
     private boolean isPaddingUnderWay;
@@ -55,6 +61,7 @@ public final class Session {
     public Session(Connection connection, String self, long term, Catalog catalog, boolean reachesOtherHub, Now now) {
         this.connection = connection;
         this.openedAt = now.elapsed();
+        this.keptUpAt = now.elapsed();
         this.greetedWith = catalog;
         this.reachesOtherHub = reachesOtherHub;
         this.sender = new CatalogSender(catalog);
@@ -173,6 +180,7 @@ public final class Session {
             sender.onPeerHas(durable.copiesOf(piece.entries()));
         }
         if (storedMessages > before) {
+            keptUpAt = now.elapsed();
             send(new Stored(storedMessages), now);
         }
     }
@@ -184,10 +192,9 @@ public final class Session {
      */
     public void offer(Catalog durable, boolean addsNews, Now now) {
         // While the peer's catalog is arriving, most changes are entries that the peer has too.
-        sender.poll(
-                durable,
-                (addsNews || peersRequest != null) && hasTheirCatalogArrived,
-                message -> transmit(message, now));
+        keptUpAt = unstored.isEmpty() ? now.elapsed() : keptUpAt;
+        boolean isArriving = !hasTheirCatalogArrived && now.since(keptUpAt) < HELD_UP_MILLIS;
+        sender.poll(durable, (addsNews || peersRequest != null) && !isArriving, message -> transmit(message, now));
         if (peersRequest != null && sender.hasSentAll(durable)) {
             send(new ChangesSent(peersRequest.request()), now);
             peersRequest = null;

@@ -109,6 +109,21 @@ final class SessionTest {
         assertThat(site.catalog.live()).hasSize(100);
     }
 
+    /** As at a hub that waits for an operator's word on an entry which it cannot check. */
+    @Test
+    void aNewQueryReachesAPeerWhoseLargeCatalogIsNotBeingStored() {
+        var hub = new End(Catalog.EMPTY);
+        var site = new End(queries(0, 200, 1_000));
+        hub.stores = false;
+        run(hub, site, 5_000);
+        Definition added = definition(1_000, "sql");
+        hub.catalog = hub.catalog.with(SignedEntry.unsigned(List.of(added)));
+
+        run(hub, site, 1_000);
+
+        assertThat(site.catalog.has(added)).isTrue();
+    }
+
     @Test
     void aPieceThatWouldTakeLongToLookThroughIsRefused() {
         Session session = new End(Catalog.EMPTY).session;
