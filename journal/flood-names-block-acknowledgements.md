@@ -13,7 +13,7 @@ sites send all that they can anyway, the largest groups first.
 **Cost.** While a window is open, a group of one record that may meet HAVING stays `_maybe` for longer. Not measured.
 
 **Tests.** `ThresholdsTest.aLowThresholdHasNoneOfAFloodsSingleRecordsWatched`, and
-`FloodedLinksTest.thresholdsOverAFloodOnThinLinksStayFreshThroughTheLossOfAHub`. It is too large for
+`FloodedLinksTest.thresholdsOverAFloodOnThinLinksStayFreshThroughTheLossOfAHub`. It is too slow for
 every build, and [runs on request](../CONTRIBUTING.md). The build runs the same with a flood of 15 s, which fails at the same batch without the fix.
 
 **Not built.** A budget for orders, like that for frames. A top list of thousands of long names can still fill a thin link's way back.
