@@ -1,6 +1,7 @@
 package skycube.hub.asks;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,13 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
 
     static final float WITHHELD_SHARE = (float) (0.9 * WATCHED_SHARE);
     private static final double PROMISED_WIDTH = 0.02;
+
+    /**
+     * A ranking looks at this many rows for each that it shows. Where totals fall off slowly, as among a flood's requests, each
+     * candidate that is spared costs many groups under a lower cap. See journal/flood-widens-top-list.md.
+     */
+    private static final int DEPTH = 4;
+
     private static final int MOST_WATCHED = 4_000;
     /** The most that the names in one answer's orders or asks may take of the heap. Strangers choose how long they are. */
     public static final int MOST_NAME_BYTES = 4 << 20;
@@ -71,15 +79,15 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
                     Optional.of(new Limit(0, withheld, withheld)));
         }
         int shown = Math.min(plan.limit().orElse(MOST_WATCHED), MOST_WATCHED);
-        int[] leaders = result.leaders(2 * shown);
+        int[] leaders = result.leaders(DEPTH * shown);
         int[] candidates = result.exact() ? new int[0] : result.undecided();
         Optional<Limit> limit = limitOf(plan, groups, result, leaders);
         long[] promise = groups.high()[limit.map(Limit::measure).orElse(0)];
         IntArrays.unstableSort(candidates, (a, b) -> Long.compare(promise[b], promise[a]));
-        long mostWatchedCandidates = 2L * shown + 32;
+        boolean areFew = candidates.length <= (long) DEPTH * shown + 32;
         int[] watch = IntStream.concat(
                         Arrays.stream(leaders).limit(shown + shown / 5 + 2L),
-                        Arrays.stream(candidates).limit(mostWatchedCandidates))
+                        areFew ? Arrays.stream(candidates) : leadersAmong(candidates, leaders))
                 .distinct()
                 // Under a low threshold any name of a flood may qualify, and they are too many to be named to the
                 // sites.
@@ -88,13 +96,14 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
                 .toArray();
         Blur blur = plan.limit().isEmpty()
                 ? Blur.NONE
-                : blurOf(
-                        plan,
-                        groups,
-                        Arrays.copyOf(leaders, Math.min(shown, leaders.length)),
-                        candidates,
-                        candidates.length <= mostWatchedCandidates);
+                : blurOf(plan, groups, Arrays.copyOf(leaders, Math.min(shown, leaders.length)), candidates, areFew);
         return new Focus(candidates, withinNameBytes(groups, watch), blur, limit);
+    }
+
+    /** The others will be ruled out as the caps fall. Asking for them batch after batch would keep the caps from crossing. */
+    private static IntStream leadersAmong(int[] candidates, int[] leaders) {
+        var leading = new IntOpenHashSet(leaders);
+        return Arrays.stream(candidates).filter(leading::contains);
     }
 
     private static int[] withinNameBytes(Groups groups, int[] rows) {
@@ -128,7 +137,7 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
     /**
      * Of the measures that can rule a group out by themselves, the one that lets the most groups be withheld. Caps
      * right at the limit would make every known group a candidate, so they are kept to the gap between the last row
-     * shown and the one twice as far down, which leaves about as many candidates as rows.
+     * shown and the one {@link #DEPTH} times as far down, which leaves no more candidates than are watched.
      */
     private static Optional<Limit> limitOf(Plan plan, Groups groups, Result result, int[] leaders) {
         Limit best = null;
@@ -139,7 +148,7 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
                     .filter(total -> total > most)
                     .count();
             if (most >= 0 && above < fewestAbove) {
-                long runnerUp = leaders.length == 2L * plan.limit().orElse(0) && leaders.length > 0
+                long runnerUp = leaders.length == (long) DEPTH * plan.limit().orElse(0) && leaders.length > 0
                         ? groups.low()[measure][leaders[leaders.length - 1]]
                         : 0;
                 best = new Limit(

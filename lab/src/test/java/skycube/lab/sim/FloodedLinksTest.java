@@ -19,7 +19,7 @@ import skycube.testing.KnownBug;
 class FloodedLinksTest {
     private static final int SQUEEZED_SECONDS = 35;
 
-    /** The hub returns during the flood. It needs minutes, and more heap than the build gives: see CONTRIBUTING.md. */
+    /** The hub returns during the flood. It needs more minutes than the build has: see CONTRIBUTING.md. */
     @Test
     @EnabledIfSystemProperty(named = "test.long", matches = "true")
     void thresholdsOverAFloodOnThinLinksStayFreshThroughTheLossOfAHub() {
@@ -45,12 +45,24 @@ class FloodedLinksTest {
     }
 
     @Test
-    @KnownBug(value = "a top list is wide after a hub's restart in a flood", failsWith = "BOUNDS_ARE_OF_USE")
     void aTopListOverAFloodOnThinLinksStaysNarrowThroughAHubsRestart() {
-        var top = StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
-        var scenario = Scenario.calm(new Load(30, 5_000, 1.1, false, 400), top).with(KILL_HUB, 0, 80, 8, 0);
+        assertTopListStaysNarrow(80, 65);
+    }
 
-        assertThat(Simulation.run(floodedOnThinLinks(scenario, 65, 35, 600)).report())
+    @Test
+    @KnownBug(
+            value = "a top list is wide if a hub is lost soon after a flood has begun",
+            failsWith = "BOUNDS_ARE_OF_USE")
+    void aTopListStaysNarrowWhenAHubIsLostSoonAfterAFloodHasBegun() {
+        assertTopListStaysNarrow(86, 77);
+    }
+
+    private static void assertTopListStaysNarrow(int hubLostAt, int floodFrom) {
+        var top = StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
+        var scenario = Scenario.calm(new Load(30, 5_000, 1.1, false, 400), top).with(KILL_HUB, 0, hubLostAt, 8, 0);
+
+        assertThat(Simulation.run(floodedOnThinLinks(scenario, floodFrom, 35, 600))
+                        .report())
                 .isEmpty();
     }
 

@@ -69,10 +69,11 @@ final class Withholding {
         return Math.max(1, (double) Price.cellsOf(unsent) / Math.max(1, cells().size()));
     }
 
-    /** About how many cells that group would bring along. */
+    /** About how many cells that group would bring along. A long name counts only until it has crossed. */
     double cellsOf(Name group) {
+        long nameCells = Price.cellsOfNames(1, group.bytes().length);
         return Math.max(1, (double) unsent.size() / Math.max(1, cells().size()))
-                + Price.cellsOfNames(1, group.bytes().length);
+                + (nameCells == 0 || hasBeenTaken(group) ? 0 : nameCells);
     }
 
     long memoryBytes() {
@@ -154,6 +155,7 @@ final class Withholding {
             int row = cells().keys().find(name.bytes());
             if (row == Keys.ABSENT) {
                 taken.groups().row(name.bytes(), 0, name.bytes().length);
+                cells().row(name.bytes(), 0, name.bytes().length);
             } else {
                 move(row, taken.groups());
             }
@@ -237,6 +239,11 @@ final class Withholding {
         if (!small.isEmpty()) {
             deferred.add(added, small);
         }
+    }
+
+    private boolean hasBeenTaken(Name group) {
+        int row = cells().keys().find(group.bytes());
+        return row != Keys.ABSENT && cells().get(row, 0) == 0;
     }
 
     private void clear() {

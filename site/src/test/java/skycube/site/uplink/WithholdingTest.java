@@ -37,6 +37,17 @@ final class WithholdingTest {
         assertThat(withholding.cells().keys().find(nameOf(0).bytes())).isNotNegative();
     }
 
+    @Test
+    void aLongNameIsDearOnlyUntilItHasCrossed() {
+        withholding.add(increment(new SplittableRandom(1)), () -> true);
+        var name = new Name(new Key().text("x".repeat(600)).toArray());
+        assertThat(withholding.cellsOf(name)).isGreaterThan(40);
+
+        withholding.take(new int[0], List.of(name));
+
+        assertThat(withholding.cellsOf(name)).isEqualTo(1);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void groupsComeOutWholeAndBoundsHoldWheneverTheTimeRunsOut(int seed) {
