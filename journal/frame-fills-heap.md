@@ -5,7 +5,7 @@ and a hub of 512 MB died. Tighter limits had refused sound sites, as the indepen
 
 **Cause.** A commit held every board that its frames named, and all that it would write, until one last step. A limit could only guess what that came to.
 
-**Fix.** No limit on copying got tighter. The work is done in parts instead, and counted by what it really takes.
+**Fix.** The limit on copying is still the whole heap, or a third of the free disk if that is less, but at least 256 MB. The work is done in parts instead, and counted by what it really takes.
 
 | what grew | what bounds it |
 | --- | --- |

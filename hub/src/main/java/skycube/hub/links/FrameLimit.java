@@ -17,7 +17,7 @@ import skycube.wire.Report;
 /**
  * Bounds the time and the disk that applying one frame takes, counted in bytes copied. The codec bounds only what a frame decodes to, but a block
  * is copied into each window that it names, and each window may need a new board. The ledger holds only a part of that at a time.
- * The limit is as much as the whole heap, far above a sound site's frames.
+ * The limit is as much as the whole heap, if the disk has room for that. It is far above a sound site's frames.
  */
 final class FrameLimit {
     private static final long REPORT_BYTES = 1_000;
@@ -35,20 +35,26 @@ final class FrameLimit {
     /** Hundreds of queries can share a view, each with its own windows, and must not make its reports too costly to take. */
     private static final int MAX_COUNTED_SERIES = 16;
 
+    /** A frame of this much is taken however small the hub is. */
+    private static final long LEAST_LIMIT_BYTES = 256 << 20;
+
+    /** A large frame is written twice, and its tables may spill. */
+    private static final long DISK_DIVISOR = 3;
+
     private final Ledger ledger;
-    private final long maxBytes;
+    private final long heapBytes;
 
     FrameLimit(long heapBytes, Ledger ledger) {
         this.ledger = ledger;
-        maxBytes = Math.max(heapBytes, 256 << 20);
+        this.heapBytes = heapBytes;
     }
 
     /** @throws CorruptException if the frame is over the limit.  */
     void check(String site, Frame frame) {
         long bytes = Fold.add(bytesOf(frame), COMPARISON_BYTES * comparisonsOf(site, frame));
-        if (bytes > maxBytes) {
-            throw new CorruptException(
-                    "the frame would take " + bytes + " bytes to apply, and the limit is " + maxBytes);
+        if (bytes > LEAST_LIMIT_BYTES && bytes > Math.min(heapBytes, ledger.freeDiskBytes() / DISK_DIVISOR)) {
+            throw new CorruptException("the frame would take " + bytes
+                    + " bytes to apply, which is more than the heap, or too much for the disk");
         }
     }
 

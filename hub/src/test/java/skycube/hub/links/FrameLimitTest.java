@@ -23,7 +23,8 @@ import skycube.wire.Report;
 class FrameLimitTest {
     private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
 
-    private final Ledger ledger = new Ledger(new MemoryStore(), Crew.NONE, Hub.Capacity.USUAL, new Now(0, 0));
+    private final MemoryStore store = new MemoryStore();
+    private final Ledger ledger = new Ledger(store, Crew.NONE, Hub.Capacity.USUAL, new Now(0, 0));
 
     @Test
     void aSoundSitesLongNamesInManyWindowsAreTaken() {
@@ -34,6 +35,16 @@ class FrameLimitTest {
     void namesThatAreCopiedMoreThanTheHeapIsLargeAreRefused() {
         assertThatThrownBy(() -> new FrameLimit(512 << 20, ledger).check("thief", longNames(100, 600)))
                 .isInstanceOf(CorruptException.class);
+    }
+
+    @Test
+    void aFrameThatCouldFillTheDiskIsRefusedHoweverLargeTheHeapIs() {
+        var limit = new FrameLimit(8L << 30, ledger);
+        limit.check("thief", longNames(100, 600));
+
+        store.setFreeBytes(1 << 30);
+
+        assertThatThrownBy(() -> limit.check("thief", longNames(100, 600))).isInstanceOf(CorruptException.class);
     }
 
     @Test
