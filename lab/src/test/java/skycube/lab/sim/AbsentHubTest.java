@@ -119,6 +119,25 @@ class AbsentHubTest {
         assertWindowIsGoneAfterWriteOff();
     }
 
+    @Test
+    @KnownBug(value = "a hub and a site behind a partition cannot be told from lost ones", failsWith = "the final")
+    void norIfAPartitionHidEastAndAllSitesOfTheQuery() {
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        hubs.separate("west", "east", "s1");
+        hubs.separate("east", "s0", "s2");
+        hubs.runUntil(90);
+        assertThat(hubs.answer(EAST, "s1", 50).isFinal()).isTrue();
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, new Disk());
+        hubs.join("east", "west", "s0", "s2");
+        hubs.run(20);
+
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        hubs.run(30);
+
+        assertThat(hubs.read(WEST, "s1", 50)).as("the final").isInstanceOf(Hub.Expired.class);
+    }
+
     @ParameterizedTest(name = "it was stopped, and not cut off: {0}")
     @ValueSource(booleans = {true, false})
     void westDoesNotRemoveEastUnlessThatIsDeclaredLost(boolean isStopped) {
