@@ -2,6 +2,7 @@ package skycube.site.uplink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.testing.KnownBug;
 import skycube.wire.FrameCodec;
 import skycube.wire.Report;
 
@@ -37,16 +39,44 @@ final class SlowFeedTest {
     private final Map<Long, Long> stalestMillis = new HashMap<>();
     private final FrameCodec.Decoder decoder = FrameCodec.STANDARD.decoder();
     private long time;
+    private long millisPerReport;
 
     @Test
     void everyViewStaysFreshEnoughToLeaveTheLinkAndTheHubsTheirTime() {
-        var feed = new Feed(
-                FeedParts.of(new FloodedCube(), new SlowCodec(), Long.MAX_VALUE, OutboxBudget.UNLIMITED, () -> time),
-                now());
         var demands = new TreeMap<Long, List<Demand>>();
         for (View view : List.of(CHEAP, FLOODED.getFirst(), FLOODED.getLast())) {
             demands.put(view.id(), List.of(new Demand(view, new Series(60_000, 60_000, 0), 5_000, true, 0, true)));
         }
+
+        report(demands);
+
+        assertThat(stalestMillis)
+                .hasSize(3)
+                .allSatisfy((_, millis) -> assertThat(millis).isLessThan(13_000));
+    }
+
+    /** A cold leader with a seventh of a core has taken nearly this long for each view's report, however small. */
+    @Test
+    @KnownBug(value = "a slow round of reports does not slow the receipts", failsWith = "the stalest view")
+    void fourHundredViewsStayFreshAtALeaderThatIsStarvedOfCpu() {
+        millisPerReport = 20;
+        var demands = new TreeMap<Long, List<Demand>>();
+        for (long id = 1; id <= 400; id++) {
+            var windows = new Series(60_000, 60_000, 0);
+            demands.put(id, List.of(new Demand(id, CHEAP, windows, Long.MAX_VALUE, 5_000, true, 0, true)));
+        }
+
+        report(demands);
+
+        assertThat(Collections.max(stalestMillis.values()))
+                .as("the stalest view")
+                .isLessThan(15_000);
+    }
+
+    private void report(SortedMap<Long, List<Demand>> demands) {
+        var feed = new Feed(
+                FeedParts.of(new FloodedCube(), new SlowCodec(), Long.MAX_VALUE, OutboxBudget.UNLIMITED, () -> time),
+                now());
         feed.demand(demands, now());
 
         for (long frame = 0, boldestBytes = 150_000; time < 50_000; time += 40) {
@@ -57,10 +87,6 @@ final class SlowFeedTest {
                 frame++;
             }
         }
-
-        assertThat(stalestMillis)
-                .hasSize(3)
-                .allSatisfy((_, millis) -> assertThat(millis).isLessThan(13_000));
     }
 
     private void noteCoverage(Report report) {
@@ -122,7 +148,7 @@ final class SlowFeedTest {
             return new Encoder() {
                 @Override
                 public int add(Report report) {
-                    time += Price.cellsIn(report.blocks()) / CELLS_PER_MILLISECOND;
+                    time += millisPerReport + Price.cellsIn(report.blocks()) / CELLS_PER_MILLISECOND;
                     return real.add(report);
                 }
 
