@@ -112,7 +112,7 @@ public final class ReplicatedLog implements SiteLog {
         store = new SegmentStore(segments, config.schema());
         mender = new Mender(store, segments, this::sourcesOfRecords, this::keptFromAtPeers);
         admission = new Admission(surroundings.maxWaitingBytes(), deadlines);
-        sealer = new Sealer(config, proposer);
+        sealer = new Sealer(config, proposer, TICK);
         settingsRequest = new SettingsRequest(config.folder().resolve("settings"), config.settings(), this::configure);
         replica = new Replica(
                 config.schema(),
@@ -362,6 +362,7 @@ public final class ReplicatedLog implements SiteLog {
         if (refuses() || peers.stream().flatMap(peer -> peer.status().stream()).anyMatch(Status::refuses)) {
             sealer.onNodeRefusing(now);
         }
+        sealer.onApplied(own.applied().index(), progress.committed(), now);
         sealer.poll(term, replica.summary(), holdings(), savingPeers(isStuck), unsettledMillis, now);
         if (term.isPresent()
                 && fullDisks().refusal().isPresent()

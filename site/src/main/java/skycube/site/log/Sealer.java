@@ -1,5 +1,6 @@
 package skycube.site.log;
 
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,16 @@ import skycube.site.log.state.SealPolicy;
 final class Sealer {
     private final LogConfig config;
     private final Proposer proposer;
+    private final StallDetector receipts;
+    private long appliedPolledAt;
     private @Nullable SealPolicy policy;
     private OptionalLong term = OptionalLong.empty();
     private long expiredAsOf;
     private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(new byte[0]);
 
-    Sealer(LogConfig config, Proposer proposer) {
+    /** @param tick how often it is polled */
+    Sealer(LogConfig config, Proposer proposer, Duration tick) {
+        receipts = new StallDetector(Duration.ofMillis(500), tick);
         this.config = config;
         this.proposer = proposer;
     }
@@ -64,6 +69,14 @@ final class Sealer {
             pending = proposer.propose(
                     Commands.encode(new Command.Expire(asOf, held.keepFrom(neededFrom), Math.min(neededFrom, asOf))));
         }
+    }
+
+    /** Call it at each poll, with the indexes of the last entry that is applied and the last that is committed. */
+    synchronized void onApplied(long applied, long committed, Now now) {
+        if (receipts.poll(applied, committed) && policy != null) {
+            policy.onReceiptsWaiting(now.since(appliedPolledAt), now);
+        }
+        appliedPolledAt = now.elapsed();
     }
 
     synchronized void onNodeRefusing(Now now) {

@@ -19,7 +19,8 @@ import skycube.cube.Span;
  *   <li>for 15 s after a node becomes unreachable, from that moment on;
  *   <li>by 11 s for as long as a node is away or does not serve, and 11 s beyond, since any producer may be waiting for it;
  *   <li>for a request that has reached a node but not yet the log, up to 15 s;
- *   <li>for a named producer that has not got past it yet, as {@link Progress} decides.
+ *   <li>for a named producer that has not got past it yet, as {@link Progress} decides. Time for which the site
+ *       itself keeps the receipts waiting is not counted against it.
  * </ul>
  *
  * <p>Each term of a leader has a policy of its own. The {@code wall} of every {@link Now} is the {@link SiteClock}'s.
@@ -45,6 +46,9 @@ public final class SealPolicy {
 
     /** Within one term, a shorter loss of the quorum counts as a node's failure: no producer has gone far in it. */
     private static final long BLIP_MILLIS = 5_000;
+
+    /** Slow receipts excuse no greater lag, or a producer that has stopped could hold the seal through a whole overload. */
+    private static final long MAX_EXCUSED_LAG_MILLIS = 120_000;
 
     private static final int SAMPLE_SIZE = 64;
 
@@ -96,6 +100,11 @@ public final class SealPolicy {
         }
     }
 
+    /** Committed batches have waited for their receipts for so much longer, as they do while the cube is behind. */
+    public void onReceiptsWaiting(long millis, Now now) {
+        producers.values().forEach(progress -> progress.excuse(millis, now));
+    }
+
     /** A named producer's batch was committed. */
     public void onBatch(String producer, Batch batch, Now now) {
         OptionalLong typical = typicalTime(batch, now.wall() + latenessMillis);
@@ -123,7 +132,7 @@ public final class SealPolicy {
      */
     public long poll(long sealedBefore, int reachable, Now now) {
         noticeFailures(reachable, now);
-        producers.values().removeIf(progress -> now.since(progress.heardAt) >= HOLD_MILLIS);
+        producers.values().removeIf(progress -> progress.hasFallenSilent(now));
         if (reachable == 0 || now.since(quorumSince) < QUORUM_HOLD_MILLIS) {
             return sealedBefore;
         }
@@ -184,6 +193,8 @@ public final class SealPolicy {
         private long leastLag;
         private long renewedAt;
         private long heardAt;
+        /** Since it was last heard. */
+        private long receiptWaitMillis;
 
         /** A few batches from the future may be strays amid a backlog. A run of them is a clock that is ahead. */
         boolean takesForStrays(boolean isFromFuture, Now now) {
@@ -194,12 +205,25 @@ public final class SealPolicy {
 
         void advance(long time, long latenessMillis, boolean excused, Now now) {
             heardAt = now.elapsed();
+            receiptWaitMillis = 0;
             reached = Math.max(reached, time);
             long lag = now.wall() - reached;
             if (excused || leastLag <= latenessMillis || lag <= Math.max(latenessMillis, leastLag - GAIN_MILLIS)) {
                 leastLag = lag;
                 renewedAt = now.elapsed();
             }
+        }
+
+        /** It can neither be heard nor gain on the clock while it waits for a receipt. */
+        void excuse(long millis, Now now) {
+            if (!hasLapsed(now) && now.wall() - reached < MAX_EXCUSED_LAG_MILLIS) {
+                receiptWaitMillis += millis;
+                renewedAt = now.elapsed();
+            }
+        }
+
+        boolean hasFallenSilent(Now now) {
+            return now.since(heardAt) >= HOLD_MILLIS + receiptWaitMillis;
         }
 
         boolean hasLapsed(Now now) {

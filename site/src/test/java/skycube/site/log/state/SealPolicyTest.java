@@ -134,6 +134,35 @@ class SealPolicyTest {
     }
 
     @Test
+    void aProducerThatWaitsForItsReceiptHoldsTheSealMeanwhile() {
+        runTo(4_000, () -> send("p", elapsed));
+        runTo(44_000, this::keepReceiptsWaiting);
+        runTo(58_800);
+        assertThat(sealed).isEqualTo(START);
+        runTo(59_100);
+        assertThat(sealed).isEqualTo(START + 55_000);
+    }
+
+    @Test
+    void soDoesOneThatSlowReceiptsPutEverFurtherBehind() {
+        runTo(60_000, () -> {
+            send("p", elapsed / 2);
+            keepReceiptsWaiting();
+        });
+        assertThat(sealed).isEqualTo(START + 25_000);
+    }
+
+    @Test
+    void slowReceiptsExcuseNeitherAStoppedNorAStuckProducerForEver() {
+        runTo(4_000, () -> send("stopped", elapsed));
+        runTo(150_000, () -> {
+            send("stuck", 4_000);
+            keepReceiptsWaiting();
+        });
+        assertThat(sealed).isEqualTo(START + 145_000);
+    }
+
+    @Test
     void everNewNamesCannotHoldTheSealForEver() {
         runTo(120_000, () -> send("p" + elapsed, sealed - START));
         assertThat(sealed).isGreaterThanOrEqualTo(START + 80_000);
@@ -161,6 +190,10 @@ class SealPolicyTest {
         send("p", 300_000);
         runTo(15_000);
         assertThat(sealed).isEqualTo(START);
+    }
+
+    private void keepReceiptsWaiting() {
+        policy.onReceiptsWaiting(100, now());
     }
 
     private void send(String producer, long time) {

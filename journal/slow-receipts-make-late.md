@@ -1,0 +1,15 @@
+# Slow receipts made punctual producers' records late
+
+**How it showed.** The independent check of freshness sent a burst of 640,000 records to a site with 60 costly views, on three cores.
+Four steady producers waited up to 30 s for their receipts, and 9,224 records that they gathered meanwhile were booked late.
+
+**Cause.** Since [a cube that is behind delays the receipts](first-minute.md), the site itself can keep a producer waiting. But a producer
+lost its hold on the seal after 15 s in which it was not heard, or did not gain on the clock, whatever the reason.
+
+**Fix.** The `Sealer` notices when an entry has been committed for half a second and is not yet applied. That time does not count as a
+producer's silence, and it renews the hold of one that is behind. This ends once a producer is two minutes behind, so that one which has
+stopped cannot hold the seal through a whole overload.
+
+**Cost.** Under overload, finals come later instead of records being booked late. A burst still delays all of the site's receipts.
+
+**Test.** `SealPolicyTest.aProducerThatWaitsForItsReceiptHoldsTheSealMeanwhile`, and the two after it.
