@@ -9,6 +9,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import skycube.testing.KnownBug;
 
 /** The disks of real processes hang, crawl or fail for a moment. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -72,6 +73,25 @@ class StalledDiskTest {
             site.awaitReceipts(30);
             slow.setDisk("sound");
             site.assertEveryNodeHasEveryReceiptOnce();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "a vote is synced first, and so comes after the election has ended", failsWith = "a new leader")
+    void aSoundNodeIsElectedWithTheVoteOfOneWhoseSyncsTakeSeconds() throws Exception {
+        try (var site = TestSite.onFaultyDisks(folder)) {
+            site.awaitAllServing();
+            NodeProcess leader = site.leader();
+            NodeProcess slow = site.others(leader).getFirst();
+            NodeProcess sound = site.others(leader).getLast();
+            slow.setDisk("slow 3000");
+            site.cut(leader, slow); // It falls behind, as it would under load, and so cannot win.
+            site.save(3);
+
+            leader.kill();
+            Thread.sleep(20_000);
+
+            assertThat(sound.health()).as("a new leader").startsWith("LEADER");
         }
     }
 
