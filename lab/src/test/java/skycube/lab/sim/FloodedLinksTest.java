@@ -6,6 +6,7 @@ import static skycube.lab.sim.Fault.Kind.FLOOD;
 import static skycube.lab.sim.Fault.Kind.KILL_HUB;
 import static skycube.lab.sim.Fault.Kind.SQUEEZE;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -46,7 +47,7 @@ class FloodedLinksTest {
 
     @Test
     void aTopListOverAFloodOnThinLinksStaysNarrowThroughAHubsRestart() {
-        assertTopListStaysNarrow(80, 65);
+        assertTopListStaysNarrow(0, 80, 65);
     }
 
     @Test
@@ -54,12 +55,15 @@ class FloodedLinksTest {
             value = "a top list is wide if a hub is lost soon after a flood has begun",
             failsWith = "BOUNDS_ARE_OF_USE")
     void aTopListStaysNarrowWhenAHubIsLostSoonAfterAFloodHasBegun() {
-        assertTopListStaysNarrow(86, 77);
+        assertTopListStaysNarrow(8, 86, 77);
     }
 
-    private static void assertTopListStaysNarrow(int hubLostAt, int floodFrom) {
+    private static void assertTopListStaysNarrow(long seed, int hubLostAt, int floodFrom) {
         var top = StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES).first(100, Question.Order.DESC), 60);
-        var scenario = Scenario.calm(new Load(30, 5_000, 1.1, false, 400), top).with(KILL_HUB, 0, hubLostAt, 8, 0);
+        Scenario calm = Scenario.calm(new Load(30, 5_000, 1.1, false, 400), top);
+        var scenario = new Scenario(
+                        seed, calm.sites(), calm.load(), calm.memoryBytes(), calm.queries(), List.of(), List.of())
+                .with(KILL_HUB, 0, hubLostAt, 8, 0);
 
         assertThat(Simulation.run(floodedOnThinLinks(scenario, floodFrom, 35, 600))
                         .report())
