@@ -35,9 +35,14 @@ One each, on a machine that others used too. The first three ended with the traf
 | and [the hub's waits](small-frames-wait.md) | under 15 s | 15.4 s, for one batch |
 
 The last was 11.5 s at p99, and every window was final 194 s after the flood. Listings were 5% wide at p99, and a leader had 4.2 GB resident.
-`lab/check/run flooded --seed 41` on crowded cores then waited 12.7 s at most, but **failed**: three of 577 listings were wide as the flood began.
+`lab/check/run flooded --seed 41` on crowded cores then waited 12.7 s at most, but **failed**: three of 577 listings were wide as the flood began. A later
+commit passed it, with 11.0 s.
 
 ## What remains
+
+**Ten flooded sites on 25 cores are no better.** Freshness was 8.5 s at the median, 40 s at p99 and 120 s at worst, where an earlier run had 6.5, 36 and 66 s.
+One window of five minutes was not final 420 s after the traffic. Some from before the flood took 160 to 270 s, and both hubs fell silent for 4 s several times.
+That run had no log of turns, so its causes are not known, nor whether these fixes made anything worse. Begin with the hubs' turns and the `Evaluator`'s shares.
 
 - A chain's frames are decoded in order, and the pace that a hub grants for tails is fixed. A hub that decodes far slower than that keeps a site's
   refreshes behind its tail. `BusyHubsTest` shows it, expected to fail. A pace that follows the waits in acknowledgements should mend it; it was not tried.
