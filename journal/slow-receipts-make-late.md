@@ -10,6 +10,8 @@ lost its hold on the seal after 15 s in which it was not heard, or did not gain 
 producer's silence, and it renews the hold of one that is behind. This ends once a producer is two minutes behind, so that one which has
 stopped cannot hold the seal through a whole overload.
 
+The independent attempt to break that found that a producer then had 15 s to make up all its delay. Now gaining on the clock is enough, as for any backlog.
+
 **Cost.** Under overload, finals come later instead of records being booked late. A burst still delays all of the site's receipts.
 
 **Test.** `SealPolicyTest.aProducerThatWaitsForItsReceiptHoldsTheSealMeanwhile`, and the two after it.

@@ -218,6 +218,7 @@ public final class SealPolicy {
         void excuse(long millis, Now now) {
             if (!hasLapsed(now) && now.wall() - reached < MAX_EXCUSED_LAG_MILLIS) {
                 receiptWaitMillis += millis;
+                leastLag = Math.max(leastLag, now.wall() - reached);
                 renewedAt = now.elapsed();
             }
         }
