@@ -1,4 +1,4 @@
-# A node's first minute was late
+# A node's first minute is late (mended in part)
 
 **How it showed.** On few cores, answers were up to 37 s late in the first minute of traffic, and finals missed their 30 s. The
 independent benchmark found it. We traced three sites of 70,000 records a second under 400 queries, with both hubs and the load, on seven
@@ -34,8 +34,12 @@ the link loops helped (9.9 s against 17.8, side by side), but takes a privilege.
 ## What remains
 
 With all that, eight sites of 10,000 records a second under nine alert rules kept every promise on seven cores of a full machine, at worst
-12.6 s stale. Three sites of 60,000 under 400 queries kept them once, at 14.6 s. They failed twice, once at 50,000, when a full build's tests
-shared those cores: by up to 21 s, and finals missed their 30 s. Each thread then had a seventh of a core.
+12.6 s stale. Three sites of 60,000 under 400 queries kept them once, at 14.6 s. They failed three times, twice at 50,000, when other work
+shared those cores: by up to 21 s in a run of 40 s, and finals missed their 30 s. Each thread then had a seventh of a core. In the one such run
+that we let go on for 300 s, the sites never caught up. They saved 78% of their load, and answers were up to 48 s stale. Whether the earlier
+version would have saved more on those cores is not known.
+Ten sites of 50,000 on 25 cores also failed, by 17 s or more, and some first finals took minutes. That run was not traced. Its logs
+show one hub silent for 4 s, twice in the first 21 s, so that sites hung up on it.
 
 A round of 400 reports takes such a leader 5 to 6 s, and the last view in it is as old as two rounds, plus its wait at the hub. Only the cube
 slows the receipts, and the uplink does not. Late receipts also hold the seals, which makes [the followers](followers.md) total as well.
