@@ -155,7 +155,10 @@ class SealPolicyTest {
     @Test
     void itKeepsItsHoldForAsLongAsItThenGainsOnTheClock() {
         runTo(4_000, () -> send("p", elapsed));
-        runTo(64_000, this::keepReceiptsWaiting);
+        runTo(64_000, () -> {
+            send("p", 4_000);
+            keepReceiptsWaiting();
+        });
         runTo(94_000, () -> send("p", 4_000 + 2 * (elapsed - 64_000)));
         assertThat(sealed).isLessThanOrEqualTo(START + 64_000);
     }
