@@ -19,6 +19,9 @@ public final class SlabPlacement {
     /** Below this, a mapping would cost more than it saves. */
     private static final long SMALL_BYTES = 1 << 18;
 
+    /** Thousands of small tables fill a heap too. So on one that is full, small slabs spill if they are above this. */
+    private static final long TINY_BYTES = 1 << 14;
+
     private static final long MAX_ARRAY_BYTES = 1 << 30;
 
     /** With more of the heap in use, middling slabs spill. */
@@ -70,7 +73,12 @@ public final class SlabPlacement {
     }
 
     private static @Nullable MemorySegment mapIfLarge(long bytes) {
-        if (bytes <= SMALL_BYTES || (bytes <= MAX_HEAP_BYTES && !isHeapFullerThan(TIGHT_SHARE, 0))) {
+        if (bytes <= SMALL_BYTES) {
+            return bytes > TINY_BYTES && isHeapFullerThan(FULL_SHARE, 0)
+                    ? Spill.inUse().mapIfEasy(bytes)
+                    : null;
+        }
+        if (bytes <= MAX_HEAP_BYTES && !isHeapFullerThan(TIGHT_SHARE, 0)) {
             return null;
         }
         try {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The disk to which large {@link Slab}s spill, as mapped files that are already deleted. A file is written in full before
@@ -28,6 +29,8 @@ public final class Spill {
 
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(1 << 18).asReadOnlyBuffer();
     private static final Cleaner CLEANER = Cleaner.create();
+    /** Linux allows a process 65,530 as a rule, and the JVM dies if it cannot get one. */
+    private static final int MANY_MAPPINGS = 20_000;
 
     private static volatile Spill inUse =
             new Spill(Path.of(System.getProperty("java.io.tmpdir")), () -> Long.MAX_VALUE, () -> {});
@@ -36,6 +39,7 @@ public final class Spill {
     private final LongSupplier spareBytes;
     private final Runnable collect;
     private final AtomicLong mappedBytes = new AtomicLong();
+    private final AtomicLong mappings = new AtomicLong();
 
     /**
      * @param spareBytes how much more of the folder's disk the spill may take
@@ -74,6 +78,16 @@ public final class Spill {
         collect.run();
     }
 
+    /** As {@link #map}, but null if that would take a collection, or more mappings than the process can spare. */
+    @Nullable
+    MemorySegment mapIfEasy(long bytes) {
+        try {
+            return mappings.get() < MANY_MAPPINGS && bytes <= spareBytes.getAsLong() ? map(bytes) : null;
+        } catch (NoRoomException _) {
+            return null;
+        }
+    }
+
     /** Zeroed bytes. */
     MemorySegment map(long bytes) {
         if (bytes > spareBytes.getAsLong() && bytes <= capacityBytes()) {
@@ -85,7 +99,11 @@ public final class Spill {
             }
             MemorySegment segment = mapNewFile(bytes);
             mappedBytes.addAndGet(bytes);
-            CLEANER.register(segment.scope(), () -> mappedBytes.addAndGet(-bytes));
+            mappings.incrementAndGet();
+            CLEANER.register(segment.scope(), () -> {
+                mappedBytes.addAndGet(-bytes);
+                mappings.decrementAndGet();
+            });
             return segment;
         } catch (IOException e) {
             throw new NoRoomException(bytes, e);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.Booked;
@@ -33,6 +34,14 @@ public final class Aggregator {
     /** @param byView by the view's place in the list; null where it has no record */
     public record Tallies(long slice, @Nullable SliceTally[] byView) {}
 
+    /**
+     * Takes all tallies as soon as they outgrow so many bytes. That may be when only some of the views have had a batch, since
+     * one batch under hundreds of views can fill a heap. The taker may not use the aggregator.
+     */
+    public record Overflow(long maxBytes, Consumer<Tallies> taker) {
+        private static final Overflow NEVER = new Overflow(Long.MAX_VALUE, _ -> {});
+    }
+
     /** Views with one filter and the same group columns. They have the same groups, so they share the lookups. */
     private record Family(Filter filter, CodedColumn[] keys, int[] views) {}
 
@@ -48,6 +57,7 @@ public final class Aggregator {
     private final CompiledView[] views;
     private final long sliceMillis;
     private final long gatheredBytes;
+    private final Overflow overflow;
     private Span gatheredSpan = ALL_TIME;
     private long memoryBytes;
 
@@ -55,12 +65,17 @@ public final class Aggregator {
         this(views, sliceMillis, MAX_GATHERED_BYTES);
     }
 
+    public Aggregator(List<View> views, long sliceMillis, long gatheredBytes) {
+        this(views, sliceMillis, gatheredBytes, Overflow.NEVER);
+    }
+
     /**
      * @param views bound by {@link Binding}
      * @param sliceMillis how much time shares a tally: a slice or a multiple of it
      * @param gatheredBytes how much of the batches may wait; totalling them takes about as much again
      */
-    public Aggregator(List<View> views, long sliceMillis, long gatheredBytes) {
+    public Aggregator(List<View> views, long sliceMillis, long gatheredBytes, Overflow overflow) {
+        this.overflow = overflow;
         this.gatheredBytes = gatheredBytes;
         this.sliceMillis = sliceMillis;
         var conditions = new Conditions(columns);
@@ -97,6 +112,14 @@ public final class Aggregator {
     /** Gives up the slices that start before that time and have had records since they were last drained, in order. */
     public List<Tallies> drainBefore(long millis) {
         totalGathered();
+        return takeBefore(millis);
+    }
+
+    public List<Tallies> drain() {
+        return drainBefore(Long.MAX_VALUE);
+    }
+
+    private List<Tallies> takeBefore(long millis) {
         SortedMap<Long, Tallies> early = slices.headMap(millis);
         List<Tallies> drained = List.copyOf(early.values());
         early.clear();
@@ -106,10 +129,6 @@ public final class Aggregator {
             }
         }
         return drained;
-    }
-
-    public List<Tallies> drain() {
-        return drainBefore(Long.MAX_VALUE);
     }
 
     private void totalGathered() {
@@ -130,9 +149,18 @@ public final class Aggregator {
             long slice = times[left.records[0]] / sliceMillis * sliceMillis;
             inSlice.copyOf(left).keepBetween(times, slice, slice + sliceMillis - 1);
             left.remove(inSlice);
-            Tallies tallies = slices.computeIfAbsent(slice, _ -> new Tallies(slice, new SliceTally[views.length]));
-            router.route(inSlice, (family, selection) -> add(families.get(family), selection, tallies.byView));
+            var _ = talliesOf(slice); // A slice has records even if no view takes them.
+            router.route(inSlice, (family, selection) -> {
+                add(families.get(family), selection, talliesOf(slice).byView);
+                if (memoryBytes > overflow.maxBytes) {
+                    takeBefore(Long.MAX_VALUE).forEach(overflow.taker);
+                }
+            });
         }
+    }
+
+    private Tallies talliesOf(long slice) {
+        return slices.computeIfAbsent(slice, _ -> new Tallies(slice, new SliceTally[views.length]));
     }
 
     private void add(Family family, Selection selection, @Nullable SliceTally[] tallies) {

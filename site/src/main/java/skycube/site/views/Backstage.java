@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,6 +19,7 @@ final class Backstage implements LiveTotals.Helpers {
     private final Inbox inbox;
     private final Scanner scanner;
     private final ViewPanes panes;
+    private final long heldBytes;
     private final TaskLane catchUps;
     private final TaskLane writes;
     private final Consumer<Snapshot> rollUp;
@@ -32,6 +34,7 @@ final class Backstage implements LiveTotals.Helpers {
             RetainedTotalsKeeper retainer) {
         this.scanner = scanner;
         this.panes = panes;
+        heldBytes = parts.settings().heldBytes();
         // Coding between events keeps tallies from piling up faster than they shrink.
         inbox = new Inbox(parts.executor(), parts.settings().queueBytes(), parts.elapsedMillis(), this::codeLayers);
         catchUps = new TaskLane(parts.executor(), parts.settings().threads());
@@ -76,7 +79,13 @@ final class Backstage implements LiveTotals.Helpers {
                         tallies -> {
                             layers.add(new Layer(feeds, tallies));
                             layers.getLast().code();
+                            if (layers.stream().mapToLong(Layer::codedBytes).sum() > heldBytes) {
+                                throw new CancellationException();
+                            }
                         });
+            } catch (CancellationException _) {
+                inbox.post(() -> done.accept(Optional.empty())); // The live totals would give so much up anyway.
+                return;
             } catch (RuntimeException e) {
                 inbox.post(() -> done.accept(Optional.empty()));
                 throw e;

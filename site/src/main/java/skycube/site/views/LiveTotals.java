@@ -92,9 +92,6 @@ final class LiveTotals {
     void add(Booked batch) {
         position = batch.position();
         aggregator.add(batch, Aggregator.ALL_TIME);
-        if (aggregator.memoryBytes() > settings.tallyBytes()) {
-            drainBefore(Long.MAX_VALUE);
-        }
         if (isResting) {
             considerResting();
             advance();
@@ -118,8 +115,9 @@ final class LiveTotals {
 
     /** Where the log stands and which slices hold records. It costs no drain, and has no totals. */
     Snapshot outline() {
+        List<Long> tallied = aggregator.slices(); // It may hand over tallies, and so comes first.
         var all = new TreeMap<>(slices);
-        aggregator.slices().forEach(slice -> all.put(slice, HeldSlice.GIVEN_UP));
+        tallied.forEach(slice -> all.put(slice, HeldSlice.GIVEN_UP));
         return new Snapshot(position, sealedBefore, ready, all).withoutTotals();
     }
 
@@ -142,14 +140,22 @@ final class LiveTotals {
     }
 
     private void drainBefore(long millis) {
-        for (Tallies tallies : aggregator.drainBefore(millis)) {
-            increments.add(feeds, tallies);
-            var layer = new Layer(feeds, tallies);
-            if (hold(tallies.slice(), layer)) {
-                helpers.code(layer);
-            }
-        }
+        aggregator.drainBefore(millis).forEach(tallies -> take(tallies, helpers::code));
         giveUpExcess();
+    }
+
+    /** More tallies are about to follow, so these cannot wait to be coded. */
+    private void onOverflow(Tallies tallies) {
+        take(tallies, Layer::code);
+        giveUpExcess();
+    }
+
+    private void take(Tallies tallies, Consumer<Layer> coder) {
+        increments.add(feeds, tallies);
+        var layer = new Layer(feeds, tallies);
+        if (hold(tallies.slice(), layer)) {
+            coder.accept(layer);
+        }
     }
 
     private boolean hold(long slice, Layer layer) {
@@ -202,7 +208,10 @@ final class LiveTotals {
                 .map(view -> ready.getOrDefault(view.id(), new LiveFeed(serials.getAsLong(), view, sealedBefore)))
                 .toList();
         aggregator = new Aggregator(
-                views.stream().map(BoundView::view).toList(), Span.SLICE_MILLIS, settings.gatheredBytes());
+                views.stream().map(BoundView::view).toList(),
+                Span.SLICE_MILLIS,
+                settings.gatheredBytes(),
+                new Aggregator.Overflow(settings.tallyBytes(), this::onOverflow));
         Predicate<LiveFeed> isOld = feed -> ready.containsKey(feed.view().id());
         List<LiveFeed> fresh = feeds.stream().filter(isOld.negate()).toList();
         ready = byView(feeds.stream().filter(isOld));

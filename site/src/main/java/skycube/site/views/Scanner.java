@@ -40,15 +40,15 @@ final class Scanner {
 
     /** @throws ExpiredException if records may have been missing, in which case what was handed over is worthless */
     void tallies(Scan scan, List<BoundView> views, Consumer<Tallies> reader) {
-        var aggregator =
-                new Aggregator(views.stream().map(BoundView::view).toList(), Grain.MINUTE.millis, gatheredBytes);
+        var aggregator = new Aggregator(
+                views.stream().map(BoundView::view).toList(),
+                Grain.MINUTE.millis,
+                gatheredBytes,
+                new Aggregator.Overflow(scratchBytes, reader));
         requireKept(scan.span);
         records.get().scan(scan.span, scan.throughPosition, batch -> {
             requireWanted(scan.isAbandoned);
             aggregator.add(batch, scan.span);
-            if (aggregator.memoryBytes() > scratchBytes) {
-                aggregator.drain().forEach(reader);
-            }
         });
         requireKept(scan.span);
         aggregator.drain().forEach(reader);

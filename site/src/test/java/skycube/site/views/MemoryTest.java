@@ -3,13 +3,17 @@ package skycube.site.views;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skycube.site.views.Rig.START;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
 import skycube.cube.Span;
 import skycube.cube.View;
+import skycube.cube.aggregate.SliceTally;
 
 /** Whatever the traffic and whoever fails to listen, the cube holds no more than it was given, and stays right. */
 class MemoryTest {
@@ -46,6 +50,32 @@ class MemoryTest {
         assertThat(rig.scannedSlices()).as("slices that were given up").isPositive();
         rig.seal(tenMinutes.end(), 0);
         rig.assertLoads(EVERY_KEY, tenMinutes);
+    }
+
+    @Test
+    void oneBatchUnderManyViewsIsHandedOverBeforeAllOfThemHaveTotalledIt() {
+        List<View> views = IntStream.range(0, 40)
+                .mapToObj(most -> new Filter.Between(Draws.column("status"), 0, 500 + most))
+                .map(filter -> Draws.speedBy(filter, "domain", "path"))
+                .toList();
+        var scanner = new Scanner(() -> rig.records, Rig.plain().withLimits(MEMORY_BYTES, 2));
+        var slice = new Span(START, START + 5_000);
+        rig.cube.keep(Set.copyOf(views));
+        rig.runTasks();
+        rig.add(draws.flood(1_000, START));
+
+        scanner.tallies(
+                new Scanner.Scan(slice, rig.position),
+                views.stream().map(view -> BoundView.of(view, Oracle.PLACE)).toList(),
+                tallies -> assertThat(Stream.of(tallies.byView())
+                                .filter(Objects::nonNull)
+                                .mapToLong(SliceTally::memoryBytes)
+                                .sum())
+                        .isLessThan(MEMORY_BYTES / 2));
+
+        rig.assertLoads(views.getFirst(), slice);
+        rig.seal(slice.end(), 0);
+        views.forEach(view -> rig.assertLoads(view, slice));
     }
 
     @Test
