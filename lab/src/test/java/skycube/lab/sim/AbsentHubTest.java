@@ -10,6 +10,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
@@ -118,15 +120,40 @@ class AbsentHubTest {
     }
 
     @Test
-    void westDoesNotRemoveEastUnlessThatIsDeclaredLost() {
-        hubs.machine(WEST).kill();
+    @KnownBug(value = "a hub and a site behind a partition cannot be told from lost ones", failsWith = "the final")
+    void norIfAPartitionHidEastAndAllSitesOfTheQuery() {
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        hubs.separate("west", "east", "s1");
+        hubs.separate("east", "s0", "s2");
+        hubs.runUntil(90);
+        assertThat(hubs.answer(EAST, "s1", 50).isFinal()).isTrue();
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, new Disk());
+        hubs.join("east", "west", "s0", "s2");
+        hubs.run(20);
+
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        hubs.run(30);
+
+        assertThat(hubs.read(WEST, "s1", 50)).as("the final").isInstanceOf(Hub.Expired.class);
+    }
+
+    @ParameterizedTest(name = "it was stopped, and not cut off: {0}")
+    @ValueSource(booleans = {true, false})
+    void westDoesNotRemoveEastUnlessThatIsDeclaredLost(boolean isStopped) {
+        hubs.cutOff(WEST);
+        if (isStopped) {
+            hubs.machine(WEST).kill();
+        }
         hubs.runUntil(50);
         hubs.stopSite(1);
         hubs.machine(EAST).kill();
-        hubs.machine(WEST).start();
+        if (isStopped) {
+            hubs.machine(WEST).start();
+        }
 
         hubs.askToRemoveOtherAt(WEST);
-        hubs.run(30);
+        hubs.reconnect(WEST);
 
         assertThat(hubs.status(WEST).isCopyingFinals()).isTrue();
         assertThat(hubs.status(WEST).warnings()).singleElement().asString().contains("--lost east");
