@@ -98,8 +98,12 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [replaced-disks-lose-segment](replaced-disks-lose-segment.md): a node on an empty disk said 200 without one file of records.
 - [rollback-drops-log](rollback-drops-log.md): going back a release could have dropped a site's log.
 - [slow-disks-save-nothing](slow-disks-save-nothing.md): syncs of 400 ms stopped a site's receipts.
+- [slow-leader-disk](slow-leader-disk.md): a leader on a slow disk kept the lead, and refused most batches.
+- [slow-receipts-make-late](slow-receipts-make-late.md): slow receipts made punctual producers' records late.
 
 **Bugs in ingest and the shipper**
+- [extension-second-rotation](extension-second-rotation.md): the shipper lost a copy that had been rotated twice.
+- [old-patience-makes-late](old-patience-makes-late.md): after one outage the shipper waited 70 s at a paused node in the next.
 - [otlp-expansion](otlp-expansion.md): thirty small OTLP requests ended a site node.
 - [otlp-one-byte-drops-batch](otlp-one-byte-drops-batch.md): one bad value cost a whole OTLP request in JSON.
 - [paused-shipper-skips-olddir](paused-shipper-skips-olddir.md): a paused shipper skipped a whole rotated file.
@@ -113,6 +117,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [shipper-unnoticed](shipper-unnoticed.md): lines that the shipper lost or doubled without a word.
 - [shipper-waits-at-paused-node](shipper-waits-at-paused-node.md): the shipper waited 40 s at a paused node, and an outage's lines were booked late.
 - [slow-clock-rejects-records](slow-clock-rejects-records.md): a slow clock had good lines rejected for good.
+- [stale-replies-make-late](stale-replies-make-late.md): old failures used up the shipper's turns at nodes that served.
 - [syslog-ng-stalls](syslog-ng-stalls.md): syslog-ng stalled on a batch of bad messages.
 - [written-off-site-takes-records](written-off-site-takes-records.md): receipts for records that no answer counts.
 - [wrong-schema-forgotten](wrong-schema-forgotten.md): a site forgot that its schema is wrong.
@@ -140,11 +145,14 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 
 **Bugs in what a hub answers, and in the fleet**
 - [absent-hub-hides-missed-finals](absent-hub-hides-missed-finals.md): a hub that had been long away did not say that it lacked finals.
+- [absent-hub-removes-other](absent-hub-removes-other.md): a hub that had only been stopped removed the hub that had its finals.
 - [accept-loss-accepts-nothing](accept-loss-accepts-nothing.md): `accept-loss` succeeded and had done nothing.
 - [backup-removes-hub](backup-removes-hub.md): a hub on a backup removed the hub that had its finals.
+- [backups-repeat-edit](backups-repeat-edit.md): hubs on backups made an old edit again, and a final changed.
 - [both-hub-disks-change-final](both-hub-disks-change-final.md): a final was made again without its written-off site.
 - [change-at-no-site](change-at-no-site.md): a change that no site had stored made the hubs' finals differ.
 - [delete-misses-newer](delete-misses-newer.md): a DELETE said 404, and the query lived on.
+- [deleted-query-returns](deleted-query-returns.md): a DELETE was 404, and the query then came back.
 - [deletion-at-absent-site](deletion-at-absent-site.md): a query vanished by a deletion that only an absent site had.
 - [elections-end-the-wait](elections-end-the-wait.md): 32 changes of leader ended the wait after a site's restore.
 - [exact-but-not-final](exact-but-not-final.md): a large answer was shown as exact and complete, but not final.
@@ -163,10 +171,14 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [old-windows-stuck](old-windows-stuck.md): old windows were never opened while a site was away.
 - [one-backup-two-empty](one-backup-two-empty.md): a restore of one folder was not noticed.
 - [put-after-delete](put-after-delete.md): an acknowledged query vanished.
+- [question-is-410](question-is-410.md): a one-time question was 410, although the sites had the records.
 - [replay-fills-heap](replay-fills-heap.md): a node ran out of memory while it replayed its log.
 - [restored-site-regresses](restored-site-regresses.md): an answer fell to the other hub's final, without the mark.
+- [resumed-hub-agrees](resumed-hub-agrees.md): a hub's old process could agree to a change before it was found out.
 - [running-hub-removed](running-hub-removed.md): a running hub was removed, with no partition.
+- [second-dialed-hub](second-dialed-hub.md): two processes took part as the hub that is dialed.
 - [slow-hub-disk](slow-hub-disk.md): a hub with a slow disk made the other hub late.
+- [slow-hub-stays-healthy](slow-hub-stays-healthy.md): a hub on a slow disk fell behind, and was still healthy.
 - [slow-way-to-one-hub](slow-way-to-one-hub.md): a slow way to the home hub made the other hub late.
 - [snapshot-finals-differ](snapshot-finals-differ.md): a site that went back to snapshots made the hubs' finals differ.
 - [stale-site-not-named](stale-site-not-named.md): a stale answer named no site as missing.
@@ -174,27 +186,40 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [stream-from-long-ago](stream-from-long-ago.md): a stream from long ago took hours to reach the present.
 - [suspended-hub-hides-missing](suspended-hub-hides-missing.md): a hub whose machine was suspended did not know that it had been away.
 - [two-backups-miss-change](two-backups-miss-change.md): two hubs on backups proved an old fleet to each other.
+- [unproved-entry-stops-news](unproved-entry-stops-news.md): an unproved entry in a large catalog kept new queries from its site.
+- [unsuspected-lost-final](unsuspected-lost-final.md): five ways in which a final that only a lost hub had was still made again.
+- [upgrade-remakes-finals](upgrade-remakes-finals.md): a longer retention, set during an upgrade, made deleted finals again.
+- [written-off-says-send-again](written-off-says-send-again.md): a written-off site gave contrary advice.
 
 **Bugs under floods and costly requests**
+- [cold-compilers](cold-compilers.md): what a cold node compiles.
 - [costly-compile](costly-compile.md): one legal query froze both hubs.
 - [costly-queries-together](costly-queries-together.md): many costly queries together could starve the sites.
 - [coverage-waits-for-tails](coverage-waits-for-tails.md): a flooded window's last records waited for minutes behind older tails.
 - [failed-spill-regresses](failed-spill-regresses.md): a failure in one window made its answer regress, or cost the whole store.
 - [failing-query-not-suspended](failing-query-not-suspended.md): a query whose evaluation failed was never suspended.
 - [first-minute](first-minute.md): a node's first minute is late (open).
+- [flood-delays-refreshes](flood-delays-refreshes.md): a flood at a leader that is short of CPU made every query late.
 - [flood-finals-late](flood-finals-late.md): a flood at every site left windows open for over seven minutes.
 - [flood-names-block-acknowledgements](flood-names-block-acknowledgements.md): a low threshold's orders kept a flooded site from hearing its hub.
+- [flood-widens-top-list](flood-widens-top-list.md): a flood on thin links made top lists wide (partly mended).
 - [hub-damage-while-running](hub-damage-while-running.md): one flipped bit made an answer 500 for good.
 - [hub-memory-percentile](hub-memory-percentile.md): percentiles over a flood's keys.
 - [hub-memory](hub-memory.md): a flood put both hubs in a crash loop.
+- [large-sheet-not-copied](large-sheet-not-copied.md): `after` waited for the sites if a sheet was over 32 MB.
+- [long-flood-test](long-flood-test.md): why the long case of `FloodedLinksTest` is not in every build.
 - [long-paths-copy](long-paths-copy.md): a final answer with long rows was never copied.
 - [long-paths-final](long-paths-final.md): long paths killed both hubs when their window was sealed.
 - [long-paths-readers](long-paths-readers.md): eleven slow readers of long rows stopped a hub.
 - [long-stop-kills-leader](long-stop-kills-leader.md): a site that was off for three days ran its leader out of memory.
+- [many-views-fill-heap](many-views-fill-heap.md): many queries with many groups filled a site's heap.
 - [panes-keep-disk-full](panes-keep-disk-full.md): panes kept a site's disks full for good.
+- [refresh-ignored](refresh-ignored.md): a sliding query was refreshed every 5 s, whatever it asked for.
 - [site-metrics-wait](site-metrics-wait.md): a site's metrics waited for its busiest threads.
 - [sliding-flood-kills-hubs](sliding-flood-kills-hubs.md): a sliding window multiplied a small flood.
 - [sliding-spill-stops-site](sliding-spill-stops-site.md): one sliding query filled a site's disks and killed its leaders.
+- [small-disk-never-final](small-disk-never-final.md): after a flood, a site on small disks made no finals of its sliding queries.
+- [small-frames-wait](small-frames-wait.md): small frames, acknowledgements and answers waited at a busy hub.
 - [spill-is-not-freed](spill-is-not-freed.md): deleting a query did not free its spill.
 - [spill-pauses-hubs](spill-pauses-hubs.md): a flood filled both hubs' disks with spill.
 - [status-waits-for-turn](status-waits-for-turn.md): health, metrics and status waited for the hub's thread.
@@ -203,6 +228,8 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 **Bugs of security**
 - [false-claims](false-claims.md): one site could move a hub's time.
 - [false-reports](false-reports.md): one site's false reports stopped hubs, and kept other sites out of windows.
+- [forged-fleet-stops-site](forged-fleet-stops-site.md): a forged fleet in a site's log stopped that site for good.
+- [frame-fills-heap](frame-fills-heap.md): a frame within the limits could exhaust a hub's heap.
 - [request-leads](request-leads.md): five small ways to burden a node over HTTP.
 - [site-fills-hub](site-fills-hub.md): one site could fill a hub's heap and disk.
 - [stolen-site-key](stolen-site-key.md): one site node's key could destroy the cluster.
@@ -212,6 +239,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [cli-changes-values](cli-changes-values.md): the command line changed exact values.
 - [cut-export-looks-whole](cut-export-looks-whole.md): a broken export looked whole.
 - [export-hides-marks](export-hides-marks.md): an export and a scrape dropped an answer's marks.
+- [replace-loses-query](replace-loses-query.md): `apply --replace` could delete a query and add none.
 - [replaced-query](replaced-query.md): readers went on with another query that had taken the name.
 - [scrape-counts-twice](scrape-counts-twice.md): the example scrape job counted everything twice.
 - [scrape-lacks-high](scrape-lacks-high.md): a scrape lacked a bound.

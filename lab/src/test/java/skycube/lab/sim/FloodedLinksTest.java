@@ -20,7 +20,10 @@ import skycube.testing.KnownBug;
 class FloodedLinksTest {
     private static final int SQUEEZED_SECONDS = 35;
 
-    /** The hub returns during the flood. It needs more minutes than the build has: see CONTRIBUTING.md. */
+    /**
+     * The hub returns during the flood, which the short case does not cover. It is off because it took 333 s by itself. Turn it on
+     * after a change to how floods are sent or evaluated, as CONTRIBUTING.md shows. See journal/long-flood-test.md.
+     */
     @Test
     @EnabledIfSystemProperty(named = "test.long", matches = "true")
     void thresholdsOverAFloodOnThinLinksStayFreshThroughTheLossOfAHub() {
