@@ -11,6 +11,7 @@ producer's silence, and it renews the hold of one that is behind. This ends once
 stopped cannot hold the seal through a whole overload.
 
 The independent attempt to break that found that a producer then had 15 s to make up all its delay. Now gaining on the clock is enough, as for any backlog.
+It also found that a producer which began meanwhile held nothing, since its first batch looked old. Such a batch now holds the seal, once it has been applied.
 
 **Cost.** Under overload, finals come later instead of records being booked late. A burst still delays all of the site's receipts.
 

@@ -61,6 +61,7 @@ public final class SealPolicy {
     private long quorumSince;
     private long quorumSeenAt;
     private long nodeAwayAt = Now.LONG_AGO;
+    private long receiptsWaitedAt = Now.LONG_AGO;
     private int reachableBefore;
     private long settledBefore = Long.MAX_VALUE;
 
@@ -102,6 +103,7 @@ public final class SealPolicy {
 
     /** Committed batches have waited for their receipts for so much longer, as they do while the cube is behind. */
     public void onReceiptsWaiting(long millis, Now now) {
+        receiptsWaitedAt = now.elapsed();
         producers.values().forEach(progress -> progress.excuse(millis, now));
     }
 
@@ -114,11 +116,13 @@ public final class SealPolicy {
         }
         long reached = Math.min(now.wall(), typical.orElse(now.wall()));
         boolean excused = !holds.isEmpty() || now.since(quorumSince) < QUORUM_HOLD_MILLIS;
+        boolean wasKeptWaiting =
+                now.since(receiptsWaitedAt) < PAUSE_MILLIS && now.wall() - reached < MAX_EXCUSED_LAG_MILLIS;
         // A stranger that is far behind holds nothing, or a stream of new names could hold the seal for ever.
-        if (excused || known != null || now.wall() - reached <= latenessMillis + HOLD_MILLIS) {
+        if (excused || wasKeptWaiting || known != null || now.wall() - reached <= latenessMillis + HOLD_MILLIS) {
             Progress progress = producers.computeIfAbsent(producer, _ -> new Progress());
             progress.advance(reached, latenessMillis, excused, now);
-            if (known == null && !excused) {
+            if (known == null && !excused && !wasKeptWaiting) {
                 progress.renewedAt -= Math.max(0, now.wall() - reached - latenessMillis - STRANGER_LAG_MILLIS);
             }
         }

@@ -164,6 +164,15 @@ class SealPolicyTest {
     }
 
     @Test
+    void aStrangerWhoseFirstBatchWasKeptWaitingHoldsTheSealToo() {
+        runTo(4_000, () -> send("p", elapsed));
+        runTo(44_000, this::keepReceiptsWaiting);
+        send("stranger", 10_000);
+        runTo(54_000, () -> send("p", elapsed));
+        assertThat(sealed).isEqualTo(START + 5_000);
+    }
+
+    @Test
     void slowReceiptsExcuseNeitherAStoppedNorAStuckProducerForEver() {
         runTo(4_000, () -> send("stopped", elapsed));
         runTo(150_000, () -> {
