@@ -1,12 +1,13 @@
 package skycube.cube.aggregate;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.Booked;
@@ -41,6 +42,9 @@ public final class Aggregator {
     public record Overflow(long maxBytes, Consumer<Tallies> taker) {
         private static final Overflow NEVER = new Overflow(Long.MAX_VALUE, _ -> {});
     }
+
+    /** Memory is looked at only between families, so none may be large. */
+    private static final int MAX_FAMILY_VIEWS = 4;
 
     /** Views with one filter and the same group columns. They have the same groups, so they share the lookups. */
     private record Family(Filter filter, CodedColumn[] keys, int[] views) {}
@@ -179,16 +183,20 @@ public final class Aggregator {
     }
 
     private List<Family> families(List<View> views) {
-        var members = new LinkedHashMap<Map.Entry<Filter, List<Column>>, IntArrayList>();
+        var members = new LinkedHashMap<Map.Entry<Filter, List<Column>>, List<Integer>>();
         for (int view = 0; view < views.size(); view++) {
             var likeness = Map.entry(views.get(view).filter(), views.get(view).keys());
-            members.computeIfAbsent(likeness, _ -> new IntArrayList()).add(view);
+            members.computeIfAbsent(likeness, _ -> new ArrayList<>()).add(view);
         }
         return members.entrySet().stream()
-                .map(family -> new Family(
-                        family.getKey().getKey(),
-                        family.getKey().getValue().stream().map(columns::coded).toArray(CodedColumn[]::new),
-                        family.getValue().toIntArray()))
+                .flatMap(alike -> alike.getValue().stream()
+                        .gather(Gatherers.windowFixed(MAX_FAMILY_VIEWS))
+                        .map(some -> new Family(
+                                alike.getKey().getKey(),
+                                alike.getKey().getValue().stream()
+                                        .map(columns::coded)
+                                        .toArray(CodedColumn[]::new),
+                                some.stream().mapToInt(view -> view).toArray())))
                 .toList();
     }
 }

@@ -54,10 +54,25 @@ class MemoryTest {
 
     @Test
     void oneBatchUnderManyViewsIsHandedOverBeforeAllOfThemHaveTotalledIt() {
-        List<View> views = IntStream.range(0, 40)
-                .mapToObj(most -> new Filter.Between(Draws.column("status"), 0, 500 + most))
+        assertHandedOverInParts(filters(40)
                 .map(filter -> Draws.speedBy(filter, "domain", "path"))
-                .toList();
+                .toList());
+    }
+
+    @Test
+    void soItIsIfTheViewsDifferOnlyInTheirMeasures() {
+        View plain = Draws.speedBy(Filter.ALL, "domain", "path");
+        assertHandedOverInParts(filters(80)
+                .map(filter -> new View.Distribution(Draws.column("latency_us"), filter))
+                .map(speeds -> new View(plain.filter(), plain.keys(), plain.measures(), List.of(speeds)))
+                .toList());
+    }
+
+    private static Stream<Filter> filters(int count) {
+        return IntStream.range(0, count).mapToObj(most -> new Filter.Between(Draws.column("status"), 0, 500 + most));
+    }
+
+    private void assertHandedOverInParts(List<View> views) {
         var scanner = new Scanner(() -> rig.records, Rig.plain().withLimits(MEMORY_BYTES, 2));
         var slice = new Span(START, START + 5_000);
         rig.cube.keep(Set.copyOf(views));
