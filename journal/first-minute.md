@@ -13,8 +13,8 @@ cores of a full machine. Every thread that wanted a core got an eighth of one, a
 
 **Causes and fixes.**
 
-- Only their bytes bounded the batches that wait for the cube. Now, once one has waited a second, the log's thread totals it, so later
-  receipts wait. Median freshness went from 26 to 10 s. Test: `BusyCubeTest.aCutLacksAtMostASecondOfTheBatchesThatHaveReceipts`.
+- Only their bytes bounded the batches that wait for the cube. Now, once one has waited a second, later
+  receipts wait. Median freshness went from 26 to 10 s. That wait has [since been limited](burst-withholds-receipts.md). Test: `ReceiptPacerTest`.
 - The hub hangs up on a site that is silent for 7.5 s. Reports are 5 s apart and pulses were 5.5, so a turn of 2.6 s cost the link, and
   5 s more. Pulses now come after 4 s. Test: `HubLineTest.theHubHasJustHeardTheSiteWhenItsNextReportIsBegun`.
 - The first reports ran in code that was not yet compiled. A leader that has queries and no records now rehearses with made-up ones.

@@ -30,6 +30,11 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
         void onBatch(Booked batch);
 
         void onSeal(long position, long sealedBefore);
+
+        /** How long ago it heard of the oldest entry that it has not begun to work on. Any thread may ask, and it never waits. */
+        default long backlogMillis() {
+            return 0;
+        }
     }
 
     /** Who sent a batch, for exactly-once. {@code bodyHash} tells a retry from another body under the same number. */

@@ -50,4 +50,9 @@ final class Progress implements SiteLog.Listener {
         cube.onSeal(position, sealedBefore);
         mark = new Mark(position, sealedBefore);
     }
+
+    @Override
+    public long backlogMillis() {
+        return cube.backlogMillis();
+    }
 }

@@ -88,6 +88,7 @@ public final class ReplicatedLog implements SiteLog {
     private final Admission admission;
     private final Proposer proposer = new Proposer(this::proposeEntry);
     private final EpochStarter epochs = new EpochStarter(proposer);
+    private final ReceiptPacer pacer;
     private final Sealer sealer;
     private final SettingsRequest settingsRequest;
     private final Replica replica;
@@ -112,6 +113,7 @@ public final class ReplicatedLog implements SiteLog {
         store = new SegmentStore(segments, config.schema());
         mender = new Mender(store, segments, this::sourcesOfRecords, this::keptFromAtPeers);
         admission = new Admission(surroundings.maxWaitingBytes(), deadlines);
+        pacer = new ReceiptPacer(config.listener()::backlogMillis, () -> surroundings.now().elapsed());
         sealer = new Sealer(config, proposer, TICK);
         settingsRequest = new SettingsRequest(config.folder().resolve("settings"), config.settings(), this::configure);
         replica = new Replica(
@@ -181,6 +183,7 @@ public final class ReplicatedLog implements SiteLog {
         log.loops.start("log-proposer", Duration.ZERO, log.proposer::turn);
         log.loops.start("log-checkpoints", TICK.multipliedBy(5), log::tendFiles);
         log.loops.start("log-deadlines", TICK.multipliedBy(2), log.deadlines::enforce);
+        log.loops.start("log-receipts", TICK.dividedBy(2), log::releaseReceipts);
         log.loops.start("log-disk-watch", DiskWatch.INTERVAL, log::watchDisk);
         log.loops.start("log-mender", Duration.ZERO, log::mend);
         return log;
@@ -371,6 +374,12 @@ public final class ReplicatedLog implements SiteLog {
         }
     }
 
+    private void releaseReceipts() {
+        if (pacer.poll()) {
+            sealer.onReceiptsPaced(siteNow());
+        }
+    }
+
     private void watchDisk() {
         boolean canHandOver =
                 engine.raft().filter(raft -> raft.leadingTerm().isPresent()).isPresent()
@@ -514,13 +523,17 @@ public final class ReplicatedLog implements SiteLog {
         return engine.raft()
                 .flatMap(recovery::leader)
                 .map(leader -> leader.forward(command))
-                .orElseGet(() -> propose(command));
+                .orElseGet(() -> proposePaced(command));
     }
 
     private CompletableFuture<byte[]> proposeForwarded(byte[] command) {
         return ForwardedCommands.refusal(config.schema(), command)
                 .map(reason -> Admission.refuse(Trouble.UNAVAILABLE, reason))
-                .orElseGet(() -> admit(command, this::propose));
+                .orElseGet(() -> admit(command, this::proposePaced));
+    }
+
+    private CompletableFuture<byte[]> proposePaced(byte[] command) {
+        return pacer.pace(propose(command));
     }
 
     private CompletableFuture<byte[]> propose(byte[] command) {

@@ -77,6 +77,16 @@ final class Sealer {
             policy.onReceiptsWaiting(now.since(appliedPolledAt), now);
         }
         appliedPolledAt = now.elapsed();
+        if (policy != null) {
+            policy.onApplied(applied, committed, now);
+        }
+    }
+
+    /** Such a wait is too short to make a producer seem silent, but it may put one behind. */
+    synchronized void onReceiptsPaced(Now now) {
+        if (policy != null) {
+            policy.onReceiptsWaiting(0, now);
+        }
     }
 
     synchronized void onNodeRefusing(Now now) {

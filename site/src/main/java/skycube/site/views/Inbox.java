@@ -12,17 +12,10 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.SlabPlacement;
 
 /**
- * The way to the live totals: events from any thread run in order, one at a time, on the executor. When too much waits, or
- * has waited too long, the sender runs events itself instead of blocking. That slows the log just as well, and works on a
- * single thread too.
+ * The way to the live totals: events from any thread run in order, one at a time, on the executor. When too much waits,
+ * the sender runs events itself instead of blocking. That slows the log just as well, and works on a single thread too.
  */
 final class Inbox {
-    /**
-     * A batch must show in answers 15 s after its receipt, and waits up to half of that for its view's next report. So a cube
-     * that is short of CPU delays the receipts, whose producers can wait, and not what has had its receipt.
-     */
-    private static final long MAX_WAIT_MILLIS = 1_000;
-
     private record Event(Runnable action, long bytes, long postedAt) {}
 
     private final Executor executor;
@@ -50,6 +43,11 @@ final class Inbox {
         return bytes.get();
     }
 
+    /** How long the oldest event has waited. */
+    long backlogMillis() {
+        return events.peek() instanceof Event oldest ? elapsedMillis.getAsLong() - oldest.postedAt : 0;
+    }
+
     /** Never waits, so events and the tasks that they start may call it. */
     void post(Runnable action) {
         events.add(new Event(action, 0, elapsedMillis.getAsLong()));
@@ -61,13 +59,13 @@ final class Inbox {
         post(() -> {});
     }
 
-    /** Returns once there is room, and no event is overdue. */
+    /** Returns once there is room. */
     void put(Runnable action, long size) {
         requireIntact();
         bytes.addAndGet(size);
         events.add(new Event(action, size, elapsedMillis.getAsLong()));
         schedule();
-        while (bytes.get() > maxBytes || isOverdue()) {
+        while (bytes.get() > maxBytes) {
             runNext();
         }
     }
@@ -105,10 +103,6 @@ final class Inbox {
         while (!reached.get()) {
             runNext();
         }
-    }
-
-    private boolean isOverdue() {
-        return events.peek() instanceof Event oldest && elapsedMillis.getAsLong() - oldest.postedAt > MAX_WAIT_MILLIS;
     }
 
     private void schedule() {

@@ -50,7 +50,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
             Executor executor,
             CubeSettings settings,
             LongSupplier elapsedMillis) {
-        /** For a cube whose time stands still, so that only their bytes bound the batches that wait for it. */
+        /** For a cube whose time stands still, so that it never reports a backlog. */
         public Parts(
                 Schema schema,
                 Place place,
@@ -168,6 +168,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     public void onSeal(long position, long sealedBefore) {
         logPosition = position;
         inbox.post(() -> live.seal(position, sealedBefore));
+    }
+
+    @Override
+    public long backlogMillis() {
+        return inbox.backlogMillis();
     }
 
     @Override

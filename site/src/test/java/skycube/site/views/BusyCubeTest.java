@@ -9,8 +9,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
-import skycube.cube.Span;
-import skycube.site.Cube;
 
 /** A cube whose threads get too little of the CPU, as in a node's first minute. */
 class BusyCubeTest {
@@ -42,17 +40,26 @@ class BusyCubeTest {
     }
 
     @Test
-    void aCutLacksAtMostASecondOfTheBatchesThatHaveReceipts() {
-        for (int batch = 0; batch < 300; batch++) {
+    void itSaysHowFarItIsBehindSoThatTheReceiptsCanBePaced() {
+        for (int batch = 0; batch < 12; batch++) {
             addBatchAfter(100);
-            if (batch % 50 == 49) {
-                rig.seal(rig.sealedBefore + Span.SLICE_MILLIS, rig.records.keptFrom());
-            }
+        }
+        assertThat(rig.cube.backlogMillis()).isBetween(1_100L, 1_200L);
+
+        rig.runTasks();
+        assertThat(rig.cube.backlogMillis()).isZero();
+    }
+
+    @Test
+    void aLongStopOfTheCubeDoesNotHoldUpTheLogWhileThereIsRoom() {
+        long before = rig.position;
+        for (int batch = 0; batch < 10; batch++) {
+            addBatchAfter(10_000);
         }
 
-        Cube.Cut cut = rig.cube.cut();
-        assertThat(cut.sealedBefore()).as("the cut's seal").isGreaterThan(rig.sealedBefore - 15_000);
-        assertThat(cut.position()).as("the cut's position").isGreaterThanOrEqualTo(rig.position - 12);
+        assertThat(rig.cube.cut().position())
+                .as("what the log's thread totalled")
+                .isEqualTo(before);
     }
 
     @Test

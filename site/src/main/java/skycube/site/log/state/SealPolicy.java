@@ -19,6 +19,7 @@ import skycube.cube.Span;
  *   <li>for 15 s after a node becomes unreachable, from that moment on;
  *   <li>by 11 s for as long as a node is away or does not serve, and 11 s beyond, since any producer may be waiting for it;
  *   <li>for a request that has reached a node but not yet the log, up to 15 s;
+ *   <li>for a batch that is committed, until it is applied and so its producer is known;
  *   <li>for a named producer that has not got past it yet, as {@link Progress} decides. Time for which the site
  *       itself keeps the receipts waiting is not counted against it.
  * </ul>
@@ -47,8 +48,8 @@ public final class SealPolicy {
     /** Within one term, a shorter loss of the quorum counts as a node's failure: no producer has gone far in it. */
     private static final long BLIP_MILLIS = 5_000;
 
-    /** Slow receipts excuse no greater lag, or a producer that has stopped could hold the seal through a whole overload. */
-    private static final long MAX_EXCUSED_LAG_MILLIS = 120_000;
+    /** Slow receipts excuse no longer a standstill, or a producer that has stopped could hold the seal through a whole overload. */
+    private static final long MAX_EXCUSED_MILLIS = 120_000;
 
     private static final int SAMPLE_SIZE = 64;
 
@@ -62,6 +63,10 @@ public final class SealPolicy {
     private long quorumSeenAt;
     private long nodeAwayAt = Now.LONG_AGO;
     private long receiptsWaitedAt = Now.LONG_AGO;
+    private long awaitedIndex = Long.MIN_VALUE;
+    private long awaitedSince;
+    private long unappliedMillis;
+    private long appliedAsOf;
     private int reachableBefore;
     private long settledBefore = Long.MAX_VALUE;
 
@@ -71,6 +76,7 @@ public final class SealPolicy {
         this.quorumSince = isNewSite ? Now.LONG_AGO : now.elapsed();
         this.quorumSeenAt = now.elapsed();
         this.termSince = now.elapsed();
+        this.awaitedSince = now.elapsed();
     }
 
     /** Whether a request of that age still holds the seal. */
@@ -101,6 +107,16 @@ public final class SealPolicy {
         }
     }
 
+    /** Call it before each poll, with the indexes of the last entry that is applied and the last that is committed. */
+    public void onApplied(long applied, long committed, Now now) {
+        if (applied >= awaitedIndex) {
+            appliedAsOf = applied >= committed ? now.elapsed() : awaitedSince;
+            awaitedIndex = committed;
+            awaitedSince = now.elapsed();
+        }
+        unappliedMillis = now.since(appliedAsOf);
+    }
+
     /** Committed batches have waited for their receipts for so much longer, as they do while the cube is behind. */
     public void onReceiptsWaiting(long millis, Now now) {
         receiptsWaitedAt = now.elapsed();
@@ -115,9 +131,9 @@ public final class SealPolicy {
             return;
         }
         long reached = Math.min(now.wall(), typical.orElse(now.wall()));
-        boolean excused = !holds.isEmpty() || now.since(quorumSince) < QUORUM_HOLD_MILLIS;
+        boolean excused = !holds.isEmpty() || isQuorumNew(now);
         boolean wasKeptWaiting =
-                now.since(receiptsWaitedAt) < PAUSE_MILLIS && now.wall() - reached < MAX_EXCUSED_LAG_MILLIS;
+                now.since(receiptsWaitedAt) < PAUSE_MILLIS && now.wall() - reached < MAX_EXCUSED_MILLIS + unappliedMillis;
         // A stranger that is far behind holds nothing, or a stream of new names could hold the seal for ever.
         if (excused || wasKeptWaiting || known != null || now.wall() - reached <= latenessMillis + HOLD_MILLIS) {
             Progress progress = producers.computeIfAbsent(producer, _ -> new Progress());
@@ -137,10 +153,10 @@ public final class SealPolicy {
     public long poll(long sealedBefore, int reachable, Now now) {
         noticeFailures(reachable, now);
         producers.values().removeIf(progress -> progress.hasFallenSilent(now));
-        if (reachable == 0 || now.since(quorumSince) < QUORUM_HOLD_MILLIS) {
+        if (reachable == 0 || isQuorumNew(now)) {
             return sealedBefore;
         }
-        long limit = Math.min(now.wall(), settledBefore) - MARGIN_MILLIS;
+        long limit = Math.min(now.wall() - unappliedMillis, settledBefore) - MARGIN_MILLIS;
         if (now.since(nodeAwayAt) < RETRY_MILLIS) {
             limit = Math.min(limit, now.wall() - RETRY_MILLIS);
         }
@@ -153,6 +169,11 @@ public final class SealPolicy {
             }
         }
         return Math.max(sealedBefore, Span.sliceOf(limit - latenessMillis));
+    }
+
+    /** The hold lasts until the batches that came during it have been applied. */
+    private boolean isQuorumNew(Now now) {
+        return now.since(quorumSince) - unappliedMillis < QUORUM_HOLD_MILLIS;
     }
 
     private void noticeFailures(int reachable, Now now) {
@@ -197,6 +218,7 @@ public final class SealPolicy {
         private long leastLag;
         private long renewedAt;
         private long heardAt;
+        private long advancedAt;
         /** Since it was last heard. */
         private long receiptWaitMillis;
 
@@ -210,6 +232,7 @@ public final class SealPolicy {
         void advance(long time, long latenessMillis, boolean excused, Now now) {
             heardAt = now.elapsed();
             receiptWaitMillis = 0;
+            advancedAt = time > reached ? now.elapsed() : advancedAt;
             reached = Math.max(reached, time);
             long lag = now.wall() - reached;
             if (excused || leastLag <= latenessMillis || lag <= Math.max(latenessMillis, leastLag - GAIN_MILLIS)) {
@@ -220,7 +243,7 @@ public final class SealPolicy {
 
         /** It can neither be heard nor gain on the clock while it waits for a receipt. */
         void excuse(long millis, Now now) {
-            if (!hasLapsed(now) && now.wall() - reached < MAX_EXCUSED_LAG_MILLIS) {
+            if (!hasLapsed(now) && now.since(advancedAt) < MAX_EXCUSED_MILLIS) {
                 receiptWaitMillis += millis;
                 leastLag = Math.max(leastLag, now.wall() - reached);
                 renewedAt = now.elapsed();

@@ -173,6 +173,35 @@ class SealPolicyTest {
     }
 
     @Test
+    void aProducerThatSlowReceiptsPutMinutesBehindStillHoldsTheSeal() {
+        runTo(600_000, () -> {
+            send("p", elapsed / 2);
+            keepReceiptsWaiting();
+        });
+        assertThat(sealed).isEqualTo(START + 295_000);
+    }
+
+    @Test
+    void nothingIsSealedPastABatchThatIsCommittedButNotYetApplied() {
+        runTo(4_000, () -> policy.onApplied(7, 7, now()));
+        runTo(60_000, () -> policy.onApplied(7, 8, now()));
+        assertThat(sealed).isEqualTo(START);
+        runTo(60_100, () -> policy.onApplied(8, 8, now()));
+        assertThat(sealed).isEqualTo(START + 55_000);
+    }
+
+    @Test
+    void aNewLeaderWaitsForABacklogThatItTakesLongToApply() {
+        elapsed = 200_000;
+        policy = new SealPolicy(LATENESS, false, now());
+        runTo(205_000, () -> policy.onApplied(7, 7, now()));
+        runTo(260_000, () -> policy.onApplied(7, 8, now()));
+        send("p", 10_000);
+        runTo(270_000, () -> policy.onApplied(8, 8, now()));
+        assertThat(sealed).isEqualTo(START + 5_000);
+    }
+
+    @Test
     void slowReceiptsExcuseNeitherAStoppedNorAStuckProducerForEver() {
         runTo(4_000, () -> send("stopped", elapsed));
         runTo(150_000, () -> {
