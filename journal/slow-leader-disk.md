@@ -10,7 +10,6 @@ own disks are quicker, so that disks which are all slow cause no elections.
 **Cost.** An election, which holds the site's finals for half a minute. With one follower down, a slow leader stays. One more byte in the nodes' status; earlier releases can run beside it.
 
 **What it made worse.** If the new leader then dies, the slow node's votes come after each election has ended, and the site saves nothing. That was always so with a slow follower.
-A slow leader used to stay, and gave 20 receipts in 90 s. The independent check of this fix found it. The fix is kept, because the old bug took one fault and this takes two. It is a
-known issue. Longer elections after failed rounds should mend it, and have not been tried.
+A slow leader used to stay, and gave 20 receipts in 90 s. The independent check of this fix found it. That was [mended later](slow-vote.md).
 
 **Tests.** `StalledDiskTest.aLeaderWhoseSyncsTakeSecondsLetsASoundNodeLead`, `DiskWatchTest`.

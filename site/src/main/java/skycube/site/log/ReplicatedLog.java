@@ -113,7 +113,8 @@ public final class ReplicatedLog implements SiteLog {
         store = new SegmentStore(segments, config.schema());
         mender = new Mender(store, segments, this::sourcesOfRecords, this::keptFromAtPeers);
         admission = new Admission(surroundings.maxWaitingBytes(), deadlines);
-        pacer = new ReceiptPacer(config.listener()::backlogMillis, () -> surroundings.now().elapsed());
+        pacer = new ReceiptPacer(
+                config.listener()::backlogMillis, () -> surroundings.now().elapsed());
         sealer = new Sealer(config, proposer, TICK);
         settingsRequest = new SettingsRequest(config.folder().resolve("settings"), config.settings(), this::configure);
         replica = new Replica(
@@ -386,6 +387,9 @@ public final class ReplicatedLog implements SiteLog {
                         && peers.stream()
                                 .allMatch(peer ->
                                         peer.status().filter(Status::couldLead).isPresent());
+        if (canHandOver) {
+            engine.raft().ifPresent(Raft::onFollowersSound);
+        }
         gate.setStalled(diskWatch.poll(progress(), canHandOver));
     }
 

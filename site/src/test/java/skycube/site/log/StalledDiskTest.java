@@ -9,7 +9,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import skycube.testing.KnownBug;
 
 /** The disks of real processes hang, crawl or fail for a moment. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -77,7 +76,6 @@ class StalledDiskTest {
     }
 
     @Test
-    @KnownBug(value = "a vote is synced first, and so comes after the election has ended", failsWith = "a new leader")
     void aSoundNodeIsElectedWithTheVoteOfOneWhoseSyncsTakeSeconds() throws Exception {
         try (var site = TestSite.onFaultyDisks(folder)) {
             site.awaitAllServing();
@@ -88,10 +86,29 @@ class StalledDiskTest {
             site.cut(leader, slow); // It falls behind, as it would under load, and so cannot win.
             site.save(3);
 
+            int before = Files.readString(sound.logFile()).length();
+
             leader.kill();
             Thread.sleep(20_000);
 
-            assertThat(sound.health()).as("a new leader").startsWith("LEADER");
+            assertThat(Files.readString(sound.logFile()).substring(before))
+                    .as("a new leader")
+                    .containsOnlyOnce("from CANDIDATE to LEADER");
+            site.awaitHealth(sound, "LEADER"); // After the vote's two syncs, its first commit takes four.
+        }
+    }
+
+    /** Either of the two may win, and the site must then keep its leader. */
+    @Test
+    void twoNodesSaveRecordsWhileTheSyncsOfOneTakeSeconds() throws Exception {
+        try (var site = TestSite.onFaultyDisks(folder)) {
+            site.awaitAllServing();
+            NodeProcess leader = site.leader();
+            site.others(leader).getFirst().setDisk("slow 1500");
+
+            leader.kill();
+
+            site.save(3);
         }
     }
 

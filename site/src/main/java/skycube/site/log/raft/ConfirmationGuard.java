@@ -45,11 +45,13 @@ final class ConfirmationGuard {
 
     private final RaftServer server;
     private final Gate gate;
+    private final SlowVotes votes;
     private final Runnable storeMark;
     private final Lock step = new ReentrantLock(true);
 
     /** @param storeMark stores the node's term, and records its mark with the gate */
-    ConfirmationGuard(RaftServer server, Gate gate, Runnable storeMark) {
+    ConfirmationGuard(RaftServer server, Gate gate, SlowVotes votes, Runnable storeMark) {
+        this.votes = votes;
         this.server = server;
         this.gate = gate;
         this.storeMark = storeMark;
@@ -66,7 +68,8 @@ final class ConfirmationGuard {
 
     /** A pre-vote promises nothing. */
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        return answer(request.getPreVote(), () -> server.requestVote(request));
+        SlowVotes.Call vote = () -> answer(request.getPreVote(), () -> server.requestVote(request));
+        return request.getPreVote() ? vote.make() : votes.answer(vote);
     }
 
     InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {

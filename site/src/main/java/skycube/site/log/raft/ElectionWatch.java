@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /** Checks Ratis's elections by what this node's own requests for votes have brought. Safe for any thread. */
 final class ElectionWatch {
-    /** A candidate asks again after two seconds at most, and the time that it takes to store its term. */
+    /** A candidate sends a request every few seconds, apart from the time that it takes to store its term. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
 
     private volatile long wonTerm;

@@ -69,6 +69,7 @@ public final class Raft implements Closeable {
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private final ElectionWatch elections = new ElectionWatch();
+    private final SlowVotes votes = new SlowVotes();
     private final User user;
     private final Gate gate;
     private final RaftFolder folder;
@@ -103,6 +104,7 @@ public final class Raft implements Closeable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         division = server.getDivision(Settings.GROUP);
+        ElectionTimeouts.install(division, votes);
     }
 
     /** Deletes all entries in that folder, on which no server may be running. */
@@ -181,6 +183,11 @@ public final class Raft implements Closeable {
         return elections.isStuck(division.getInfo().isCandidate(), System.nanoTime());
     }
 
+    /** A leader then has no need to wait long for a reply. */
+    public void onFollowersSound() {
+        votes.onFollowersSound();
+    }
+
     /** It touches no file. */
     public Progress progress() {
         RaftLog log = division.getRaftLog();
@@ -221,7 +228,9 @@ public final class Raft implements Closeable {
         var parameters = new Parameters();
         var envelope = new Envelope(parts.incarnations(), gate);
         parameters.put(
-                Transport.GUARD, new Transport.Guard(envelope, elections, this::recordMark), Transport.Guard.class);
+                Transport.GUARD,
+                new Transport.Guard(envelope, elections, votes, this::recordMark),
+                Transport.Guard.class);
         GrpcConfigKeys.TLS.setConf(parameters, parts.tls().forRatis());
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,

@@ -34,7 +34,7 @@ final class Transport implements GrpcServices {
     static final String GUARD = Guard.class.getName();
 
     /** @param beforeSend stores the node's term, and records its mark with the gate */
-    record Guard(Envelope envelope, ElectionWatch elections, Runnable beforeSend) {}
+    record Guard(Envelope envelope, ElectionWatch elections, SlowVotes votes, Runnable beforeSend) {}
 
     /** Ratis makes it by name. */
     public static final class Type implements RpcType {
@@ -50,7 +50,7 @@ final class Transport implements GrpcServices {
                 @Override
                 public GrpcServices newRaftServerRpc(RaftServer server) {
                     var confirmations =
-                            new ConfirmationGuard(server, guard.envelope().gate(), guard.beforeSend());
+                            new ConfirmationGuard(server, guard.envelope().gate(), guard.votes(), guard.beforeSend());
                     RaftServer guarded = new GuardedServer(server, confirmations).asRaftServer();
                     return new Transport((GrpcServicesImpl) super.newRaftServerRpc(guarded), guard);
                 }
@@ -76,22 +76,28 @@ final class Transport implements GrpcServices {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         guard.elections().onAsking();
         if (!guard.envelope().incarnations().hasJoined()
-                || !Doorman.admits(guard.envelope().gate(), request)) {
+                || !Doorman.admits(guard.envelope().gate(), request)
+                || request.getPreVote() && !guard.votes().mayStand()) {
             return RequestVoteReplyProto.newBuilder()
                     .setServerReply(RaftRpcReplyProto.newBuilder()
                             .setReplyId(request.getServerRequest().getReplyId()))
                     .build();
         }
-        guard.beforeSend().run();
-        RequestVoteReplyProto reply = grpc.requestVote(request.toBuilder()
-                .setServerRequest(guard.envelope().address(request.getServerRequest()))
-                .build());
+        RequestVoteReplyProto reply = guard.votes().ask(request, () -> send(request));
         if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
             guard.elections().onVoteGranted(request.getCandidateTerm());
         }
         // Ratis would discard the vote of a node with an empty log. That node's gate has already decided that it may
         // vote.
         return reply.toBuilder().clearLastEntry().build();
+    }
+
+    private RequestVoteReplyProto send(RequestVoteRequestProto request) throws IOException {
+        guard.elections().onAsking();
+        guard.beforeSend().run();
+        return grpc.requestVote(request.toBuilder()
+                .setServerRequest(guard.envelope().address(request.getServerRequest()))
+                .build());
     }
 
     @Override

@@ -132,8 +132,8 @@ public final class SealPolicy {
         }
         long reached = Math.min(now.wall(), typical.orElse(now.wall()));
         boolean excused = !holds.isEmpty() || isQuorumNew(now);
-        boolean wasKeptWaiting =
-                now.since(receiptsWaitedAt) < PAUSE_MILLIS && now.wall() - reached < MAX_EXCUSED_MILLIS + unappliedMillis;
+        boolean wasKeptWaiting = now.since(receiptsWaitedAt) < PAUSE_MILLIS
+                && now.wall() - reached < MAX_EXCUSED_MILLIS + unappliedMillis;
         // A stranger that is far behind holds nothing, or a stream of new names could hold the seal for ever.
         if (excused || wasKeptWaiting || known != null || now.wall() - reached <= latenessMillis + HOLD_MILLIS) {
             Progress progress = producers.computeIfAbsent(producer, _ -> new Progress());
