@@ -11,8 +11,8 @@ and a hub of 512 MB died. Tighter limits had refused sound sites, as the indepen
 | --- | --- |
 | the changes to write | `AtomicWrite` stages them on the disk beyond 1/32 of the heap. They still take effect all or none, also through a crash |
 | one board's new keys or totals | `Entries` and `Posting` write pieces of 1 MB. A sheet of over 1/16 of the heap is not rewritten |
-| the boards in memory | `ViewCommit` holds one at a time. The `Shelf` counts the tables that really are on the heap, whoever loads them, and lets go as they grow |
-| a frame while it is decoded | `DecodingRoom` looks at the heap itself, once the frame has taken 1/16 of it |
+| the boards in memory | `ViewReportApplier` holds one at a time. The `Shelf` counts the tables that really are on the heap, whoever loads them, and lets go as they grow |
+| a frame while it is decoded | `DecodingHeapCheck` looks at the heap itself, once the frame has taken 1/16 of it |
 | what cannot be cut | a status has at most 4 MB of splits and coarse groups, and sites keep to that. A table has at most 32,768 sums beyond 2^63 |
 | long names in evaluations, answers and orders | they count in the `EvaluationBudget`, and an `OrderBook` starts over beyond 1/16 of the heap |
 
@@ -24,4 +24,4 @@ It now sorts only those, 20,000 in a turn.
 **Cost.** The folders' format is 7. A commit of over 1/32 of the heap is written twice. A frame of over 1/16 of it may cause a collection, and ends its chain
 if there is still no room. A window whose sums break the limit is 503 until it is final. Speed was not measured. A thief can still keep a hub busy.
 
-**Tests.** `LargeFrameTest`, `DecodingRoomTest`, `EvaluationBudgetTest`, `VettingTest`, and the newest of `FrameLimitTest`, `OrderBookTest`, `OutboxTest` and `TotalsTest`.
+**Tests.** `LargeFrameTest`, `DecodingHeapCheckTest`, `EvaluationBudgetTest`, `VettingTest`, and the newest of `FrameLimitTest`, `OrderBookTest`, `OutboxTest` and `TotalsTest`.

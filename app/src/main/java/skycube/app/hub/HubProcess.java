@@ -126,6 +126,6 @@ record HubProcess(HttpServer http) {
                 Math.max(heapBytes / 4, LEAST_DECODING_BYTES),
                 MAX_DECODING_MILLIS,
                 () -> threads.getCurrentThreadCpuTime() / 1_000_000,
-                DecodingRoom.ofThisProcess());
+                DecodingHeapCheck.ofThisProcess());
     }
 }

@@ -2,12 +2,12 @@ package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.COUNT;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
 
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,20 +17,12 @@ import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Bottleneck;
 import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
 
 /** East makes a final with s1 while west is away. East's disk and s1 are then lost, and s1 is written off. */
 @Execution(CONCURRENT)
 class AbsentHubTest {
-    private static final String COUNT = "SELECT count(*) AS n FROM requests";
-
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
-
-    @BeforeEach
-    void putQuery() {
-        hubs.put(EAST, "all", COUNT);
-    }
+    private final TwoHubs hubs = TwoHubs.countingAll();
 
     @Test
     void theFinalIsNotMadeAgainAfterWestHasMovedToAnEmptyFolder() {

@@ -2,6 +2,7 @@ package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.COUNT;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 import static skycube.lab.sim.TwoHubs.at;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,21 +18,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.wire.Layout;
 
 /** What becomes of the finals that only the hubs have, when their disks are lost. */
 @Execution(CONCURRENT)
 class LostHubDisksTest {
-    private static final String COUNT = "SELECT count(*) AS n FROM requests";
-
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
-
-    @BeforeEach
-    void putQuery() {
-        hubs.put(EAST, "all", COUNT);
-    }
+    private final TwoHubs hubs = TwoHubs.countingAll();
 
     @Test
     void hubsThatAreEmptiedInTurnKeepEveryFinalOfASiteThatIsAway() {

@@ -11,17 +11,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
 import skycube.hub.Hub;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.sql.Row;
 
 /** The hubs keep finals for five minutes here, and the sites keep their records for longer. */
 @Execution(CONCURRENT)
-class OldQuestionsTest implements Seams {
+class OldQuestionsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
     private static final Span OLD = new Span(Timeline.EPOCH + 60_000, Timeline.EPOCH + 120_000);
 
-    private final TwoHubs hubs = new TwoHubs(this);
+    private final TwoHubs hubs = new TwoHubs(new FiveMinuteFinals());
     private List<Row> expected;
 
     @BeforeEach
@@ -65,21 +64,5 @@ class OldQuestionsTest implements Seams {
                         Hub.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
         return ((Hub.Found) lookup).answer().rows().page(0, 10);
-    }
-
-    @Override
-    public Hub.Parts hub(Hub.Parts parts) {
-        return new Hub.Parts(
-                parts.layout(),
-                parts.name(),
-                parts.store(),
-                parts.keys(),
-                parts.dialer(),
-                parts.codec(),
-                parts.workers(),
-                parts.random(),
-                parts.memoryBytes(),
-                parts.capacity(),
-                300_000);
     }
 }

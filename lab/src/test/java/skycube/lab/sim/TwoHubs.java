@@ -26,6 +26,7 @@ import skycube.wire.Layout;
 final class TwoHubs {
     static final int EAST = 0;
     static final int WEST = 1;
+    static final String COUNT = "SELECT count(*) AS n FROM requests";
 
     private final World world;
     private final List<Producer> producers;
@@ -44,6 +45,13 @@ final class TwoHubs {
                 .map(site -> new Producer(world, site, load))
                 .toList();
         run(15);
+    }
+
+    /** A cluster with one query, which is named "all" and is {@link #COUNT}. */
+    static TwoHubs countingAll() {
+        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        hubs.put(EAST, "all", COUNT);
+        return hubs;
     }
 
     Producer producer(int site) {

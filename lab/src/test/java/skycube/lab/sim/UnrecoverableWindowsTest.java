@@ -8,14 +8,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.Timeline;
 
 /** The hubs keep finals for five minutes here. An open window keeps every site from deleting its records. */
-class UnrecoverableWindowsTest implements Seams {
-    private final TwoHubs hubs = new TwoHubs(this);
+class UnrecoverableWindowsTest {
+    private final TwoHubs hubs = new TwoHubs(new FiveMinuteFinals());
 
     @BeforeEach
     void putQuery() {
@@ -69,21 +68,5 @@ class UnrecoverableWindowsTest implements Seams {
                 .filter(site -> site.site().equals("s2"))
                 .mapToInt(Hub.SiteStatus::windowsOwed)
                 .sum();
-    }
-
-    @Override
-    public Hub.Parts hub(Hub.Parts parts) {
-        return new Hub.Parts(
-                parts.layout(),
-                parts.name(),
-                parts.store(),
-                parts.keys(),
-                parts.dialer(),
-                parts.codec(),
-                parts.workers(),
-                parts.random(),
-                parts.memoryBytes(),
-                parts.capacity(),
-                300_000);
     }
 }

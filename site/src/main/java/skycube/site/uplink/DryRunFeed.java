@@ -6,7 +6,7 @@ import skycube.cube.Now;
 import skycube.site.Cube;
 
 /** Builds frames as an {@link Uplink} does, and drops them. It uses no connection, and nothing of the site's log. */
-public final class UnsentFeed {
+public final class DryRunFeed {
     /** That of the thinnest usual link. */
     private static final long BYTES_PER_SECOND = 2_000_000;
 
@@ -14,7 +14,7 @@ public final class UnsentFeed {
     private long frames;
 
     /** @param real those of the node's uplink. Their cube is left alone, and the outboxes keep within their {@code memoryBytes}. */
-    public UnsentFeed(Uplink.Parts real, Cube cube, List<Demand> demands, Now now) {
+    public DryRunFeed(Uplink.Parts real, Cube cube, List<Demand> demands, Now now) {
         var parts = new Uplink.Parts(
                 real.layout(),
                 real.site(),

@@ -10,16 +10,17 @@ import java.util.function.LongSupplier;
  * @param usedBytes with whatever garbage there is
  * @param collect returns once the garbage has been collected
  */
-record DecodingRoom(long heapBytes, LongSupplier usedBytes, Runnable collect) implements LongPredicate {
+record DecodingHeapCheck(long heapBytes, LongSupplier usedBytes, Runnable collect) implements LongPredicate {
     /** A frame within this fraction of the heap is not why that is full, and is not worth a collection. */
     private static final int SMALL_DIVISOR = 16;
 
     /** This fraction is left for applying the frame, and for all else that the hub does meanwhile. */
     private static final int SPARE_DIVISOR = 8;
 
-    static DecodingRoom ofThisProcess() {
+    static DecodingHeapCheck ofThisProcess() {
         var runtime = Runtime.getRuntime();
-        return new DecodingRoom(runtime.maxMemory(), () -> runtime.totalMemory() - runtime.freeMemory(), System::gc);
+        return new DecodingHeapCheck(
+                runtime.maxMemory(), () -> runtime.totalMemory() - runtime.freeMemory(), System::gc);
     }
 
     @Override

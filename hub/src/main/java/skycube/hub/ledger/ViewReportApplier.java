@@ -26,10 +26,10 @@ import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
 
 /**
- * One view's part of a commit. Views share no bookmarks and no boards, so they are applied side by side. It holds one board at a time
+ * Applies one view's reports within a commit. Views share no bookmarks and no boards, so they are applied side by side. It holds one board at a time
  * and none of the changes, so the heap that it takes does not grow with the windows that its reports name.
  */
-final class ViewCommit {
+final class ViewReportApplier {
     /** Boards with larger sheets are rewritten one after the other. */
     private static final long SMALL_SHEET_BYTES = 1 << 20;
 
@@ -57,7 +57,7 @@ final class ViewCommit {
     private final List<BoardId> grown = new ArrayList<>();
 
     /** @param bookmarks the view's, by site */
-    ViewCommit(long view, SortedMap<String, Bookmarks> bookmarks, Shared shared) {
+    ViewReportApplier(long view, SortedMap<String, Bookmarks> bookmarks, Shared shared) {
         this.view = view;
         this.bookmarks = bookmarks;
         this.shared = shared;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-final class DecodingRoomTest {
+final class DecodingHeapCheckTest {
     private final AtomicLong garbage = new AtomicLong();
 
     @Test
@@ -29,7 +29,7 @@ final class DecodingRoomTest {
         assertThat(heapWith(700).test(200)).isFalse();
     }
 
-    private DecodingRoom heapWith(long liveBytes) {
-        return new DecodingRoom(1_000, () -> liveBytes + garbage.get(), () -> garbage.set(0));
+    private DecodingHeapCheck heapWith(long liveBytes) {
+        return new DecodingHeapCheck(1_000, () -> liveBytes + garbage.get(), () -> garbage.set(0));
     }
 }
