@@ -360,6 +360,9 @@ public final class ReplicatedLog implements SiteLog {
                 raft.ifPresent(running -> Thread.startVirtualThread(() -> running.reconnect(peer.name())));
             }
             unsettledMillis = Math.max(unsettledMillis, peer.unsettledMillis(now));
+            if (peer.status().map(Status::refuses).orElse(true)) {
+                sealer.onFollowerAway(peer.name(), now);
+            }
         }
         Raft.Progress progress = progress();
         boolean isStuck = commits.poll(progress.committed(), progress.appended());

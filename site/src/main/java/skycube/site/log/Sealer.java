@@ -89,6 +89,12 @@ final class Sealer {
         }
     }
 
+    synchronized void onFollowerAway(String node, Now now) {
+        if (policy != null) {
+            policy.onFollowerAway(node, now);
+        }
+    }
+
     synchronized void onNodeRefusing(Now now) {
         if (policy != null) {
             policy.onNodeRefusing(now);

@@ -18,6 +18,7 @@ import skycube.cube.Span;
  *   <li>for 25 s after a quorum returns, which includes every change of leader;
  *   <li>for 15 s after a node becomes unreachable, from that moment on;
  *   <li>by 11 s for as long as a node is away or does not serve, and 11 s beyond, since any producer may be waiting for it;
+ *   <li>by 22 s for 15 s when the other follower fails next, since a producer may meet both failures;
  *   <li>for a request that has reached a node but not yet the log, up to 15 s;
  *   <li>for a batch that is committed, until it is applied and so its producer is known;
  *   <li>for a named producer that has not got past it yet, as {@link Progress} decides. Time for which the site
@@ -57,11 +58,13 @@ public final class SealPolicy {
 
     private final Map<String, Progress> producers = new LinkedHashMap<>();
     private final List<Hold> holds = new ArrayList<>();
+    private final Absences absences = new Absences();
     private final long termSince;
     private long latenessMillis;
     private long quorumSince;
     private long quorumSeenAt;
     private long nodeAwayAt = Now.LONG_AGO;
+    private long secondFailureAt = Now.LONG_AGO;
     private long receiptsWaitedAt = Now.LONG_AGO;
     private long awaitedIndex = Long.MIN_VALUE;
     private long awaitedSince;
@@ -104,6 +107,14 @@ public final class SealPolicy {
     public void onNodeRefusing(Now now) {
         if (now.since(termSince) > BLIP_MILLIS) {
             nodeAwayAt = now.elapsed();
+        }
+    }
+
+    /** Call it before each poll for each follower that is out of reach or does not serve. */
+    public void onFollowerAway(String node, Now now) {
+        if (absences.beginsAfterAnother(node, RETRY_MILLIS, now) && now.since(termSince) > BLIP_MILLIS) {
+            secondFailureAt = now.elapsed();
+            producers.values().forEach(progress -> progress.excuse(RETRY_MILLIS, now));
         }
     }
 
@@ -159,6 +170,9 @@ public final class SealPolicy {
         long limit = Math.min(now.wall() - unappliedMillis, settledBefore) - MARGIN_MILLIS;
         if (now.since(nodeAwayAt) < RETRY_MILLIS) {
             limit = Math.min(limit, now.wall() - RETRY_MILLIS);
+        }
+        if (now.since(secondFailureAt) < HOLD_MILLIS) {
+            limit = Math.min(limit, now.wall() - 2 * RETRY_MILLIS);
         }
         for (Hold hold : holds) {
             limit = Math.min(limit, hold.limit());
@@ -241,7 +255,7 @@ public final class SealPolicy {
             }
         }
 
-        /** It can neither be heard nor gain on the clock while it waits for a receipt. */
+        /** It can neither be heard nor gain on the clock while it waits for a receipt, or for a node that has failed. */
         void excuse(long millis, Now now) {
             if (!hasLapsed(now) && now.since(advancedAt) < MAX_EXCUSED_MILLIS) {
                 receiptWaitMillis += millis;

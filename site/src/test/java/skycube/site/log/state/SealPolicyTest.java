@@ -94,6 +94,30 @@ class SealPolicyTest {
     }
 
     @Test
+    void aProducerMaySpendTenSecondsOnEachOfTwoFollowersThatFailInTurn() {
+        runTo(9_900);
+        runTo(14_000, () -> away("a"));
+        runTo(18_500, () -> reachable = 2);
+        runTo(22_500, () -> away("b"));
+        runTo(30_000, () -> reachable = 2);
+        assertThat(sealed).isEqualTo(START + 5_000);
+    }
+
+    @Test
+    void soMayOneThatIsSendingABacklog() {
+        runTo(4_000, () -> send("p", elapsed));
+        runTo(60_000, () -> {
+            send("p", elapsed / 10 + 4_000);
+            keepReceiptsWaiting();
+        });
+        runTo(64_000, () -> away("a"));
+        runTo(68_500, () -> reachable = 2);
+        runTo(72_500, () -> away("b"));
+        runTo(80_000, () -> reachable = 2);
+        assertThat(sealed).isEqualTo(START + 5_000);
+    }
+
+    @Test
     void aChainOfNewProducersThatAllLagKeepsNoSliceOpenForThirtySeconds() {
         runTo(4_000, () -> send("first", elapsed));
         runTo(120_000, () -> {
@@ -239,6 +263,11 @@ class SealPolicyTest {
         send("p", 300_000);
         runTo(15_000);
         assertThat(sealed).isEqualTo(START);
+    }
+
+    private void away(String follower) {
+        reachable = 1;
+        policy.onFollowerAway(follower, now());
     }
 
     private void keepReceiptsWaiting() {
