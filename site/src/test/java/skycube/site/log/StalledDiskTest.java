@@ -104,7 +104,7 @@ class StalledDiskTest {
         try (var site = TestSite.onFaultyDisks(folder)) {
             site.awaitAllServing();
             NodeProcess leader = site.leader();
-            site.others(leader).getFirst().setDisk("slow 1500");
+            site.others(leader).getFirst().setDisk("slow 2200");
 
             leader.kill();
 
