@@ -78,6 +78,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [broken-elections](broken-elections.md): two flaws in Ratis's elections.
 - [chained-seal-holds](chained-seal-holds.md): producers that lagged could keep a window open for over 30 s.
 - [failed-term-write-drops-log](failed-term-write-drops-log.md): after one failed sync, a node deleted its own sound log.
+- [full-disk-empty-final](full-disk-empty-final.md): a node whose disk filled answered a question with a final count of 0.
 - [full-disk-never-returns](full-disk-never-returns.md): after a full disk, two sound nodes saved nothing.
 - [full-node-is-mute](full-node-is-mute.md): a node on a disk without a free byte could not vouch for a peer.
 - [given-up-records-stop-expiry](given-up-records-stop-expiry.md): after a record file was given up, nothing expired any more.

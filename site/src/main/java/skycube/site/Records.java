@@ -24,6 +24,15 @@ public interface Records {
     /** The starts of the slices in the span that hold records, ascending. */
     long[] slices(Span span);
 
+    /**
+     * Likewise for a span that was sealed by that position, so that no slice of it can pass for empty.
+     *
+     * @throws RecordsBehindException as do the other methods that are given a position or a sealed time
+     */
+    default long[] sealedSlices(Span span, long position) {
+        return slices(span);
+    }
+
     Horizon horizon();
 
     /** Records booked before this time may have been deleted. */

@@ -23,6 +23,7 @@ import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Binding;
 import skycube.hub.Answer;
+import skycube.site.RecordsBehindException;
 import skycube.site.log.state.FleetNews;
 import skycube.site.views.ExpiredException;
 import skycube.site.views.Look;
@@ -80,6 +81,8 @@ final class SqlApi {
             throw new Problem(503, "the answer was not ready in time; give a longer \"timeout\", or a shorter span");
         } catch (ExecutionException e) {
             throw explain(e.getCause());
+        } catch (RecordsBehindException e) {
+            throw explain(e);
         } finally {
             places.release();
         }
@@ -140,6 +143,7 @@ final class SqlApi {
         return switch (cause) {
             case ExpiredException e -> new Problem(410, String.valueOf(e.getMessage()));
             case RollUpPendingException e -> new Problem(503, e.getMessage() + "; try another node of the site");
+            case RecordsBehindException e -> new Problem(503, e.getMessage() + "; try another node of the site");
             case StaleSnapshotException e -> new Problem(503, e.getMessage() + "; ask again");
             case TooCostlyException e -> new Problem(422, String.valueOf(e.getMessage()));
             case RejectedExecutionException e -> new Problem(429, String.valueOf(e.getMessage()));

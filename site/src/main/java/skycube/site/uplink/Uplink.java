@@ -20,6 +20,7 @@ import skycube.cube.Now;
 import skycube.cube.Spill;
 import skycube.site.CatalogKeeper;
 import skycube.site.Cube;
+import skycube.site.RecordsBehindException;
 import skycube.wire.Catalog;
 import skycube.wire.Chain;
 import skycube.wire.Connection;
@@ -209,6 +210,9 @@ public final class Uplink implements Endpoint {
         } catch (Spill.NoRoomException e) {
             // Only the chain's own tables are half changed, and the site can go on saving records without them.
             LOG.warn("Beginning the chain anew, since neither heap nor disk has room for it: {}", e.toString());
+            var _ = discardOrders(now);
+        } catch (RecordsBehindException e) {
+            LOG.info("Ending the chain: {}", e.getMessage()); // This node has stopped leading during this turn.
             var _ = discardOrders(now);
         }
     }

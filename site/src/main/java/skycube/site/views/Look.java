@@ -17,7 +17,7 @@ import skycube.site.Records;
  *
  * <p>Looks take turns on one thread and leave no panes behind, so a costly one delays only other looks. Cancelling a
  * future stops its work. A future fails with {@link ExpiredException}, {@link RollUpPendingException},
- * {@link StaleSnapshotException}, {@link TooCostlyException}, or {@link RejectedExecutionException} if too many wait.
+ * {@link StaleSnapshotException}, {@link skycube.site.RecordsBehindException}, {@link TooCostlyException}, or {@link RejectedExecutionException} if too many wait.
  */
 public final class Look {
     private static final int MAX_WAITING = 32;

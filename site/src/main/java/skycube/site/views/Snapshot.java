@@ -42,7 +42,7 @@ record Snapshot(long position, long sealedBefore, Map<Long, LiveFeed> feeds, Nav
         long border = Math.clamp(sealedBefore, span.start(), span.end());
         return LongStream.concat(
                         span.start() < border
-                                ? Arrays.stream(records.slices(new Span(span.start(), border)))
+                                ? Arrays.stream(records.sealedSlices(new Span(span.start(), border), position))
                                 : LongStream.empty(),
                         slices.subMap(border, span.end()).keySet().stream().mapToLong(Long::longValue))
                 .toArray();

@@ -45,6 +45,10 @@ public final class Seals {
         dropExpired(old.hoursFrom(), horizon.hoursFrom());
     }
 
+    public boolean hasSealed(long millis) {
+        return firstAtOrBeyond(millis) < times.size();
+    }
+
     /** See {@link Records#sealPosition}. */
     public long position(long millis) {
         return positions.getLong(sealOf(millis));

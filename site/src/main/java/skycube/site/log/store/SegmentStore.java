@@ -17,6 +17,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.site.Horizon;
+import skycube.site.RecordsBehindException;
 import skycube.site.log.state.Archive;
 import skycube.site.log.state.Footprint;
 import skycube.site.log.store.Segment.Stretch;
@@ -133,11 +134,20 @@ public final class SegmentStore implements Archive {
 
     @Override
     public synchronized long sealPosition(long millis) {
+        if (!index.seals.hasSealed(millis)) {
+            throw new RecordsBehindException("the seal of " + millis);
+        }
         return index.seals.position(millis);
     }
 
     @Override
     public synchronized long[] slices(Span span) {
+        return index.slices(span);
+    }
+
+    @Override
+    public synchronized long[] sealedSlices(Span span, long position) {
+        requireReached(position);
         return index.slices(span);
     }
 
@@ -205,10 +215,14 @@ public final class SegmentStore implements Archive {
                 : new Segment(booked.position(), booked.sealedBefore());
     }
 
-    private synchronized List<Part> parts(Span span, long throughPosition) {
-        if (throughPosition > index.position) {
-            throw new IllegalStateException("position " + throughPosition + " is beyond this node's " + index.position);
+    private synchronized void requireReached(long position) {
+        if (position > index.position) {
+            throw new RecordsBehindException("position " + position);
         }
+    }
+
+    private synchronized List<Part> parts(Span span, long throughPosition) {
+        requireReached(throughPosition);
         var parts = new ArrayList<Part>();
         for (Segment segment : index.segmentsIn(span)) {
             if (segment.content().name() <= throughPosition) {
