@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -11,15 +12,20 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import skycube.app.Failure;
 import skycube.app.http.Json;
+import skycube.app.security.Tokens;
 import skycube.app.topology.Setting;
 
 /** Brings the standing queries in line with a folder of definitions. */
 record QueryFolder(Client hubs, Terminal terminal) {
     private static final String SUFFIX = ".yaml";
 
-    /** Returns the exit code. Nothing is changed unless every file is a valid definition. */
+    /**
+     * Returns the exit code. Nothing is changed unless every file is valid, and the hub would take each of them on its own.
+     * Files that fit one by one may not fit together, which only adding them shows.
+     */
     int apply(Path folder, boolean replace, boolean prune) {
         SortedMap<String, JsonNode> wanted = read(folder);
+        requireAcceptable(wanted, replace);
         var differing = new HashSet<String>();
         wanted.forEach((name, definition) -> {
             if (!put(name, definition, replace)) {
@@ -36,9 +42,49 @@ record QueryFolder(Client hubs, Terminal terminal) {
         return differing.isEmpty() ? 0 : Failure.REFUSED;
     }
 
+    private void requireAcceptable(SortedMap<String, JsonNode> wanted, boolean replace) {
+        var owners = new HashMap<String, String>();
+        hubs.get("/v1/queries")
+                .path("queries")
+                .forEach(query -> owners.put(
+                        query.get("name").asText(), query.get("owner").asText()));
+        String me = bearer();
+        wanted.forEach((name, definition) -> {
+            String owner = owners.get(name);
+            if (owner == null) {
+                requireRoom(name + " was not added, since the catalog has no room for it", definition);
+            } else if (replace && differs(name, definition)) {
+                if (!me.equals(owner) && !me.equals(Tokens.ADMINISTRATOR)) {
+                    throw new Failure(
+                            Failure.REFUSED,
+                            "%s was not replaced, since it belongs to %s; only that token or operator.token may delete it"
+                                    .formatted(name, owner));
+                }
+                requireRoomBesideOld(name, definition);
+            }
+        });
+    }
+
+    /** Only for a name that is taken, since the hub then compares the definitions and changes nothing. */
+    private boolean differs(String name, JsonNode definition) {
+        try {
+            hubs.send("PUT", Client.queryPath(name), definition).json();
+            return false;
+        } catch (Client.Refusal refusal) {
+            if (refusal.status != 409) {
+                throw refusal;
+            }
+            return true;
+        }
+    }
+
+    private String bearer() {
+        return hubs.get("/v1/status").path("you").asText();
+    }
+
     /** While NAME differs from its file, NAME~ID stays: it may be the query that the file describes. */
     private void prune(Set<String> wanted, Set<String> differing) {
-        String me = hubs.get("/v1/status").get("you").asText();
+        String me = bearer();
         for (JsonNode query : hubs.get("/v1/queries").get("queries")) {
             String name = query.get("name").asText();
             if (query.get("owner").asText().equals(me)
@@ -57,12 +103,12 @@ record QueryFolder(Client hubs, Terminal terminal) {
             return true;
         } catch (Client.Refusal refusal) {
             if (refusal.status != 409) {
-                throw refusal;
+                throw new Failure(Failure.REFUSED, name + " was not added: " + refusal.getMessage());
             }
             existing = refusal.problem.get("existing");
         }
         if (replace) {
-            requireRoom(name, definition);
+            requireRoomBesideOld(name, definition);
             hubs.deleteQuery(existing);
             putAfterDeletion(name, definition);
         }
@@ -81,13 +127,16 @@ record QueryFolder(Client hubs, Terminal terminal) {
     }
 
     /** The old query and its answers must not be given up for one that the catalog then refuses. */
-    private void requireRoom(String name, JsonNode definition) {
+    private void requireRoomBesideOld(String name, JsonNode definition) {
+        requireRoom(
+                name + " was not replaced, since the catalog has no room for its new definition beside the old one",
+                definition);
+    }
+
+    private void requireRoom(String complaint, JsonNode definition) {
         JsonNode reason = hubs.send("POST", "/v1/explain", definition).json().path("no_room");
         if (reason.isTextual()) {
-            throw new Failure(
-                    Failure.REFUSED,
-                    "%s was not replaced, since the catalog has no room for its new definition beside the old one: %s. Delete queries first"
-                            .formatted(name, reason.asText()));
+            throw new Failure(Failure.REFUSED, "%s: %s. Delete queries first".formatted(complaint, reason.asText()));
         }
     }
 
