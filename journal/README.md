@@ -236,12 +236,16 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 
 **Bugs in clients, a site's own answers and tests**
 - [aged-cluster-race](aged-cluster-race.md): the test of an old cluster failed now and then.
+- [apply-stops-halfway](apply-stops-halfway.md): `query apply` added some files before it refused another.
 - [cli-changes-values](cli-changes-values.md): the command line changed exact values.
+- [cursor-at-another-window](cursor-at-another-window.md): a cursor gave its own rows at another window's address.
 - [cut-export-looks-whole](cut-export-looks-whole.md): a broken export looked whole.
 - [export-hides-marks](export-hides-marks.md): an export and a scrape dropped an answer's marks.
+- [page-with-body-is-cut](page-with-body-is-cut.md): a later page of a one-time question had its connection cut.
 - [replace-loses-query](replace-loses-query.md): `apply --replace` could delete a query and add none.
 - [replaced-query](replaced-query.md): readers went on with another query that had taken the name.
 - [scrape-counts-twice](scrape-counts-twice.md): the example scrape job counted everything twice.
+- [scrape-ignores-id](scrape-ignores-id.md): a scrape ignored `id=`.
 - [scrape-lacks-high](scrape-lacks-high.md): a scrape lacked a bound.
 - [site-final-by-old-region](site-final-by-old-region.md): a site's own final changed with its region.
 - [site-option-ignored](site-option-ignored.md): `--site` was ignored when a URL was set.

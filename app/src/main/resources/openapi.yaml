@@ -182,6 +182,7 @@ paths:
           description: The rows beyond it are counted in skycube_answer_rows_omitted.
           schema: {type: integer, minimum: 0, maximum: 100000, default: 100000}
         - {name: window, in: query, schema: {enum: [ended, open], default: ended}}
+        - {$ref: "#/components/parameters/id"}
       responses:
         "200": {$ref: "#/components/responses/Prometheus"}
         default: {$ref: "#/components/responses/Problem"}

@@ -28,6 +28,11 @@ public interface Rows {
         return Optional.empty();
     }
 
+    /** The plan that gave these rows, if they know it. */
+    default Optional<Plan> plan() {
+        return storedUnder().or(() -> listing().map(Listing::plan));
+    }
+
     /** The plan under which both hubs keep these rows. Empty unless they are a stored final answer's. */
     default Optional<Plan> storedUnder() {
         return Optional.empty();

@@ -22,7 +22,6 @@ import skycube.app.http.Problem;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.hub.Answer;
-import skycube.sql.Listing;
 import skycube.sql.Plan;
 import skycube.sql.Rows;
 
@@ -86,30 +85,42 @@ public final class AnswerPages {
         Answer get() throws IOException, InterruptedException;
     }
 
-    /** Answers a question that is not the request's, or throws a {@link Problem}. */
+    /** Answers a one-time question, or throws a {@link Problem}. */
     public interface LookBackSource {
         Answer get(LookBack question) throws IOException, InterruptedException;
     }
 
-    /** For a node that stores no final answers. */
-    public void reply(Call call, @Nullable String query, Source source) throws IOException, InterruptedException {
-        reply(call, query, source, NO_STORE);
-    }
-
     /**
-     * Replies with the page that the request's {@code limit} and {@code cursor} ask for. The source is asked only if
+     * Replies with the page of that window that the request's {@code limit} and {@code cursor} ask for. The source is asked only if
      * there is no cursor, or for a final answer that is not pinned here. The store is asked only if the source no longer
      * gives that answer.
-     *
-     * @param query null for an answer to {@code /v1/sql}
      */
-    public void reply(Call call, @Nullable String query, Source source, LookBackSource store)
+    public void replyWithWindow(Call call, String query, long start, Source source, LookBackSource store)
             throws IOException, InterruptedException {
         int limit = limit(call);
         String cursor = call.parameter("cursor");
         Page page = cursor != null
                 ? next(query, cursor, limit, source, store)
                 : first(query, source.get(), limit).orElseThrow(AnswerPages::noRoom);
+        if (page.window().start() != start) {
+            throw ofAnotherAnswer();
+        }
+        page.replyTo(call);
+    }
+
+    /** For a node that stores no final answers. */
+    public void replyToLookBack(Call call, LookBackSource source) throws IOException, InterruptedException {
+        replyToLookBack(call, source, NO_STORE);
+    }
+
+    /** As {@link #replyWithWindow}, for the question in the request's body. A request with a cursor may leave that out. */
+    public void replyToLookBack(Call call, LookBackSource source, LookBackSource store)
+            throws IOException, InterruptedException {
+        int limit = limit(call);
+        String cursor = call.parameter("cursor");
+        Page page = cursor != null
+                ? nextOfLookBack(LookBack.readIfValid(call), cursor, limit, source, store)
+                : first(null, source.get(LookBack.read(call)), limit).orElseThrow(AnswerPages::noRoom);
         page.replyTo(call);
     }
 
@@ -150,9 +161,20 @@ public final class AnswerPages {
         }
         int offset = Integer.parseInt(parts.group(2));
         if (!Objects.equals(pin.heading.query(), query) || offset > pin.rows.count()) {
-            throw new Problem(400, "cursor: it belongs to another answer");
+            throw ofAnotherAnswer();
         }
         return page(pin, offset, limit);
+    }
+
+    private Page nextOfLookBack(
+            Optional<LookBack> question, String cursor, int limit, LookBackSource source, LookBackSource store)
+            throws IOException, InterruptedException {
+        Page page = next(null, cursor, limit, () -> source.get(question.orElseThrow(Pins::gone)), store);
+        if (question.orElse(null) instanceof LookBack asked
+                && !page.answers(Plan.compile(schema, asked.sql()), asked.span())) {
+            throw ofAnotherAnswer();
+        }
+        return page;
     }
 
     public void report(Metrics metrics) {
@@ -215,7 +237,7 @@ public final class AnswerPages {
         try {
             answer = source.get();
         } catch (Problem refusal) {
-            // The query has been deleted, or a look back came without its body.
+            // The query has been deleted, or the request is not the one that gave the cursor.
             throw refusal.status() == 404 || refusal.status() == 400 ? Pins.gone() : refusal;
         }
         if (!answer.isFinal()) {
@@ -234,13 +256,17 @@ public final class AnswerPages {
      */
     private static @Nullable String finalId(Heading heading, Answer answer) {
         Rows rows = answer.rows();
-        Optional<Plan> plan = rows.storedUnder().or(() -> rows.listing().map(Listing::plan));
+        Optional<Plan> plan = rows.plan();
         return plan.isEmpty() || !answer.isFinal()
                 ? null
                 : FINAL
                         + HexFormat.of()
                                 .toHexDigits(Digest.of(
                                         plan.get().fingerprint() + " " + rows.count() + " " + heading.before()));
+    }
+
+    private static Problem ofAnotherAnswer() {
+        return new Problem(400, "cursor: it belongs to another answer; send it with the request that gave it");
     }
 
     private static Problem noRoom() {

@@ -1,6 +1,7 @@
 package skycube.app.answers;
 
 import java.io.IOException;
+import java.util.Optional;
 import skycube.app.http.Call;
 import skycube.app.http.Problem;
 import skycube.app.topology.Setting;
@@ -17,7 +18,7 @@ public record LookBack(String sql, Span span, long timeoutMillis) {
         this(sql, span, DEFAULT_TIMEOUT_MILLIS);
     }
 
-    public static LookBack read(Call call) throws IOException {
+    static LookBack read(Call call) throws IOException {
         Setting body = call.json("sql", "from", "to", "timeout");
         return Problem.ifInvalid(() -> {
             var span = new Span(boundary(body.get("from")), boundary(body.get("to")));
@@ -26,6 +27,15 @@ public record LookBack(String sql, Span span, long timeoutMillis) {
             body.get("timeout").require(timeout <= MAX_TIMEOUT_MILLIS, "must be 1h at most");
             return new LookBack(body.get("sql").text(), span, timeout);
         });
+    }
+
+    /** Empty if the body is no question, as when a request with a cursor has none. */
+    static Optional<LookBack> readIfValid(Call call) throws IOException {
+        try {
+            return Optional.of(read(call));
+        } catch (Problem _) {
+            return Optional.empty();
+        }
     }
 
     private static long boundary(Setting setting) {

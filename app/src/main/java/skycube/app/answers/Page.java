@@ -8,6 +8,8 @@ import java.io.OutputStream;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Call;
+import skycube.cube.Span;
+import skycube.sql.Plan;
 import skycube.sql.Rows;
 
 /** One page of an answer, whose cursor is already good. Its rows are rendered as it is written, on one line. */
@@ -35,6 +37,15 @@ public final class Page {
         this.cursor = cursor;
         this.text = text;
         this.hold = hold;
+    }
+
+    Span window() {
+        return heading.window();
+    }
+
+    /** Whether it is a page of the answer to that plan over that span. Rows that know no plan are judged by the span alone. */
+    boolean answers(Plan plan, Span span) {
+        return window().equals(span) && rows.plan().stream().allMatch(own -> own.fingerprint() == plan.fingerprint());
     }
 
     public void replyTo(Call call) throws IOException {

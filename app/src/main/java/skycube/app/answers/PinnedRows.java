@@ -15,6 +15,7 @@ import skycube.sql.Rows;
 final class PinnedRows implements Rows {
     private final int count;
     private final boolean hasListing;
+    private final Optional<Plan> plan;
     private final Optional<Plan> storedUnder;
     /** The hub keeps a window's newest revision anyway, and while it does, the files need not be read. */
     private final WeakReference<Rows> original;
@@ -25,6 +26,7 @@ final class PinnedRows implements Rows {
     PinnedRows(Rows rows) {
         count = rows.count();
         hasListing = rows.listing().isPresent();
+        plan = rows.plan();
         storedUnder = rows.storedUnder();
         original = new WeakReference<>(rows);
         kept = rows;
@@ -52,6 +54,11 @@ final class PinnedRows implements Rows {
         return rows != null
                 ? rows.portion(offset, limit)
                 : requireNonNull(files).portion(offset, limit);
+    }
+
+    @Override
+    public Optional<Plan> plan() {
+        return plan;
     }
 
     @Override

@@ -59,9 +59,10 @@ final class AnswerHandlers {
         long start = Call.wholeNumber("the window's start", call.segment("start"));
         String after = call.parameter("after");
         OptionalLong id = QueryHandlers.id(call);
-        pages.reply(
+        pages.replyWithWindow(
                 call,
                 name,
+                start,
                 () -> desk.peek(name, start)
                         .filter(_ -> after == null && id.isEmpty())
                         .orElseGet(() -> found(desk.await((hub, now) -> {
@@ -107,12 +108,19 @@ final class AnswerHandlers {
             throw new Problem(400, "window: expected \"ended\" or \"open\"");
         }
         int limit = call.number("limit").isPresent() ? AnswerPages.limit(call) : AnswerPages.MAX_LIMIT;
-        Definition definition =
-                desk.ask((hub, _) -> QueryHandlers.find(hub, name)).definition();
+        OptionalLong id = QueryHandlers.id(call);
+        Definition definition = desk.ask((hub, _) -> {
+            QueryHandlers.requireId(hub, name, id);
+            return QueryHandlers.find(hub, name).definition();
+        });
         Series windows = definition.windows();
         long latestStart = desk.ask(Hub::time) - (which.equals("open") ? 0 : windows.length());
         long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
-        Hub.Lookup lookup = desk.await((hub, now) -> hub.answer(name, start, null, now));
+        Hub.Lookup lookup = desk.await((hub, now) -> {
+            // The labels and the window come from that definition, so the answer must too.
+            QueryHandlers.requireId(hub, name, OptionalLong.of(definition.id()));
+            return hub.answer(name, start, null, now);
+        });
         if (lookup instanceof Hub.NotFound) {
             call.reply(200, Metrics.CONTENT_TYPE, new byte[0]);
         } else {
@@ -140,7 +148,7 @@ final class AnswerHandlers {
 
     void lookBack(Call call) throws IOException, InterruptedException {
         SiteHeader.requireNone(call);
-        pages.reply(call, null, () -> answer(LookBack.read(call), call::hasHungUp), this::answer);
+        pages.replyToLookBack(call, question -> answer(question, call::hasHungUp), this::answer);
     }
 
     private Answer answer(LookBack request) throws InterruptedException {

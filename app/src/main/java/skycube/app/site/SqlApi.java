@@ -64,7 +64,7 @@ final class SqlApi {
 
     void answer(Call call) throws IOException, InterruptedException {
         SiteHeader.requireSite(call, member.get().name());
-        pages.reply(call, null, () -> answer(LookBack.read(call)));
+        pages.replyToLookBack(call, this::answer);
     }
 
     private Answer answer(LookBack question) throws InterruptedException {

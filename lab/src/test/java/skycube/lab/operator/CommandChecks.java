@@ -11,17 +11,24 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.app.Failure;
 import skycube.app.Main;
+import skycube.lab.client.Api;
 import skycube.lab.client.Wait;
 
 abstract class CommandChecks {
@@ -134,11 +141,48 @@ abstract class CommandChecks {
         String path = "/v1/queries/" + Stage.QUERY;
         String id = run("query", "show", Stage.QUERY, "--json").json().get("id").asText();
 
-        for (String below : List.of("/windows/" + stage.settled, "/stream")) {
+        for (String below : List.of("/windows/" + stage.settled, "/stream", "/metrics")) {
             assertThat(head("east", path + below + "?id=" + id + " HTTP/1.1")).contains(" 200 ");
             assertThat(head("east", path + below + "?id=00000000000000ab HTTP/1.1"))
                     .contains(" 404 ");
         }
+    }
+
+    @Test
+    void aCursorIsRefusedAtAnotherWindow() throws Exception {
+        String windows = "/v1/queries/" + Stage.QUERY + "/windows/";
+        Api east = stage.hub("east");
+        String cursor = "?cursor="
+                + east.read(windows + stage.settled + "?limit=0").get("cursor").asText();
+
+        assertThat(east.get(windows + stage.settled + cursor).status()).isEqualTo(200);
+        assertThat(east.get(windows + (stage.settled + Stage.WINDOW_MILLIS) + cursor)
+                        .status())
+                .isEqualTo(400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east", "s0-1"})
+    void aCursorIsRefusedWithAnotherQuestion(String name) throws Exception {
+        Api node = stage.hub(name);
+        long to = stage.settled + 5_000;
+        Wait.until(
+                name + " to have a row",
+                Duration.ofMinutes(1),
+                () -> ask(node, "limit=0", COUNT, to).body().hasNonNull("cursor"));
+        String cursor =
+                "cursor=" + ask(node, "limit=0", COUNT, to).body().get("cursor").asText();
+
+        assertThat(ask(node, cursor, COUNT.toLowerCase(Locale.ROOT), to).status())
+                .isEqualTo(200);
+        assertThat(ask(node, cursor, COUNT, to + 5_000).status()).isEqualTo(400);
+        assertThat(ask(node, cursor, COUNT + " WHERE status = 500", to).status())
+                .isEqualTo(400);
+    }
+
+    private Api.Reply ask(Api node, String parameters, String sql, long to) throws IOException, InterruptedException {
+        String body = Api.JSON.writeValueAsString(Map.of("sql", sql, "from", stage.settled, "to", to));
+        return node.send(node.request("/v1/sql?" + parameters).POST(BodyPublishers.ofString(body)));
     }
 
     private String headOfExport(String version) throws IOException {
@@ -226,6 +270,38 @@ abstract class CommandChecks {
         assertThat(shown.out()).contains(COUNT).doesNotContain("LIKE");
         assertThat(refused.exitCode()).isEqualTo(Failure.REFUSED);
         assertThat(refused.err()).contains("kept was not replaced");
+    }
+
+    @Test
+    void aFolderWithAQueryThatTheCatalogHasNoRoomForChangesNothing(@TempDir Path folder) throws Exception {
+        List<String> costly = List.of("costly0", "costly1", "costly2", "costly3");
+        costly.forEach(name -> run("query", "add", name, withMostSearches(name)));
+        Files.writeString(folder.resolve("cheap.yaml"), "sql: " + COUNT);
+        Files.writeString(folder.resolve("dear.yaml"), "sql: " + withMostSearches("dear"));
+
+        Stage.Ran refused = run("query", "apply", folder.toString());
+        Stream.concat(costly.stream(), Stream.of("cheap")).forEach(name -> run("query", "rm", name));
+
+        assertThat(refused.out()).isEmpty();
+        assertThat(refused.exitCode()).isEqualTo(Failure.REFUSED);
+        assertThat(refused.err()).contains("dear was not added");
+    }
+
+    @Test
+    void norDoesOneThatWouldReplaceAnotherOperatorsQuery(@TempDir Path folder) throws Exception {
+        String[] apply = {"query", "apply", folder.toString(), "--replace", newToken("cy")};
+        run("query", "add", "theirs", COUNT);
+        Files.writeString(folder.resolve("mine.yaml"), "sql: " + COUNT);
+        Files.writeString(folder.resolve("theirs.yaml"), "sql: " + COUNT + "\nwindow: 1h");
+
+        Stage.Ran refused = run(apply);
+        Files.writeString(folder.resolve("theirs.yaml"), "sql: " + COUNT);
+        Stage.Ran accepted = run(apply);
+        Stream.of("mine", "theirs").forEach(name -> run("query", "rm", name));
+
+        assertThat(refused.out()).isEmpty();
+        assertThat(refused.err()).contains("belongs to operator");
+        assertThat(accepted.out()).isEqualTo("added     mine\nunchanged theirs\n");
     }
 
     /** A query with as many LIKE patterns as one may have. The catalog has room for four of them. */
