@@ -108,6 +108,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [otlp-one-byte-drops-batch](otlp-one-byte-drops-batch.md): one bad value cost a whole OTLP request in JSON.
 - [paused-shipper-skips-olddir](paused-shipper-skips-olddir.md): a paused shipper skipped a whole rotated file.
 - [shipper-blind-in-outage](shipper-blind-in-outage.md): the shipper did not look at its logs during an outage.
+- [shipper-compressed-log](shipper-compressed-log.md): the shipper dropped the later lines of a log that is written compressed.
 - [shipper-ignores-uncounted](shipper-ignores-uncounted.md): the shipper said nothing of lines that no query counts.
 - [shipper-slow-way](shipper-slow-way.md): a batch that needed over 5 s was sent for ever.
 - [shipper-spends-good-lines](shipper-spends-good-lines.md): the shipper had the site reject good lines.

@@ -27,6 +27,7 @@ final class CompressedContent implements Content {
 
     private final Compression compression;
     private final Source source;
+    private final long stepBytes;
     /** A comparison that was interrupted by {@link NotReached} is repeated, and must not make the reader start over. */
     private final Map<SampledLine, SampledLine.Found> found = new HashMap<>();
 
@@ -38,7 +39,9 @@ final class CompressedContent implements Content {
     /** The text just before the position. */
     private byte[] recent = {};
 
-    CompressedContent(Compression compression, Source source) {
+    /** @param stepBytes how much text a read passes over before it throws {@link NotReached} */
+    CompressedContent(Compression compression, Source source, long stepBytes) {
+        this.stepBytes = stepBytes;
         this.compression = compression;
         this.source = source;
     }
@@ -93,7 +96,7 @@ final class CompressedContent implements Content {
     }
 
     private void skipTo(long offset) throws IOException {
-        long goal = Math.min(offset, position + compression.stepBytes());
+        long goal = position + Math.min(offset - position, stepBytes);
         recent = new byte[0];
         decompress(goal - position, OutputStream.nullOutputStream());
         if (position == goal && goal < offset) {

@@ -75,6 +75,11 @@ final class LogFile implements Closeable {
         return content instanceof CompressedContent;
     }
 
+    /** Whether it is compressed and yet has the name of a log, so that a server may add to it. */
+    boolean isCompressedLog() {
+        return listed.role() == ListedFile.Role.LIVE && isCompressed();
+    }
+
     Content content() {
         return content;
     }
@@ -102,8 +107,7 @@ final class LogFile implements Closeable {
         if (now != fingerprint) {
             fingerprint = now;
             content.close();
-            Optional<Compression> compression = Compression.of(head);
-            content = compression.isEmpty() ? this::readRaw : new CompressedContent(compression.get(), this::rawStream);
+            content = Compression.of(head).map(this::decompressed).orElse(this::readRaw);
         }
     }
 
@@ -121,6 +125,12 @@ final class LogFile implements Closeable {
     public void close() throws IOException {
         content.close();
         channel.close();
+    }
+
+    /** Each change starts decompression over, so a reader that went in steps might never reach the end of a log that grows. */
+    private Content decompressed(Compression compression) {
+        boolean grows = isCompressedLog(); // It was one before this change already.
+        return new CompressedContent(compression, this::rawStream, grows ? Long.MAX_VALUE : compression.stepBytes());
     }
 
     private InputStream rawStream() throws IOException {

@@ -59,7 +59,7 @@ final class NewLogs {
         var unsent = new UnsentLines(table, format, WhenUnsure.REFUSE, new FormatCheck(format, WhenUnsure.REFUSE));
         for (LogFile file : files) {
             if (logs.contains(file.listed().log()) && isNamed(file)) {
-                unsent.skip(file);
+                unsent.noteBeginning(file);
             }
         }
         return table;

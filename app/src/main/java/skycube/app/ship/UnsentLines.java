@@ -99,6 +99,15 @@ final class UnsentLines {
 
     /** Counts all that the file holds as read. */
     void skip(LogFile file) throws IOException {
+        skip(file, file.isCompressedLog());
+    }
+
+    /** As {@link #skip}, but quick for any file. It is for a table that only has to recognise the file. */
+    void noteBeginning(LogFile file) throws IOException {
+        skip(file, false);
+    }
+
+    private void skip(LogFile file, boolean findsEnd) throws IOException {
         while (true) {
             try {
                 Choice choice = matcher.choose(file);
@@ -106,7 +115,7 @@ final class UnsentLines {
                         ? choice.match()
                         : Match.none(choice.match().progress().key());
                 if (match.kind() == Kind.COMPLETE || match.kind() == Kind.BRANCHES) {
-                    skipFrom(match, file);
+                    skipFrom(match, file, findsEnd);
                 }
                 file.content().close();
                 return;
@@ -214,25 +223,36 @@ final class UnsentLines {
             send(unread, file, lines, searchedUntil, batch);
             return Pause.BATCH_FULL;
         }
-        skipFrom(unread, file);
+        skipFrom(unread, file, file.isCompressedLog());
         return Pause.LATER;
     }
 
-    private void skipFrom(Match match, LogFile file) throws IOException {
+    /** @param findsEnd whether to decompress all of a compressed file, so that lines which are added later can be told */
+    private void skipFrom(Match match, LogFile file, boolean findsEnd) throws IOException {
         NextLines first = NextLines.read(file, match.sameUntil(), BATCH_BYTES, List.of(), format);
         FileProgress progress = advance(match, file, first.lines());
         if (first.isAll()) {
             return;
         }
-        if (file.isCompressed()) {
+        if (!file.isCompressed()) {
+            skipBatch(progress, file, Math.max(progress.end(), file.size() - BATCH_BYTES + 1));
+        } else if (findsEnd) {
+            boolean isAll = false;
+            while (!isAll) {
+                isAll = skipBatch(progress, file, progress.end());
+            }
+        } else {
             progress.skipTheRest();
-            return;
         }
-        long from = Math.max(progress.end(), file.size() - BATCH_BYTES + 1);
-        byte[] last = NextLines.read(file, from, BATCH_BYTES, List.of(), format).lines();
-        if (last.length > 0) {
-            progress.add(from, last, format);
+    }
+
+    /** Returns whether the file has no further line. */
+    private boolean skipBatch(FileProgress progress, LogFile file, long from) throws IOException {
+        NextLines next = NextLines.read(file, from, BATCH_BYTES, List.of(), format);
+        if (next.lines().length > 0) {
+            progress.add(from, next.lines(), format);
         }
+        return next.isAll();
     }
 
     /** Records that these lines, which follow the matching part of the file, have been read. */

@@ -1,0 +1,54 @@
+package skycube.app.ship;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/** The server itself compresses the log, one piece at each flush, as nginx does with {@code access_log … gzip}. */
+class CompressedLogTest extends ShippingFixture {
+    @Test
+    void fromEndSkipsOnlyWhatTheLogHeldAtTheStart() throws Exception {
+        flush(UnsentLines.BATCH_BYTES * 5 / 2, Compression.GZIP);
+        written.clear();
+        fromEnd = true;
+        ship();
+
+        flush(10_000, Compression.GZIP);
+        ship();
+        flush(10_000, Compression.GZIP);
+        Files.move(log, rotated(1));
+        flush(10_000, Compression.GZIP);
+        ship();
+
+        assertEachSavedOnce();
+    }
+
+    @Test
+    void newLinesAreReadThoughALongLogGrowsAtEveryLook() throws Exception {
+        flush(Compression.XZ.stepBytes() * 8, Compression.XZ);
+        ship();
+        ShipperCheckpoint stored = ShipperCheckpoint.load(state).orElseThrow();
+        var options = new Shipper.Options(arguments, state, cluster, format, fromEnd, whenUnsure);
+        var marks = new SiteMarks(new Courier(nodes, _ -> {}));
+
+        try (var follower = new LogFollower(options, stored.progress(), stored.whereabouts(), marks)) {
+            follower.begin(false);
+            for (int look = 0; look < 3; look++) {
+                flush(1_000, Compression.XZ);
+                assertThat(follower.read(LogFollower.Mode.FOLLOW).records()).isNotEmpty();
+            }
+        }
+    }
+
+    private void flush(int bytes, Compression compression) throws IOException {
+        Path buffer = home.resolve("buffer");
+        writeBytes(buffer, bytes);
+        Files.write(log, FileTools.compress(Files.readAllBytes(buffer), compression), CREATE, APPEND);
+        Files.delete(buffer);
+    }
+}
