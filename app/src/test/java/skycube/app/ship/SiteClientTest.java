@@ -48,6 +48,20 @@ class SiteClientTest {
     }
 
     @Test
+    void soItDoesIfEveryReceiptArrivesWhileOtherNodesAreTried() throws Exception {
+        SiteClient client = clientOfNodeThatTakes(Duration.ofMillis(300));
+        loadHttpClasses();
+
+        int status = 0;
+        for (int attempts = 0; attempts < 12 && status == 0; attempts++) {
+            status = client.post(BATCH).status();
+            Thread.sleep(status == 0 ? 1_000 : 0);
+        }
+
+        assertThat(status).isEqualTo(200);
+    }
+
+    @Test
     void aPausedNodeGetsNoMoreThanTheUsualTimeoutHoweverOftenItIsTried() throws InterruptedException {
         SiteClient client = clientOfNodeThatTakes(Duration.ofMinutes(1));
 

@@ -153,9 +153,9 @@ final class BoardTest {
         byte[] copy = copyOfTheirs();
 
         received(copy, copy.length);
-        for (int length = 1; length < copy.length; length++) {
+        for (int length = 0; length < copy.length; length++) {
             byte[] cut = Arrays.copyOf(copy, length);
-            assertThatThrownBy(() -> received(cut, cut.length)).isInstanceOf(CorruptException.class);
+            assertThatThrownBy(() -> new IncomingSheet(ID.window()).add(cut, true)).isInstanceOf(CorruptException.class);
         }
     }
 

@@ -74,6 +74,20 @@ final class FeedTest {
         assertThat(nextFrameBytes()).isBetween(10_000, 50_000);
     }
 
+    @Test
+    void withoutRoomToSpillItLoadsOneLargePastWindowAtATimeHoweverLargeItsHeap() {
+        List<Span> owed = List.of(WINDOW, new Span(60_000, 120_000), new Span(120_000, 180_000));
+        Feed cramped = feedOfFloods(owed, new OutboxBudget(512 << 20, () -> 0));
+        Feed withOne = feedOfFlood();
+
+        for (Feed one : List.of(cramped, withOne)) {
+            one.poll(_ -> {}, NOW);
+            one.build(0, 250_000, Long.MAX_VALUE, NOW);
+        }
+
+        assertThat(cramped.backlogBytes()).isPositive().isLessThan(withOne.backlogBytes() * 3 / 2);
+    }
+
     @ParameterizedTest(name = "{1} with a heap of {0} MB")
     @CsvSource({"64, 1", "160, 2"})
     void withoutRoomToSpillItHoldsOnlyAsManyLargePastWindowsAsItsHeapAllows(long heapMegabytes, int held) {
