@@ -155,7 +155,8 @@ final class BoardTest {
         received(copy, copy.length);
         for (int length = 0; length < copy.length; length++) {
             byte[] cut = Arrays.copyOf(copy, length);
-            assertThatThrownBy(() -> new IncomingSheet(ID.window()).add(cut, true)).isInstanceOf(CorruptException.class);
+            assertThatThrownBy(() -> new IncomingSheet(ID.window()).add(cut, true))
+                    .isInstanceOf(CorruptException.class);
         }
     }
 
