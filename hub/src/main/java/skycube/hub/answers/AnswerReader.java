@@ -1,0 +1,62 @@
+package skycube.hub.answers;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.hub.links.Links;
+import skycube.wire.Definition;
+
+/** Finds one window's answer for a reader: in the stored finals, or in the window's question, which it opens if need be. */
+final class AnswerReader {
+    private final Topics topics;
+    private final Finals finals;
+    private final WindowExpiry expiry;
+    private final Links links;
+
+    AnswerReader(Topics topics, Finals finals, WindowExpiry expiry, Links links) {
+        this.topics = topics;
+        this.finals = finals;
+        this.expiry = expiry;
+        this.links = links;
+    }
+
+    CompletableFuture<Hub.Lookup> read(
+            Definition definition, long start, @Nullable Revision revision, long time, Now now) {
+        Query query = topics.query(definition).orElse(null);
+        Span window = definition.windows().window(start);
+        if (query == null || !definition.windows().has(window)) {
+            return CompletableFuture.completedFuture(new Hub.NotFound(
+                    "the query's windows start at " + definition.windows().first() + " and then every "
+                            + definition.windows().slide() + " ms"));
+        }
+        if (expiry.verdictOn(query, window).orElse(null) instanceof Hub.Expired verdict) {
+            return CompletableFuture.completedFuture(verdict);
+        }
+        Question question = query.topic().questions().get(window);
+        Optional<Hub.Lookup> known = question != null ? Optional.empty() : lookUp(query, window, revision, time, now);
+        return known.map(CompletableFuture::completedFuture)
+                .orElseGet(() -> requireNonNull(query.open(window)).read(revision, now));
+    }
+
+    /** For a window that has not expired and is no question: empty if it should be one. */
+    private Optional<Hub.Lookup> lookUp(Query query, Span window, @Nullable Revision after, long time, Now now) {
+        query.holdFinal(window);
+        return query.topic()
+                .finalAnswer(window, finals)
+                .map(answer -> Shown.ofFinal(answer).asFinalAfter(after))
+                .or(() -> {
+                    if (window.start() > time) {
+                        return Optional.of(
+                                after == null && window.start() > links.time().latest(now)
+                                        ? new Hub.NotFound("that window has not begun")
+                                        : new Hub.NotYet("that window has not begun here"));
+                    }
+                    return Optional.empty();
+                });
+    }
+}
