@@ -44,7 +44,6 @@ commit passed it, with 11.0 s.
 One window of five minutes was not final 420 s after the traffic. Some from before the flood took 160 to 270 s, and both hubs fell silent for 4 s several times.
 That run had no log of turns, so its causes are not known, nor whether these fixes made anything worse. Begin with the hubs' turns and the `Evaluator`'s shares.
 
-- A chain's frames are decoded in order, and the pace that a hub grants for tails is fixed. A hub that decodes far slower than that keeps a site's
-  refreshes behind its tail. `BusyHubsTest` shows it, expected to fail. A pace that follows the waits in acknowledgements should mend it; it was not tried.
+- A hub that decodes far slower than the pace that it grants kept a site's refreshes behind its tail. That has [since been mended](refreshes-wait-at-slow-hub.md), but for a flood's first frames.
 - Histograms are never deferred, so a percentile by a flood's keys still merges all its buckets in the round. That is by reading, and was not measured.
 - One step cannot be cut short: a table of millions that doubles, or a top-up that meets new names after known ones. We saw up to 3 s.

@@ -1,0 +1,20 @@
+# A site's refreshes waited at a slow hub behind its flood's tail
+
+**How it showed.** It was [a known issue](flood-delays-refreshes.md#what-remains), found by reading. With ten flooded light sites, and both hubs on the same four cores
+as they, frames of 50 bytes waited up to 9 s at a hub.
+
+**Cause.** A hub takes a chain's frames in order. The pace that it grants for tails is fixed, and `LinkBudget` leaves the wait at the hub out of its
+samples, as it must. So a site kept as much at a slow hub as its link can have in flight, about a megabyte, and each refresh waited for all of that.
+
+**Fix.** Acknowledgements already say how long a frame waited. Once that is over 2 s, `HubWindow` limits what is unacknowledged to what the hub worked off in 2 s, and to no
+less than 50 kB. Tails wait for room in that window. Refreshes do not, but a round of them is cut down to it, the costliest first. The window grows again with each frame
+that waits less. A hub that is passed over does not count, nor does one that is too slow for 50 kB while the other is prompt.
+
+**Tried, and not kept.** Beginning each chain with the smallest window. It would cost every new leader some round trips, and a hub that decodes 10 kB a second is late all the same.
+
+**Cost.** Nothing changes until a frame has waited 2 s. From then on a flood's tails and finals come at the pace of the slower hub. If every hub keeps each frame for over 2 s
+whatever its size, as on very slow disks, a site sends only about 50 kB in each such wait. No format changes.
+
+**Left.** The first frames of a flood, up to a megabyte, leave before any wait is known. And 50 kB are too many for a hub that decodes under about 20 kB a second for each site.
+
+**Tests.** `BusyHubsTest.everyQueryStaysFresh…` and `HubWindowTest`. `BusyHubsTest.aCountDoesNotWait…`, with hubs that decode 10 kB a second, is still expected to fail.
