@@ -252,11 +252,14 @@ final class Channel {
         var panes = new LinkedHashMap<List<Outbox>, List<Partial>>();
         pending.forEach((slice, increments) -> {
             var passing = new ArrayList<Outbox>();
+            List<IndexedPartial> indexed = increments.stream()
+                    .map(one -> new IndexedPartial(one, shape))
+                    .toList();
             for (Outbox outbox : windows.containing(slice)) {
                 if (fits && windows.isReportable(outbox) && outbox.passesOn(groups)) {
                     passing.add(outbox);
                 } else {
-                    increments.forEach(increment -> outbox.add(increment, hasTime));
+                    indexed.forEach(increment -> outbox.add(increment, hasTime));
                 }
             }
             if (!passing.isEmpty()) {

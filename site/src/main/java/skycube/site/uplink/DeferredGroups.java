@@ -9,12 +9,12 @@ import skycube.cube.Keys;
 import skycube.cube.Shape;
 
 /**
- * The small groups of increments that there was no time to merge. They stay where they are, under a cap for each increment,
+ * The small groups of increments, with their buckets, that there was no time to merge. They stay where they are, under a cap for each increment,
  * which takes a hundredth of the time. The increments are only read, since other windows share them.
  */
 final class DeferredGroups {
     /** Some rows of one increment. The caps may be those of rows that have left; the totals of additive measures are exact. */
-    private record Lot(Cells cells, BitSet rows, long[] caps, long[] totals) {}
+    private record Lot(IndexedPartial increment, BitSet rows, long[] caps, long[] totals) {}
 
     private final Shape shape;
     private final Deque<Lot> lots = new ArrayDeque<>();
@@ -34,17 +34,18 @@ final class DeferredGroups {
     }
 
     long memoryBytes() {
-        return lots.stream().mapToLong(lot -> lot.cells.memoryBytes()).sum();
+        return lots.stream().mapToLong(lot -> lot.increment.memoryBytes()).sum();
     }
 
     /** @param rows at least one. Each must count a record, and their sums must not saturate. */
-    void add(Cells increment, BitSet rows) {
+    void add(IndexedPartial increment, BitSet rows) {
+        Cells cells = increment.groups();
         var lot = new Lot(increment, rows, shape.identities(), shape.identities());
         for (int measure = 0; measure < shape.width(); measure++) {
             var fold = shape.folds().get(measure);
             for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-                lot.caps[measure] = fold.furthest(lot.caps[measure], increment.get(row, measure));
-                lot.totals[measure] = fold.merge(lot.totals[measure], increment.get(row, measure));
+                lot.caps[measure] = fold.furthest(lot.caps[measure], cells.get(row, measure));
+                lot.totals[measure] = fold.merge(lot.totals[measure], cells.get(row, measure));
             }
         }
         lots.add(lot);
@@ -52,9 +53,9 @@ final class DeferredGroups {
     }
 
     /** Hands over all the rows of that group. */
-    void takeGroup(byte[] key, ObjIntConsumer<Cells> target) {
+    void takeGroup(byte[] key, ObjIntConsumer<IndexedPartial> target) {
         for (Lot lot : lots) {
-            int row = lot.cells.keys().find(key);
+            int row = lot.increment.groups().keys().find(key);
             if (row != Keys.ABSENT && lot.rows.get(row)) {
                 take(lot, row, target);
             }
@@ -63,7 +64,7 @@ final class DeferredGroups {
     }
 
     /** Hands over up to that many rows of the oldest increment. */
-    void takeOldest(int count, ObjIntConsumer<Cells> target) {
+    void takeOldest(int count, ObjIntConsumer<IndexedPartial> target) {
         Lot lot = lots.element();
         int row = lot.rows.nextSetBit(0);
         for (int taken = 0; taken < count && row >= 0; taken++, row = lot.rows.nextSetBit(row)) {
@@ -78,12 +79,14 @@ final class DeferredGroups {
         lots.forEach(lot -> summary.add(lot.caps, lot.totals));
     }
 
-    private void take(Lot lot, int row, ObjIntConsumer<Cells> target) {
-        target.accept(lot.cells, row);
+    private void take(Lot lot, int row, ObjIntConsumer<IndexedPartial> target) {
+        target.accept(lot.increment, row);
         lot.rows.clear(row);
         size--;
         for (int measure = 0; measure < shape.width(); measure++) {
-            lot.totals[measure] -= shape.folds().get(measure).isAdditive() ? lot.cells.get(row, measure) : 0;
+            lot.totals[measure] -= shape.folds().get(measure).isAdditive()
+                    ? lot.increment.groups().get(row, measure)
+                    : 0;
         }
     }
 }

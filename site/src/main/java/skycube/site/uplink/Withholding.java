@@ -10,7 +10,6 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Cells;
 import skycube.cube.Coarsener;
-import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Name;
 import skycube.cube.Partial;
@@ -27,7 +26,7 @@ final class Withholding {
 
     private final Shape shape;
     private final Coarsener coarsener;
-    private Partial unsent;
+    private IndexedPartial unsent;
     private DeferredGroups deferred;
     private @Nullable Survey survey;
     /** The rows that have been added to since the last {@link #bounds}. */
@@ -40,7 +39,7 @@ final class Withholding {
     Withholding(Shape shape, Coarsener coarsener) {
         this.shape = shape;
         this.coarsener = coarsener;
-        this.unsent = Partial.empty(shape);
+        this.unsent = new IndexedPartial(Partial.empty(shape), shape);
         this.deferred = new DeferredGroups(shape);
     }
 
@@ -66,13 +65,13 @@ final class Withholding {
 
     /** How many cells a group brings along, with its histograms and a long name. */
     double cellsPerGroup() {
-        return Math.max(1, (double) Price.cellsOf(unsent) / Math.max(1, cells().size()));
+        return Math.max(1, (double) Price.cellsOf(unsent.partial()) / Math.max(1, cells().size()));
     }
 
     /** About how many cells that group would bring along. A long name counts only until it has crossed. */
     double cellsOf(Name group) {
         long nameCells = Price.cellsOfNames(1, group.bytes().length);
-        return Math.max(1, (double) unsent.size() / Math.max(1, cells().size()))
+        return Math.max(1, (double) unsent.partial().size() / Math.max(1, cells().size()))
                 + (nameCells == 0 || hasBeenTaken(group) ? 0 : nameCells);
     }
 
@@ -99,8 +98,8 @@ final class Withholding {
         }
     }
 
-    /** Once the time is up, it merges only the large groups and the histograms, and defers the rest. */
-    void add(Partial more, BooleanSupplier hasTime) {
+    /** Once the time is up, it merges only the large groups, and defers the rest. */
+    void add(IndexedPartial more, BooleanSupplier hasTime) {
         if (deferred.increments() >= MOST_DEFERRED_INCREMENTS) {
             summarize();
         }
@@ -111,13 +110,10 @@ final class Withholding {
         Cells added = more.groups();
         int row = 0;
         while (row < added.size() && (row % STEP_ROWS != 0 || added.size() <= STEP_ROWS || hasTime.getAsBoolean())) {
-            merge(added, row++);
+            merge(more, row++);
         }
         if (row < added.size()) {
-            deferSmall(added, row);
-        }
-        for (int i = 0; i < shape.distributions(); i++) {
-            unsent.histograms().get(i).addAll(more.histograms().get(i));
+            deferSmall(more, row);
         }
     }
 
@@ -131,11 +127,11 @@ final class Withholding {
     /** As {@link #add}, but without copying what may be millions of groups: the partial becomes this object's own. */
     void adopt(Partial loaded) {
         if (isSummarized()) {
-            add(loaded, () -> true);
+            add(new IndexedPartial(loaded, shape), () -> true);
             return;
         }
-        Partial earlier = unsent;
-        unsent = loaded;
+        IndexedPartial earlier = unsent;
+        unsent = new IndexedPartial(loaded, shape);
         groups = loaded.groups().size();
         survey = null;
         grown.set(0, groups);
@@ -150,21 +146,15 @@ final class Withholding {
             named.forEach(name -> deferred.takeGroup(name.bytes(), this::merge));
         }
         Partial taken = Partial.empty(shape);
-        Arrays.stream(rows).filter(row -> cells().get(row, 0) > 0).forEach(row -> move(row, taken.groups()));
+        Arrays.stream(rows).filter(row -> cells().get(row, 0) > 0).forEach(row -> move(row, taken));
         for (Name name : groups() == 0 ? List.<Name>of() : named) {
             int row = cells().keys().find(name.bytes());
             if (row == Keys.ABSENT) {
                 taken.groups().row(name.bytes(), 0, name.bytes().length);
                 cells().row(name.bytes(), 0, name.bytes().length);
             } else {
-                move(row, taken.groups());
+                move(row, taken);
             }
-        }
-        for (int i = 0; i < shape.distributions(); i++) {
-            moveBuckets(
-                    unsent.histograms().get(i),
-                    taken.groups().keys(),
-                    taken.histograms().get(i));
         }
         if (groups() == 0) {
             clear();
@@ -208,10 +198,12 @@ final class Withholding {
         return survey;
     }
 
-    private void merge(Cells added, int from) {
+    private void merge(IndexedPartial more, int from) {
+        Cells added = more.groups();
         int row = cells().row(added.keys(), from);
         groups += cells().get(row, 0) == 0 && added.get(from, 0) > 0 ? 1 : 0;
         cells().merge(row, added, from);
+        unsent.mergeBuckets(row, more, from);
         grown.set(row);
         if (survey != null) {
             survey.add(added, from);
@@ -219,7 +211,8 @@ final class Withholding {
     }
 
     /** Defers the small ones of the rows from that one on, and merges the others. */
-    private void deferSmall(Cells added, int fromRow) {
+    private void deferSmall(IndexedPartial more, int fromRow) {
+        Cells added = more.groups();
         long[] totals = Outbox.totalsOf(added, shape);
         var small = new BitSet();
         small.set(fromRow, Survey.isSaturated(totals, shape) ? fromRow : added.size());
@@ -234,10 +227,10 @@ final class Withholding {
             }
         }
         for (int row = small.nextClearBit(fromRow); row < added.size(); row = small.nextClearBit(row + 1)) {
-            merge(added, row);
+            merge(more, row);
         }
         if (!small.isEmpty()) {
-            deferred.add(added, small);
+            deferred.add(more, small);
         }
     }
 
@@ -247,35 +240,23 @@ final class Withholding {
     }
 
     private void clear() {
-        unsent = Partial.empty(shape);
+        unsent = new IndexedPartial(Partial.empty(shape), shape);
         deferred = new DeferredGroups(shape);
         survey = null;
         grown.clear();
         groups = 0;
     }
 
-    private void move(int row, Cells target) {
-        target.add(cells(), row);
+    /** A histogram goes whole with its group: a cap on each of its buckets would ruin a p99. */
+    private void move(int row, Partial target) {
+        target.groups().add(cells(), row);
+        unsent.moveBuckets(row, target);
         if (cells().get(row, 0) > 0) {
             if (survey != null) {
                 survey.subtract(row);
             }
             cells().clear(row);
             groups--;
-        }
-    }
-
-    /** A histogram goes whole with its group: a cap on each of its buckets would ruin a p99. */
-    private void moveBuckets(Cells histogram, Keys takenGroups, Cells target) {
-        var key = new Key();
-        for (int row = 0; row < histogram.size(); row++) {
-            if (histogram.get(row, 0) > 0) {
-                byte[] bytes = key.clear().encoded(histogram.keys(), row).bytes();
-                if (takenGroups.find(bytes, 0, Key.skip(shape.keys(), bytes)) != Keys.ABSENT) {
-                    target.add(histogram, row);
-                    histogram.clear(row);
-                }
-            }
         }
     }
 }

@@ -31,7 +31,7 @@ final class WithholdingTest {
 
     @Test
     void withoutTimeItMergesOnlyTheLargeGroupsOfAFlood() {
-        withholding.add(increment(new SplittableRandom(1)), () -> false);
+        withholding.add(new IndexedPartial(increment(new SplittableRandom(1)), SHAPE), () -> false);
 
         assertThat(withholding.cells().size()).isLessThan(withholding.groups() / 4);
         assertThat(withholding.cells().keys().find(nameOf(0).bytes())).isNotNegative();
@@ -39,7 +39,7 @@ final class WithholdingTest {
 
     @Test
     void aLongNameIsDearOnlyUntilItHasCrossed() {
-        withholding.add(increment(new SplittableRandom(1)), () -> true);
+        withholding.add(new IndexedPartial(increment(new SplittableRandom(1)), SHAPE), () -> true);
         var name = new Name(new Key().text("x".repeat(600)).toArray());
         assertThat(withholding.cellsOf(name)).isGreaterThan(40);
 
@@ -72,7 +72,7 @@ final class WithholdingTest {
     void afterMinutesWithoutTimeItKeepsOnlyBounds() {
         Partial increment = increment(new SplittableRandom(1));
         for (int refresh = 0; refresh < 130; refresh++) {
-            withholding.add(increment, () -> false);
+            withholding.add(new IndexedPartial(increment, SHAPE), () -> false);
             oracle.addAll(increment.groups());
         }
 
@@ -81,7 +81,7 @@ final class WithholdingTest {
     }
 
     private void add(Partial increment, SplittableRandom random) {
-        withholding.add(increment, random::nextBoolean);
+        withholding.add(new IndexedPartial(increment, SHAPE), random::nextBoolean);
         oracle.addAll(increment.groups());
     }
 

@@ -1,0 +1,104 @@
+package skycube.site.uplink;
+
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import skycube.cube.Cells;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.cube.Totals;
+
+/**
+ * A partial whose groups can be merged or moved one by one, each with its histograms' buckets. A flood has millions of buckets,
+ * so a pass over all of them for each report would hold up the other views. The index is made when it is first needed.
+ */
+final class IndexedPartial {
+    private final Shape shape;
+    private final Partial partial;
+    /** By distribution. */
+    private final List<BucketLists> lists;
+
+    /** For each group, a linked list of its rows in one histogram. A link is a row plus one, so 0 ends a list. */
+    private static final class BucketLists {
+        final Totals firstByGroup = new Totals(List.of(Fold.COUNT));
+        final Totals nextByBucket = new Totals(List.of(Fold.COUNT));
+
+        void addNextBucketTo(int group) {
+            while (firstByGroup.size() <= group) {
+                firstByGroup.ensure(firstByGroup.size());
+            }
+            int bucket = nextByBucket.ensure(nextByBucket.size());
+            nextByBucket.set(bucket, 0, firstByGroup.get(group, 0));
+            firstByGroup.set(group, 0, bucket + 1L);
+        }
+
+        void forEachBucketOf(int group, IntConsumer action) {
+            int link = group < firstByGroup.size() ? (int) firstByGroup.get(group, 0) : 0;
+            for (; link != 0; link = (int) nextByBucket.get(link - 1, 0)) {
+                action.accept(link - 1);
+            }
+        }
+    }
+
+    IndexedPartial(Partial partial, Shape shape) {
+        this.shape = shape;
+        this.partial = partial;
+        lists = Stream.generate(BucketLists::new).limit(shape.distributions()).toList();
+    }
+
+    Partial partial() {
+        return partial;
+    }
+
+    Cells groups() {
+        return partial.groups();
+    }
+
+    long memoryBytes() {
+        return partial.memoryBytes()
+                + lists.stream()
+                        .mapToLong(one -> one.firstByGroup.memoryBytes() + one.nextByBucket.memoryBytes())
+                        .sum();
+    }
+
+    /** Merges the buckets of another partial's group into those of this one's group with the same key. */
+    void mergeBuckets(int group, IndexedPartial other, int otherGroup) {
+        for (int distribution = 0; distribution < lists.size(); distribution++) {
+            BucketLists own = listsOf(distribution);
+            Cells target = partial.histograms().get(distribution);
+            Cells source = other.partial.histograms().get(distribution);
+            other.listsOf(distribution).forEachBucketOf(otherGroup, bucket -> {
+                target.add(source, bucket);
+                if (target.size() > own.nextByBucket.size()) {
+                    own.addNextBucketTo(group);
+                }
+            });
+        }
+    }
+
+    /** Adds that group's buckets to the target's histograms, and leaves them empty here. */
+    void moveBuckets(int group, Partial target) {
+        for (int distribution = 0; distribution < lists.size(); distribution++) {
+            Cells from = partial.histograms().get(distribution);
+            Cells to = target.histograms().get(distribution);
+            listsOf(distribution).forEachBucketOf(group, bucket -> {
+                if (from.get(bucket, 0) > 0) {
+                    to.add(from, bucket);
+                    from.clear(bucket);
+                }
+            });
+        }
+    }
+
+    private BucketLists listsOf(int distribution) {
+        BucketLists known = lists.get(distribution);
+        Cells histogram = partial.histograms().get(distribution);
+        while (known.nextByBucket.size() < histogram.size()) {
+            byte[] key = histogram.keys().get(known.nextByBucket.size());
+            known.addNextBucketTo(groups().keys().find(key, 0, Key.skip(shape.keys(), key)));
+        }
+        return known;
+    }
+}
