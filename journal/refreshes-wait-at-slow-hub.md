@@ -8,7 +8,7 @@ samples, as it must. So a site kept as much at a slow hub as its link can have i
 
 **Fix.** Acknowledgements already say how long a frame waited. Once that is over 2 s, `HubWindow` limits what is unacknowledged to what the hub worked off in 2 s, and to no
 less than 50 kB. Tails wait for room in that window. Refreshes do not, but a round of them is cut down to it, the costliest first. The window grows again with each frame
-that waits less. A hub that is passed over does not count, nor does one that is too slow for 50 kB while the other is prompt.
+that waits less. A hub that is passed over does not count, nor does one that is too slow for 50 kB while the other is prompt, or that acknowledges nothing of what is relayed.
 
 **Tried, and not kept.** Beginning each chain with the smallest window. It would cost every new leader some round trips, and a hub that decodes 10 kB a second is late all the same.
 

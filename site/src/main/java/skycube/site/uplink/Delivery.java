@@ -136,9 +136,9 @@ final class Delivery {
     }
 
     /** The room at the hub that has least. One that is hopelessly slow is not allowed to slow the other's backlog. */
-    Feed.HubRoom hubRoom() {
+    Feed.HubRoom hubRoom(Now now) {
         return readers.stream()
-                .filter(reader -> reader.way != null && !isLeftBehind(reader))
+                .filter(reader -> reader.way != null && !isLeftBehind(reader, now))
                 .map(reader -> new Feed.HubRoom(reader.window.bytes(), keptBytes(reader.acknowledged, next)))
                 .min(Comparator.comparingLong(room -> room.windowBytes() - room.unacknowledgedBytes()))
                 .orElse(Feed.HubRoom.UNLIMITED);
@@ -191,7 +191,10 @@ final class Delivery {
         probe(now);
     }
 
-    private boolean isLeftBehind(Reader reader) {
+    private boolean isLeftBehind(Reader reader, Now now) {
+        if (!isDirect(reader) && now.since(reader.advancedAt) > 2 * RELAY_LAG_MILLIS) {
+            return true; // The relay may be stuck, or that hub may refuse the site.
+        }
         if (passedOver != null) {
             return passedOver.reader == reader;
         }
