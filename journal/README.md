@@ -101,6 +101,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [slow-disks-save-nothing](slow-disks-save-nothing.md): syncs of 400 ms stopped a site's receipts.
 - [slow-leader-disk](slow-leader-disk.md): a leader on a slow disk kept the lead, and refused most batches.
 - [burst-withholds-receipts](burst-withholds-receipts.md): after a burst, a site gave no receipts until its cube had caught up.
+- [third-disk-stays-full](third-disk-stays-full.md): after three full disks, the last node kept its expired files.
 - [two-failures-make-late](two-failures-make-late.md): a rolling restart of the followers made a punctual producer's records late.
 - [slow-vote](slow-vote.md): with one node down and another on a slow disk, a site elected no leader.
 - [slow-receipts-make-late](slow-receipts-make-late.md): slow receipts made punctual producers' records late.

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import skycube.cube.BatchCodec;
 import skycube.cube.Booked;
 import skycube.cube.ByteWriter;
@@ -162,12 +163,19 @@ public final class SegmentStore implements Archive {
 
     /**
      * Deletes the files of records that have expired at the other nodes, for a node that cannot follow the log until it
-     * has room. The index drops them when it catches up. The newest file stays, since the log will append to it.
+     * has room. The index drops them when it catches up. The newest file stays, since the log will append to it. Those that
+     * the index has dropped go too, since such a node writes no checkpoint.
      */
     public void deleteExpired(long keptFrom) throws IOException {
-        for (long name : expired(keptFrom)) {
+        for (long name : Stream.concat(dropped().stream(), expired(keptFrom).stream()).toList()) {
             Files.deleteIfExists(folder.file(name));
         }
+    }
+
+    /** The segments that the index has dropped, but for the newest of the last checkpoint, which a replay may append to. */
+    private synchronized List<Long> dropped() {
+        Long newest = index.segments().floorKey(syncedPosition) == null ? expired.floor(syncedPosition) : null;
+        return expired.stream().filter(name -> !name.equals(newest)).toList();
     }
 
     /** The segments that end before that time, but for the newest, which later entries may yet extend. */

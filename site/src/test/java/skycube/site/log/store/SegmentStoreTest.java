@@ -304,6 +304,23 @@ class SegmentStoreTest {
     }
 
     @Test
+    void aFullNodeDeletesTheFilesThatExpiredAfterItsLastCheckpoint() throws Exception {
+        extendHistory(new SplittableRandom(6), 500);
+        var full = new Node("b").catchUp().checkpoint();
+        Path oldest = full.file(0);
+        history.add(new Command.Configure(new SiteSettings(Map.of(SiteSettings.Key.RECORDS, 5_000L))));
+        history.add(new Command.Seal(sealed += 5_000, Span.sliceOf((START + sealed) / 2)));
+        var peer = new Node("a").catchUp().checkpoint();
+
+        full.catchUp().store.deleteExpired(peer.store.keptFrom());
+
+        assertThat(oldest).doesNotExist();
+        var restarted = new Node("b");
+        restarted.menderFrom(peer).turn();
+        assertThat(restarted.segments.suspectCount()).isZero();
+    }
+
+    @Test
     void aRefreshAndAStatusCostTheSameHoweverManySegmentsThereAre() throws IOException {
         var node = new Node("a");
         addSegments(20);
