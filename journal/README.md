@@ -131,6 +131,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 **Bugs in expiry, and with wrong clocks**
 - [early-since-dropped](early-since-dropped.md): sites dropped totals that an absent hub still needed.
 - [expiry-before-split](expiry-before-split.md): a percentile's window was neither final nor 410.
+- [retained-lacks-new-query](retained-lacks-new-query.md): a new query's window was answered from records that were about to go.
 - [expiry-overtakes-load](expiry-overtakes-load.md): records that expired while they were being read cost a window for good.
 - [given-up-hides-older](given-up-hides-older.md): one window that was given up made all older ones 410.
 - [given-up-hides-peers-final](given-up-hides-peers-final.md): a hub kept a 410 although the other hub had the final.

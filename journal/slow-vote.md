@@ -14,7 +14,8 @@ A node does not stand while it stores a vote. A leader whose vote took over a se
 are sound. A follower's timeout is as it was, so an ordinary failover is as quick. `ElectionTimeouts` puts the waits into Ratis, by setting one of its fields.
 
 **Result.** Real processes under load kept one leader with syncs of 1.2, 1.8, 3 and 4 s, and with 1.5 s on both disks. It served after about 2 s and
-six syncs. With syncs of up to 2.5 s the producers got receipts, and no record was late.
+six syncs. With syncs of up to 2.5 s the producers got receipts, and no record was late. The check of the operator's documents found the same bug with all three
+nodes up and syncs of 0.8 s: a restart of the leader stopped the site for over 90 s, and now for 10 to 13 s.
 
 **Cost.** A leader that was elected by a slow vote, and then loses that follower too, may take up to 45 s to say so at `/health`. It confirms nothing meanwhile.
 A split vote while the old leader is paused takes a second longer.

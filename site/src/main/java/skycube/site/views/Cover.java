@@ -27,6 +27,11 @@ record Cover(List<ChunkSource> sources, List<Long> gaps) {
             return new Extent(span, occupied, records.horizon().begunAt(), records.keptFrom());
         }
 
+        /** As if the records before that time had expired already. */
+        Extent keptOnlyFrom(long time) {
+            return new Extent(span, occupied, begunAt, Math.max(keptFrom, time));
+        }
+
         boolean isEmpty() {
             return next(span.start()) == span.end();
         }

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import skycube.cube.Filter;
 import skycube.cube.Partial;
 import skycube.cube.Range;
@@ -39,13 +40,17 @@ final class Reader {
     private final StandingRollUp standing;
     private final RetainedTotals retained;
     private final Scanner scanner;
+    private final ToLongFunction<Snapshot> usableFrom;
 
+    /** @param usableFrom records before this time count as expired */
     Reader(
             Supplier<Records> records,
             ViewPanes panes,
             StandingRollUp standing,
             RetainedTotals retained,
-            Scanner scanner) {
+            Scanner scanner,
+            ToLongFunction<Snapshot> usableFrom) {
+        this.usableFrom = usableFrom;
         this.records = records;
         this.panes = panes;
         this.standing = standing;
@@ -162,6 +167,7 @@ final class Reader {
     }
 
     private Cover.Extent extent(Ask ask) {
-        return Cover.Extent.of(ask.span, ask.snapshot, records.get());
+        return Cover.Extent.of(ask.span, ask.snapshot, records.get())
+                .keptOnlyFrom(usableFrom.applyAsLong(ask.snapshot));
     }
 }

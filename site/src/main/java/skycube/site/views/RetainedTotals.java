@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import skycube.cube.Demand;
 import skycube.cube.Series;
@@ -75,12 +77,30 @@ final class RetainedTotals {
                 .toList();
     }
 
-    /** Totals a minute's records. Of the first minute, some may have expired before any hub fell behind. */
+    /** The records before this time have expired, or will as soon as a second node has the file that replaces them. */
+    long replacedBefore(Snapshot snapshot) {
+        Horizon horizon = records.get().horizon();
+        long before = horizon.recordsFrom();
+        long end = Math.min(horizon.overdueBefore(), snapshot.sealedBefore());
+        Span minute = Grain.MINUTE.around(Math.max(before, horizon.begunAt()));
+        while (minute.end() <= end && files.panes().hasFile(minute)) {
+            before = minute.end();
+            minute = Grain.MINUTE.around(before);
+        }
+        return before;
+    }
+
+    /**
+     * Totals a minute's records. Of the first minute, some may have expired before any hub fell behind.
+     *
+     * @throws CancellationException if a query that needs the minute came meanwhile, and may have been answered from its records
+     */
     void make(Span minute, Snapshot snapshot) {
+        List<Need> known = needs;
         long start = Math.clamp(records.get().horizon().retainedFrom(), minute.start(), minute.end());
         var byMinute = new TreeMap<Long, BoundView>();
         var bySlice = new TreeMap<Long, BoundView>();
-        for (Need need : needs) {
+        for (Need need : known) {
             if (need.overlaps(minute)) {
                 (need.isInMinutes() && start == minute.start() ? byMinute : bySlice).put(need.view.id(), need.view);
             }
@@ -94,15 +114,20 @@ final class RetainedTotals {
         parts.values().removeIf(List::isEmpty);
         var entries = new ArrayList<BoundView>();
         parts.forEach((span, views) -> views.forEach(view -> entries.add(entry(view, span))));
-        files.panes()
-                .write(
-                        minute,
-                        entries,
-                        snapshot.sealedBefore(),
-                        writer -> parts.forEach((span, views) -> scanner.chunks(
-                                new Scanner.Scan(span, snapshot.position()),
-                                views,
-                                (view, chunk) -> writer.add(entry(view, span), chunk))));
+        files.panes().write(minute, entries, snapshot.sealedBefore(), writer -> {
+            parts.forEach((span, views) -> scanner.chunks(
+                    new Scanner.Scan(span, snapshot.position()),
+                    views,
+                    (view, chunk) -> writer.add(entry(view, span), chunk)));
+            Scanner.requireWanted(() -> !viewsIn(minute, known).containsAll(viewsIn(minute, needs)));
+        });
+    }
+
+    private static Set<Long> viewsIn(Span minute, List<Need> needs) {
+        return needs.stream()
+                .filter(need -> need.overlaps(minute))
+                .map(need -> need.view.id())
+                .collect(Collectors.toSet());
     }
 
     Cover.Shelf shelf(BoundView view, Snapshot snapshot) {

@@ -2,6 +2,7 @@ package skycube.site.views;
 
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -111,8 +112,12 @@ final class RetainedTotalsKeeper {
         if (!knowsAllQueries.getAsBoolean()) {
             return false;
         }
-        totals.make(minute, snapshot);
-        return true;
+        try {
+            totals.make(minute, snapshot);
+            return true;
+        } catch (CancellationException _) {
+            return false; // The next round makes it for the new query too.
+        }
     }
 
     /** Copies a file that cannot be made again. Returns false if it must wait for a node that is out of reach. */

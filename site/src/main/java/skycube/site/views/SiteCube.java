@@ -126,8 +126,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         retainer = new RetainedTotalsKeeper(retained, parts.records, () -> knowsAllQueries.getAsBoolean());
         backstage = new Backstage(parts, scanner, panes, keeper, retainer);
         inbox = backstage.inbox();
-        var reader = new Reader(parts.records, panes, standing, retained, scanner);
-        loads = new Loads(reader, panes, parts.executor, parts.settings.threads());
+        var reader = new Reader(parts.records, panes, standing, retained, scanner, _ -> 0);
+        // A hub's window must not rest on records that are about to go, or the next leader could not load it again.
+        var lastingReader = new Reader(parts.records, panes, standing, retained, scanner, retained::replacedBefore);
+        loads = new Loads(lastingReader, panes, parts.executor, parts.settings.threads());
         desk = new Look.Desk(reader, parts.records, new TaskLane(parts.executor, 1), parts.settings.lookBytes());
         increments = new Increments(parts.settings.incrementBytes());
         live = new LiveTotals(Snapshot.NOTHING, parts.settings, backstage, increments, feedSerials::getAndIncrement);

@@ -18,6 +18,11 @@ import skycube.site.views.ThreeCubes.Node;
 class RetainedTotalsTest {
     private static final View BY_PATH =
             new View(Filter.ALL, List.of(Draws.column("path")), List.of(View.Measure.RECORDS), List.of());
+    private static final View BY_STATUS = new View(
+            Filter.ALL,
+            List.of(Draws.column("path"), Draws.column("status")),
+            List.of(View.Measure.RECORDS),
+            List.of());
     private static final long STUCK_AT = START + 10 * MINUTE;
     private static final Span WINDOW = new Span(STUCK_AT + 20_000, STUCK_AT + 80_000);
 
@@ -66,6 +71,37 @@ class RetainedTotalsTest {
         site.live(20 * MINUTE);
 
         assertThat(site.records.keptFrom()).isLessThanOrEqualTo(STUCK_AT);
+    }
+
+    @Test
+    void aQueryThatCameAfterAMinutesTotalsIsNotLoadedFromRecordsThatAreAboutToGo() {
+        site.neededFrom = STUCK_AT;
+        third.isUp = false;
+        second.disk = new MemoryPaneStore();
+        second.startOn(new FullDisk());
+        site.live(5 * MINUTE);
+        leader.cube.cut();
+
+        var known = leader.cube.load(BY_PATH, WINDOW);
+        var added = leader.cube.load(BY_STATUS, WINDOW);
+        site.runTasks();
+
+        assertThat(known).isCompleted();
+        assertThat(added).isCompletedExceptionally();
+        assertThat(added.exceptionNow()).isInstanceOf(ExpiredException.class);
+    }
+
+    @Test
+    void aQueryThatComesWhileAMinuteIsTotalledIsAmongItsTotals() {
+        site.neededFrom = STUCK_AT;
+        site.live(3 * MINUTE + 20_000);
+        assertThat(leader.cube.stats().retainedBytes()).isZero();
+        site.duringNextScan =
+                () -> site.demand(new Demand(BY_STATUS, new Series(MINUTE, 20_000, START), 5_000, true, 0, true));
+        site.live(20 * MINUTE);
+
+        replaceDisk(second);
+        site.assertAnswers(second, BY_STATUS, WINDOW);
     }
 
     @Test

@@ -167,7 +167,8 @@ public final class SegmentStore implements Archive {
      * the index has dropped go too, since such a node writes no checkpoint.
      */
     public void deleteExpired(long keptFrom) throws IOException {
-        for (long name : Stream.concat(dropped().stream(), expired(keptFrom).stream()).toList()) {
+        for (long name :
+                Stream.concat(dropped().stream(), expired(keptFrom).stream()).toList()) {
             Files.deleteIfExists(folder.file(name));
         }
     }
