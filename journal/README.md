@@ -110,6 +110,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [shipper-blind-in-outage](shipper-blind-in-outage.md): the shipper did not look at its logs during an outage.
 - [shipper-compressed-log](shipper-compressed-log.md): the shipper dropped the later lines of a log that is written compressed.
 - [shipper-ignores-uncounted](shipper-ignores-uncounted.md): the shipper said nothing of lines that no query counts.
+- [shipper-many-logs](shipper-many-logs.md): a shipper with many logs paused at its first start and at each rotation.
 - [shipper-slow-way](shipper-slow-way.md): a batch that needed over 5 s was sent for ever.
 - [shipper-spends-good-lines](shipper-spends-good-lines.md): the shipper had the site reject good lines.
 - [shipper-stops-at-rotation](shipper-stops-at-rotation.md): the shipper stopped at an ordinary rotation.

@@ -21,6 +21,11 @@ final class Courier {
         /** It may leave the request under way, and return its reply at a later call. */
         Reply post(ShipperCheckpoint batch) throws InterruptedException;
 
+        /** Sends them side by side, once each, and returns their replies in order. It returns none if it cannot do that. */
+        default List<Reply> postTogether(List<ShipperCheckpoint> requests) throws InterruptedException {
+            return List.of();
+        }
+
         /** Another node has judged the batch. Ends what is under way, and forgets how long that took. */
         default void abandon() {}
     }
@@ -45,6 +50,11 @@ final class Courier {
 
         String detail() {
             return status == 0 ? body : status + ": " + json().path("detail").asText("no detail");
+        }
+
+        /** A batch with no good line has one too. */
+        boolean hasReceipt() {
+            return (status == 200 || status == 400) && json().has("rejected_count");
         }
 
         boolean mayPass() {
@@ -107,6 +117,11 @@ final class Courier {
         return Optional.empty();
     }
 
+    /** One try at the node that answered last, for requests that may be repeated in any order. */
+    List<Reply> tryTogether(List<ShipperCheckpoint> requests) throws InterruptedException {
+        return nodes.get(node).postTogether(requests);
+    }
+
     /** One node's absence is no reason to keep the others waiting. Overload and a full disk are the whole site's. */
     private long pauseAfter(Reply reply, int failures) {
         int rounds = failures / nodes.size();
@@ -120,7 +135,7 @@ final class Courier {
         if (reply.status() == 409) {
             throw new SequenceConflict();
         }
-        if ((reply.status() != 200 && reply.status() != 400) || !receipt.has("rejected_count")) {
+        if (!reply.hasReceipt()) {
             throw new Failure(Failure.REFUSED, "the site refused a batch with " + reply.detail());
         }
         warnOfLinesNotCounted(receipt);

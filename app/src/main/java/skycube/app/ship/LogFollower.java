@@ -127,7 +127,9 @@ final class LogFollower implements Closeable {
             LOG.info("{} holds no state, so each log is sent from its start", options.state());
         }
         for (LogFile file : found) {
-            if (!earlierLogs.contains(file.listed().log()) && !progress.knowsFirstRecordOf(file)) {
+            if (!earlierLogs.contains(file.listed().log())
+                    && SiteMarks.isWorthAskingFor(file.listed())
+                    && !progress.knowsFirstRecordOf(file)) {
                 marksToAsk.addAll(SiteMarks.possibleFor(file, options.format()));
             }
         }

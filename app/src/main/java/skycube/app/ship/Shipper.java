@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -28,8 +30,6 @@ final class Shipper implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
     /** Well inside the 2 s after which a record is late. */
     private static final long BATCH_MILLIS = 200;
-
-    private static final int MARKS_PER_CHECKPOINT = 16;
 
     /**
      * @param cluster any text that all shippers to one cluster share
@@ -216,11 +216,11 @@ final class Shipper implements Closeable {
 
     /** Returns the marks that the site has. The others are struck off on the way, so a restart does not begin anew. */
     private List<Long> askForMarks() throws IOException, InterruptedException {
-        List<Long> all = List.copyOf(checkpoint.marksToAsk());
-        for (int from = 0; from < all.size(); from += MARKS_PER_CHECKPOINT) {
-            List<Long> asked = all.subList(from, Math.min(all.size(), from + MARKS_PER_CHECKPOINT));
-            List<Long> known = readAheadDuring(() -> marks.known(asked));
-            checkpoint.marksToAsk().removeIf(mark -> asked.contains(mark) && !known.contains(mark));
+        var unasked = new LinkedHashSet<>(checkpoint.marksToAsk());
+        while (!unasked.isEmpty()) {
+            Map<Long, Boolean> isKnown = readAheadDuring(() -> marks.askForSome(unasked));
+            unasked.removeAll(isKnown.keySet());
+            checkpoint.marksToAsk().removeIf(mark -> !isKnown.getOrDefault(mark, true));
             save(checkpoint);
         }
         return List.copyOf(checkpoint.marksToAsk());

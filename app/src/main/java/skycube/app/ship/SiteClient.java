@@ -92,6 +92,21 @@ final class SiteClient implements Courier.Destination {
         }
     }
 
+    @Override
+    public List<Courier.Reply> postTogether(List<ShipperCheckpoint> requests) throws InterruptedException {
+        List<Attempt> attempts = requests.stream().map(this::send).toList();
+        try {
+            CompletableFuture.allOf(attempts.stream().map(Attempt::outcome).toArray(CompletableFuture[]::new))
+                    .get(usualTimeoutMillis, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            // Cancelling ends the requests that are left, and they count as unanswered.
+        } finally {
+            attempts.forEach(attempt -> attempt.request.cancel(true));
+        }
+        var none = new Answered(Courier.Reply.none(url + ": no reply in time"), 0);
+        return attempts.stream().map(one -> one.outcome.getNow(none).reply).toList();
+    }
+
     /** A request that failed while other nodes were tried says nothing of this node now, and must not use up its turn. */
     private void cancelOldestIfOfNoUse(long longestMillis) {
         if (oldest == null) {

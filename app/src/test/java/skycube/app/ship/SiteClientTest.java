@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -68,6 +69,15 @@ class SiteClientTest {
         for (int attempts = 0; attempts < 5; attempts++) {
             assertThat(client.post(BATCH).detail()).endsWith("no reply in 100 ms");
         }
+    }
+
+    @Test
+    void requestsThatAreSentTogetherDoNotWaitForAPausedNode() throws InterruptedException {
+        SiteClient client = clientOfNodeThatTakes(Duration.ofMinutes(2));
+
+        assertThat(client.postTogether(List.of(BATCH, BATCH)))
+                .extracting(Courier.Reply::status)
+                .containsExactly(0, 0);
     }
 
     /** A node cuts off a slow body. Copies that went on sharing the way would all be cut off, for ever. */
