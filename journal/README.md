@@ -210,6 +210,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [refreshes-wait-at-slow-hub](refreshes-wait-at-slow-hub.md): a site's refreshes waited at a slow hub behind its flood's tail.
 - [percentile-holds-up-leader](percentile-holds-up-leader.md): a percentile by a flood's keys held up a leader's other queries.
 - [after-waits-for-window](after-waits-for-window.md): `after` is 503 for over 15 s if a large window must cross again (open).
+- [deposed-leader-looks-fresh](deposed-leader-looks-fresh.md): a deposed leader's reports passed for current.
 - [large-sheet-not-copied](large-sheet-not-copied.md): `after` waited for the sites if a sheet was over 32 MB.
 - [long-flood-test](long-flood-test.md): why the long case of `FloodedLinksTest` is not in every build.
 - [long-paths-copy](long-paths-copy.md): a final answer with long rows was never copied.

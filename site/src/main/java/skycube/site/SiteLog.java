@@ -143,6 +143,9 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
      */
     OptionalLong leadingTerm();
 
+    /** While this node leads: for how long another may have been saving batches without its knowing. Usually 0. Cheap. */
+    long leadDoubtMillis();
+
     /** It lists each epoch before the listener hears of a position in it. Cheap, and the same object until it changes. */
     LogHistory history();
 

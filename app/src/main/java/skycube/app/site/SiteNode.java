@@ -227,7 +227,8 @@ final class SiteNode {
                 new SecureRandom(),
                 HEAP_BYTES / 8,
                 outboxes,
-                Clock::elapsed);
+                Clock::elapsed,
+                log::leadDoubtMillis);
     }
 
     private SortedMap<String, Connection.Dialer> tunnelDialers() {

@@ -252,6 +252,11 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     @Override
+    public long leadDoubtMillis() {
+        return engine.raft().map(Raft::leadDoubtMillis).orElse((long) Integer.MAX_VALUE);
+    }
+
+    @Override
     public LogHistory history() {
         return replica.summary().history();
     }

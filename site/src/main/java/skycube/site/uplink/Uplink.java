@@ -82,7 +82,49 @@ public final class Uplink implements Endpoint {
             RandomGenerator random,
             long memoryBytes,
             OutboxBudget outboxes,
-            LongSupplier clock) {}
+            LongSupplier clock,
+            LeadDoubt leadDoubt) {
+        /** For a node that is never in doubt whether it still leads. */
+        public Parts(
+                Layout layout,
+                Layout.Site site,
+                Cube cube,
+                CatalogKeeper catalog,
+                Supplier<List<Demand>> demands,
+                Supplier<OptionalLong> leadingTerm,
+                Supplier<LogHistory> history,
+                Connection.Dialer dialer,
+                SortedMap<String, Connection.Dialer> tunnels,
+                FrameCodec codec,
+                LinkControl budget,
+                RandomGenerator random,
+                long memoryBytes,
+                OutboxBudget outboxes,
+                LongSupplier clock) {
+            this(
+                    layout,
+                    site,
+                    cube,
+                    catalog,
+                    demands,
+                    leadingTerm,
+                    history,
+                    dialer,
+                    tunnels,
+                    codec,
+                    budget,
+                    random,
+                    memoryBytes,
+                    outboxes,
+                    clock,
+                    () -> 0);
+        }
+    }
+
+    /** See {@link SiteLog#leadDoubtMillis}. */
+    public interface LeadDoubt {
+        long millis();
+    }
 
     /** For metrics. Rates are in bytes a second. */
     public record Stats(long bytesSent, long framesSent, long chainsBegun, long linkRate, long backlogBytes) {}

@@ -21,6 +21,16 @@ final class FeedParts {
     private FeedParts() {}
 
     static Uplink.Parts of(Cube cube, FrameCodec codec, long memoryBytes, OutboxBudget budget, LongSupplier clock) {
+        return of(cube, codec, memoryBytes, budget, clock, () -> 0);
+    }
+
+    static Uplink.Parts of(
+            Cube cube,
+            FrameCodec codec,
+            long memoryBytes,
+            OutboxBudget budget,
+            LongSupplier clock,
+            Uplink.LeadDoubt doubt) {
         var site = new Layout.Site(new Place("fra", "europe"), "east");
         return new Uplink.Parts(
                 new Layout(Schema.CDN, List.of("east"), List.of(site)),
@@ -39,7 +49,8 @@ final class FeedParts {
                 new SplittableRandom(1),
                 memoryBytes,
                 budget,
-                clock);
+                clock,
+                doubt);
     }
 
     private record NoCatalog() implements CatalogKeeper {

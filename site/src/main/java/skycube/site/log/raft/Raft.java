@@ -147,6 +147,20 @@ public final class Raft implements Closeable {
                 : OptionalLong.empty();
     }
 
+    /**
+     * For how long another node may have been leading, although this one has not stepped down. A follower that has answered lets
+     * none be elected for an election timeout, so a sound leader has no doubt. One that does not lead gets {@link Integer#MAX_VALUE}.
+     */
+    public long leadDoubtMillis() {
+        if (!division.getInfo().isLeader()) {
+            return Integer.MAX_VALUE;
+        }
+        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .mapToLong(follower -> Math.max(0, follower.getLastRpcElapsedTimeMs() - Settings.LEAST_ELECTION_MILLIS))
+                .min()
+                .orElse(Integer.MAX_VALUE);
+    }
+
     public Optional<String> leader() {
         return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
     }

@@ -24,6 +24,9 @@ final class Settings {
     /** Ratis keeps a buffer of this size, and a request of it for each follower. */
     static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf(Raft.MAX_ENTRY_BYTES + 4096);
 
+    /** A follower neither stands nor gives a pre-vote until its leader has been silent for this long. */
+    static final long LEAST_ELECTION_MILLIS = 1_000;
+
     private Settings() {}
 
     static RaftProperties of(Path folder, String host, int port) {
@@ -46,7 +49,7 @@ final class Settings {
     }
 
     private static void setTimes(RaftProperties properties) {
-        Rpc.setTimeoutMin(properties, millis(1_000));
+        Rpc.setTimeoutMin(properties, millis(LEAST_ELECTION_MILLIS));
         Rpc.setTimeoutMax(properties, millis(2_000));
         // A follower that has been silent for this long is tried at each heartbeat only, not in a loop.
         Rpc.setSlownessTimeout(properties, millis(5_000));
