@@ -10,6 +10,15 @@ samples, as it must. So a site kept as much at a slow hub as its link can have i
 less than 50 kB. Tails wait for room in that window. Refreshes do not, but a round of them is cut down to it, the costliest first. The window grows again with each frame
 that waits less. A hub that is passed over does not count, nor does one that is too slow for 50 kB while the other is prompt, or that acknowledges nothing of what is relayed.
 
+Two flooded sites of 30,000 records a second under 400 queries, with both hubs and three busy loops on one core. One run each, on a machine that others used too:
+
+| | freshness p99, max | late answers | longest wait at a hub |
+| --- | ---: | ---: | ---: |
+| before | 14.9, 21.6 s | 1,435 | 10.6 s or more |
+| after | 11.8, **15.7 s** | 42 | 6.3 s |
+
+So that run still fails. Top lists were 18% wide at p99 in both.
+
 **Tried, and not kept.** Beginning each chain with the smallest window. It would cost every new leader some round trips, and a hub that decodes 10 kB a second is late all the same.
 
 **Cost.** Nothing changes until a frame has waited 2 s. From then on a flood's tails and finals come at the pace of the slower hub. If every hub keeps each frame for over 2 s
