@@ -94,6 +94,30 @@ class SealPolicyTest {
     }
 
     @Test
+    void aProducerMaySpendTenSecondsOnEachOfTwoFollowersThatFailInTurn() {
+        runTo(9_900);
+        runTo(14_000, () -> away("a"));
+        runTo(18_500, () -> reachable = 2);
+        runTo(22_500, () -> away("b"));
+        runTo(30_000, () -> reachable = 2);
+        assertThat(sealed).isEqualTo(START + 5_000);
+    }
+
+    @Test
+    void soMayOneThatIsSendingABacklog() {
+        runTo(4_000, () -> send("p", elapsed));
+        runTo(60_000, () -> {
+            send("p", elapsed / 10 + 4_000);
+            keepReceiptsWaiting();
+        });
+        runTo(64_000, () -> away("a"));
+        runTo(68_500, () -> reachable = 2);
+        runTo(72_500, () -> away("b"));
+        runTo(80_000, () -> reachable = 2);
+        assertThat(sealed).isEqualTo(START + 5_000);
+    }
+
+    @Test
     void aChainOfNewProducersThatAllLagKeepsNoSliceOpenForThirtySeconds() {
         runTo(4_000, () -> send("first", elapsed));
         runTo(120_000, () -> {
@@ -173,6 +197,35 @@ class SealPolicyTest {
     }
 
     @Test
+    void aProducerThatSlowReceiptsPutMinutesBehindStillHoldsTheSeal() {
+        runTo(600_000, () -> {
+            send("p", elapsed / 2);
+            keepReceiptsWaiting();
+        });
+        assertThat(sealed).isEqualTo(START + 295_000);
+    }
+
+    @Test
+    void nothingIsSealedPastABatchThatIsCommittedButNotYetApplied() {
+        runTo(4_000, () -> policy.onApplied(7, 7, now()));
+        runTo(60_000, () -> policy.onApplied(7, 8, now()));
+        assertThat(sealed).isEqualTo(START);
+        runTo(60_100, () -> policy.onApplied(8, 8, now()));
+        assertThat(sealed).isEqualTo(START + 55_000);
+    }
+
+    @Test
+    void aNewLeaderWaitsForABacklogThatItTakesLongToApply() {
+        elapsed = 200_000;
+        policy = new SealPolicy(LATENESS, false, now());
+        runTo(205_000, () -> policy.onApplied(7, 7, now()));
+        runTo(260_000, () -> policy.onApplied(7, 8, now()));
+        send("p", 10_000);
+        runTo(270_000, () -> policy.onApplied(8, 8, now()));
+        assertThat(sealed).isEqualTo(START + 5_000);
+    }
+
+    @Test
     void slowReceiptsExcuseNeitherAStoppedNorAStuckProducerForEver() {
         runTo(4_000, () -> send("stopped", elapsed));
         runTo(150_000, () -> {
@@ -210,6 +263,11 @@ class SealPolicyTest {
         send("p", 300_000);
         runTo(15_000);
         assertThat(sealed).isEqualTo(START);
+    }
+
+    private void away(String follower) {
+        reachable = 1;
+        policy.onFollowerAway(follower, now());
     }
 
     private void keepReceiptsWaiting() {
