@@ -78,6 +78,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [broken-elections](broken-elections.md): two flaws in Ratis's elections.
 - [chained-seal-holds](chained-seal-holds.md): producers that lagged could keep a window open for over 30 s.
 - [failed-term-write-drops-log](failed-term-write-drops-log.md): after one failed sync, a node deleted its own sound log.
+- [full-disk-empty-final](full-disk-empty-final.md): a node whose disk filled answered a question with a final count of 0.
 - [full-disk-never-returns](full-disk-never-returns.md): after a full disk, two sound nodes saved nothing.
 - [full-node-is-mute](full-node-is-mute.md): a node on a disk without a free byte could not vouch for a peer.
 - [given-up-records-stop-expiry](given-up-records-stop-expiry.md): after a record file was given up, nothing expired any more.
@@ -99,6 +100,9 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [rollback-drops-log](rollback-drops-log.md): going back a release could have dropped a site's log.
 - [slow-disks-save-nothing](slow-disks-save-nothing.md): syncs of 400 ms stopped a site's receipts.
 - [slow-leader-disk](slow-leader-disk.md): a leader on a slow disk kept the lead, and refused most batches.
+- [burst-withholds-receipts](burst-withholds-receipts.md): after a burst, a site gave no receipts until its cube had caught up.
+- [two-failures-make-late](two-failures-make-late.md): a rolling restart of the followers made a punctual producer's records late.
+- [slow-vote](slow-vote.md): with one node down and another on a slow disk, a site elected no leader.
 - [slow-receipts-make-late](slow-receipts-make-late.md): slow receipts made punctual producers' records late.
 
 **Bugs in ingest and the shipper**
@@ -211,6 +215,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [refreshes-wait-at-slow-hub](refreshes-wait-at-slow-hub.md): a site's refreshes waited at a slow hub behind its flood's tail.
 - [percentile-holds-up-leader](percentile-holds-up-leader.md): a percentile by a flood's keys held up a leader's other queries.
 - [after-waits-for-window](after-waits-for-window.md): `after` is 503 for over 15 s if a large window must cross again (open).
+- [deposed-leader-looks-fresh](deposed-leader-looks-fresh.md): a deposed leader's reports passed for current.
 - [large-sheet-not-copied](large-sheet-not-copied.md): `after` waited for the sites if a sheet was over 32 MB.
 - [long-flood-test](long-flood-test.md): why the long case of `FloodedLinksTest` is not in every build.
 - [long-paths-copy](long-paths-copy.md): a final answer with long rows was never copied.

@@ -30,6 +30,11 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
         void onBatch(Booked batch);
 
         void onSeal(long position, long sealedBefore);
+
+        /** How long ago it heard of the oldest entry that it has not begun to work on. Any thread may ask, and it never waits. */
+        default long backlogMillis() {
+            return 0;
+        }
     }
 
     /** Who sent a batch, for exactly-once. {@code bodyHash} tells a retry from another body under the same number. */
@@ -142,6 +147,9 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
      * Cheap.
      */
     OptionalLong leadingTerm();
+
+    /** While this node leads: for how long another may have been saving batches without its knowing. Usually 0. Cheap. */
+    long leadDoubtMillis();
 
     /** It lists each epoch before the listener hears of a position in it. Cheap, and the same object until it changes. */
     LogHistory history();
