@@ -6,7 +6,7 @@ behind. The lines of those times were booked late. The independent check of the 
 **Cause.** The shipper asks the site for up to four marks of each file of a new log, and sets one for each new file. It sent those requests one by one,
 and each waits about 40 ms for the site's log.
 
-**Fix.** After one request has found a node that answers, 64 go side by side. One that gets no verdict is sent again. Rotated files that have not changed
+**Fix.** After one request has found a node that answers, up to 64 go side by side, and fewer if they time out. One that gets no verdict is sent again. Rotated files that have not changed
 for ten days are not asked for, since the site has forgotten their marks.
 
 **Runs,** with the whole cluster on the shipper's two cores. The rotation of 600 logs cost 3 s and no late line. A first start took 9 s with 10 logs, and 30 s with

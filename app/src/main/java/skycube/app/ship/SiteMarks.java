@@ -26,7 +26,7 @@ final class SiteMarks {
     private static final long FORGOTTEN_MILLIS = Duration.ofDays(10).toMillis();
 
     /** A node counts half a megabyte for each request under way. */
-    private static final int TOGETHER = 64;
+    private static final int MOST_TOGETHER = 64;
 
     /** The caller notes the answers after this many, so that a restart does not begin anew. */
     private static final int ROUNDS_OF_ASKING = 16;
@@ -36,6 +36,9 @@ final class SiteMarks {
     private final Courier courier;
     /** When each text was last marked. */
     private final Map<FileProgress, Long> markedAtNanos = new HashMap<>();
+
+    /** It doubles while all are answered, and otherwise halves. On a thin way, too many handshakes at once would all time out. */
+    private int together = 4;
 
     SiteMarks(Courier courier) {
         this.courier = courier;
@@ -110,9 +113,14 @@ final class SiteMarks {
     /** Each request waits for a commit of the site's log, so thousands of them would take minutes one by one. */
     private Map<Long, Courier.Reply> tryTogether(Collection<Long> marks, long sequence, String site)
             throws InterruptedException {
-        List<Long> some = marks.stream().limit(TOGETHER).toList();
+        List<Long> some = marks.stream().limit(together).toList();
         List<Courier.Reply> replies = courier.tryTogether(
                 some.stream().map(mark -> request(mark, sequence, site)).toList());
+        if (replies.stream().anyMatch(Courier.Reply::mayPass)) {
+            together = Math.ceilDiv(together, 2);
+        } else if (replies.size() == together) {
+            together = Math.min(MOST_TOGETHER, 2 * together);
+        }
         return IntStream.range(0, replies.size()).boxed().collect(Collectors.toMap(some::get, replies::get));
     }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ import skycube.app.Failure;
 class ManyLogsTest extends ShippingFixture {
     private int rounds;
     private int requestsTogether;
+    private int mostThatFitTheWay = Integer.MAX_VALUE;
     private IntPredicate isRefused = _ -> false;
 
     @BeforeEach
@@ -42,6 +44,9 @@ class ManyLogsTest extends ShippingFixture {
             @Override
             public List<Courier.Reply> postTogether(List<ShipperCheckpoint> requests) {
                 rounds++;
+                if (requests.size() > mostThatFitTheWay) {
+                    return Collections.nCopies(requests.size(), Courier.Reply.none("timed out"));
+                }
                 return requests.stream()
                         .map(one ->
                                 isRefused.test(requestsTogether++) ? new Courier.Reply(429, "{}", 0) : site.post(one))
@@ -56,6 +61,15 @@ class ManyLogsTest extends ShippingFixture {
 
         assertEachSavedOnce();
         assertThat(rounds).isLessThan(40);
+    }
+
+    @Test
+    void fewerGoTogetherOnAWayOnWhichManyTimeOut() throws Exception {
+        mostThatFitTheWay = 20;
+        ship();
+
+        assertEachSavedOnce();
+        assertThat(rounds).isLessThan(150);
     }
 
     @Test
