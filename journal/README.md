@@ -262,3 +262,4 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [site-sql-hides-loss](site-sql-hides-loss.md): a site's own answer hid an accepted loss.
 - [stream-shows-earlier-windows](stream-shows-earlier-windows.md): a resumed stream showed an open revision after the final.
 - [watch-skips-finals](watch-skips-finals.md): `query watch` skipped finals when it changed hub.
+- [watch-stops-at-gone-window](watch-stops-at-gone-window.md): `query watch` and `export` stopped at a window that was gone.

@@ -9,6 +9,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.time.Instant;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -112,16 +114,42 @@ public final class ExportCommand implements Subcommand, Callable<Integer> {
             terminal.remark("The query has no windows before " + Terminal.time(query.get("from")) + ".");
         }
         boolean whole = true;
+        var gone = new LongSummaryStatistics();
         for (long start = Math.max(query.get("from").asLong(), Math.ceilDiv(from, slide) * slide);
                 start + length <= to;
                 start += slide) {
-            whole &= window(hubs, Client.pathIn(query, "/windows/" + start) + "&limit=" + PAGE_ROWS, printer);
+            String path = Client.pathIn(query, "/windows/" + start) + "&limit=" + PAGE_ROWS;
+            if (firstPage(hubs, path).orElse(null) instanceof Client.Reply reply) {
+                whole &= window(hubs, path, reply, printer);
+            } else {
+                gone.accept(start);
+            }
+        }
+        if (gone.getCount() > 0) {
+            throw new Failure(
+                    Failure.REFUSED,
+                    "left out %d windows that have expired or are lost. The first starts at %s, and the last at %s"
+                            .formatted(
+                                    gone.getCount(),
+                                    Instant.ofEpochMilli(gone.getMin()),
+                                    Instant.ofEpochMilli(gone.getMax())));
         }
         return whole;
     }
 
-    private boolean window(Client hubs, String path, RowPrinter printer) {
-        Client.Reply reply = hubs.send("GET", path, null);
+    /** Empty if the window is gone. */
+    private static Optional<Client.Reply> firstPage(Client hubs, String path) {
+        try {
+            return Optional.of(hubs.send("GET", path, null));
+        } catch (Client.Refusal refusal) {
+            if (refusal.status != 410) {
+                throw refusal;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private boolean window(Client hubs, String path, Client.Reply reply, RowPrinter printer) {
         JsonNode page = reply.json();
         if (!page.get("final").asBoolean()) {
             terminal.remark("Left out " + AnswerText.headline(page));

@@ -7,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.OptionalLong;
@@ -93,11 +94,15 @@ final class QueryWatch {
                     return false;
                 }
             } catch (Client.Refusal refusal) {
-                if (refusal.status != 404) {
-                    throw refusal;
+                switch (refusal.status) {
+                    // Either this hub's clock has not reached the window yet, or the next try finds the query gone.
+                    case 404 -> throw new Failure(Failure.UNAVAILABLE, String.valueOf(refusal.getMessage()));
+                    // It stays open here, since the other hub may still have it.
+                    case 410 ->
+                        remark.accept("The window from %s is gone: %s"
+                                .formatted(Instant.ofEpochMilli(window.getKey()), refusal.getMessage()));
+                    default -> throw refusal;
                 }
-                // Either this hub's clock has not reached the window yet, or the next try finds the query gone.
-                throw new Failure(Failure.UNAVAILABLE, String.valueOf(refusal.getMessage()));
             }
         }
         return true;

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** A fake hub has one final window. Exported rows have no place for an answer's marks, so those need a remark. */
+/** A fake hub has one window that is gone, and then a final one. Exported rows have no place for an answer's marks, so those need a remark. */
 class ExportCommandTest {
     @TempDir
     private Path folder = Path.of("");
@@ -36,14 +36,27 @@ class ExportCommandTest {
                 .contains("LOST DATA: fra");
     }
 
+    @Test
+    void aWindowThatIsGoneIsNamedAndTheLaterOnesAreExported() throws IOException {
+        assertThat(remarksOn("\"sites\": {}", 0)).contains("left out 1 windows", "1970-01-01T00:00:00Z");
+    }
+
     private String remarksOn(String sites) throws IOException {
+        return remarksOn(sites, 5);
+    }
+
+    private String remarksOn(String sites, int fromSecond) throws IOException {
         var hub = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
         serve(
                 hub,
                 "/v1/queries/q",
                 "{\"name\": \"q\", \"id\": \"1\", \"window\": \"5s\", \"slide\": \"5s\", \"from\": 0}");
-        serve(hub, "/v1/queries/q/windows/0", """
-                {"window": {"start": 0, "end": 5000}, "final": true, "rows": [{"n": 7}], %s}""".formatted(sites));
+        hub.createContext("/v1/queries/q/windows/0", call -> {
+            call.sendResponseHeaders(410, -1);
+            call.close();
+        });
+        serve(hub, "/v1/queries/q/windows/5000", """
+                {"window": {"start": 5000, "end": 10000}, "final": true, "rows": [{"n": 7}], %s}""".formatted(sites));
         hub.start();
         var rows = new StringWriter();
         var remarks = new StringWriter();
@@ -55,8 +68,8 @@ class ExportCommandTest {
                             "--url=http://127.0.0.1:" + hub.getAddress().getPort(),
                             "--token-file=" + Files.writeString(folder.resolve("token"), "t".repeat(43)),
                             "--query=q",
-                            "--from=1970-01-01T00:00:00Z",
-                            "--to=1970-01-01T00:00:05Z");
+                            "--from=1970-01-01T00:00:0" + fromSecond + "Z",
+                            "--to=1970-01-01T00:00:10Z");
         } finally {
             hub.stop(0);
         }

@@ -25,6 +25,8 @@ class QueryWatchTest {
 
     private int streams;
     private boolean isReplacedAfterFirstStream;
+    /** The first stream then shows the window from -5,000 open. Reading it gives 410. */
+    private boolean hasWindowThatIsGivenUp;
 
     @Test
     void olderWindowsThatTheFirstHubNeverShowedAreNotSkipped() throws Exception {
@@ -43,6 +45,13 @@ class QueryWatchTest {
         assertThatThrownBy(() -> finalsShownAfter(0)).hasMessageContaining("another query");
     }
 
+    @Test
+    void itGoesOnThoughAWindowThatItShowedOpenIsGone() throws Exception {
+        hasWindowThatIsGivenUp = true;
+
+        assertThat(finalsShownAfter()).endsWith(0L, 5_000L, 10_000L, 15_000L, 20_000L, NEWEST);
+    }
+
     private String definition() {
         return """
                 {"name": "q", "id": "%d", "slide": "5s"}""".formatted(isReplacedAfterFirstStream ? streams : 0);
@@ -52,6 +61,10 @@ class QueryWatchTest {
         var hub = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
         hub.createContext("/v1/queries/q", call -> reply(call, definition()));
         hub.createContext("/v1/queries/q/stream", call -> stream(call, inFirstStream));
+        hub.createContext("/v1/queries/q/windows", call -> {
+            call.sendResponseHeaders(410, -1);
+            call.close();
+        });
         hub.start();
         var shown = new ArrayList<Long>();
         try {
@@ -75,10 +88,14 @@ class QueryWatchTest {
                 ? LongStream.of(inFirstStream)
                 : LongStream.iterate(from, start -> start <= NEWEST, start -> start + SLIDE);
         call.getResponseHeaders().add("Skycube-Unfinished-From", Long.toString(isFirst ? 0 : NEWEST + SLIDE));
+        String open = isFirst && hasWindowThatIsGivenUp
+                ? "data: {\"window\": {\"start\": -5000}, \"final\": false, \"revision\": \"r\"}\n\n"
+                : "";
         reply(
                 call,
-                finals.mapToObj("data: {\"window\": {\"start\": %d}, \"final\": true}\n\n"::formatted)
-                        .collect(Collectors.joining()));
+                open
+                        + finals.mapToObj("data: {\"window\": {\"start\": %d}, \"final\": true}\n\n"::formatted)
+                                .collect(Collectors.joining()));
     }
 
     private static void reply(HttpExchange call, String body) throws IOException {
