@@ -115,6 +115,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [shipper-blind-in-outage](shipper-blind-in-outage.md): the shipper did not look at its logs during an outage.
 - [shipper-compressed-log](shipper-compressed-log.md): the shipper dropped the later lines of a log that is written compressed.
 - [shipper-ignores-uncounted](shipper-ignores-uncounted.md): the shipper said nothing of lines that no query counts.
+- [shipper-many-logs](shipper-many-logs.md): a shipper with many logs paused at its first start and at each rotation.
 - [shipper-slow-way](shipper-slow-way.md): a batch that needed over 5 s was sent for ever.
 - [shipper-spends-good-lines](shipper-spends-good-lines.md): the shipper had the site reject good lines.
 - [shipper-stops-at-rotation](shipper-stops-at-rotation.md): the shipper stopped at an ordinary rotation.
@@ -216,6 +217,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [refreshes-wait-at-slow-hub](refreshes-wait-at-slow-hub.md): a site's refreshes waited at a slow hub behind its flood's tail.
 - [percentile-holds-up-leader](percentile-holds-up-leader.md): a percentile by a flood's keys held up a leader's other queries.
 - [after-waits-for-window](after-waits-for-window.md): `after` is 503 for over 15 s if a large window must cross again (open).
+- [deposed-leader-looks-fresh](deposed-leader-looks-fresh.md): a deposed leader's reports passed for current.
 - [large-sheet-not-copied](large-sheet-not-copied.md): `after` waited for the sites if a sheet was over 32 MB.
 - [long-flood-test](long-flood-test.md): why the long case of `FloodedLinksTest` is not in every build.
 - [long-paths-copy](long-paths-copy.md): a final answer with long rows was never copied.
@@ -262,3 +264,4 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [site-sql-hides-loss](site-sql-hides-loss.md): a site's own answer hid an accepted loss.
 - [stream-shows-earlier-windows](stream-shows-earlier-windows.md): a resumed stream showed an open revision after the final.
 - [watch-skips-finals](watch-skips-finals.md): `query watch` skipped finals when it changed hub.
+- [watch-stops-at-gone-window](watch-stops-at-gone-window.md): `query watch` and `export` stopped at a window that was gone.
