@@ -23,3 +23,7 @@ about every 6 s, and 20 were left when the check ended, three minutes after the 
 **What failed.** We suspected that a window which is loaded again loses its progress, but a hub keeps that, as the simulator showed with asks 8 s late.
 The fixes of 2 and 3 alone were not enough. We also kept the last ten minutes' panes from giving way to the spill, which saves totalling the records for
 each load. But that left the spill almost no room, and the chain began anew every half minute.
+
+**After an outage.** At one window in 6 s, the 360 windows that slide through a flooded outage of 30 minutes would take 36 minutes, where 20 are promised. We could not make
+a test show that. In the simulator, where a load takes no time, a site without spill finished one window in 2 s. It kept the 20 minutes with two such queries and 400 new
+keys a second, and with three and 50. It has not been run on real processes.
