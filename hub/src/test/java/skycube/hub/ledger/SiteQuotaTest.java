@@ -56,6 +56,19 @@ class SiteQuotaTest {
     }
 
     @Test
+    void aSiteIsRefusedWhileASmallDiskStillHasRoomToMergeItsFacts() {
+        long room = 200 << 20;
+        store.setFreeBytes(room);
+        for (int round = 1; ledger.excessOf("thief").isEmpty(); round++) {
+            commit("thief", names(round, 500));
+            room -= 500 * 16_000;
+            store.setFreeBytes(room);
+        }
+
+        assertThat(room).isGreaterThan(70 << 20);
+    }
+
+    @Test
     void namesThatCompressWellDoNotGetASiteRefusedWhileTheDiskStaysEmpty() {
         store.setFreeBytes(10 << 20);
         IntStream.range(0, 12).forEach(round -> commit("honest", names(round, 500)));

@@ -48,6 +48,24 @@ class FrameLimitTest {
     }
 
     @Test
+    void aSmallDiskTakesNoFrameThatCouldFillIt() {
+        var limit = new FrameLimit(8L << 30, ledger);
+
+        store.setFreeBytes(1 << 30);
+        assertThatThrownBy(() -> limit.check("thief", longNames(60, 250))).isInstanceOf(CorruptException.class);
+        store.setFreeBytes(100 << 20);
+        assertThatThrownBy(() -> limit.check("thief", longNames(60, 50))).isInstanceOf(CorruptException.class);
+    }
+
+    @Test
+    void aNearlyFullDiskStillTakesFewNamesInManyWindows() {
+        store.setFreeBytes(1 << 20);
+
+        new FrameLimit(512 << 20, ledger).check("sound", longNames(0, 20_000));
+        new FrameLimit(512 << 20, ledger).check("sound", longNames(2, 60));
+    }
+
+    @Test
     void emptyReportsOfFarMoreViewsThanACatalogHasAreRefused() {
         var frame = new Frame(IntStream.range(0, 100_000)
                 .mapToObj(view -> new Report(view, SHAPE, 0, List.of(), false, List.of(), List.of()))
