@@ -130,6 +130,10 @@ public final class Session {
         return unstoredBytes;
     }
 
+    public long ageMillis(Now now) {
+        return now.since(openedAt);
+    }
+
     public long silentMillis(Now now) {
         return now.since(Math.max(openedAt, connection.heardAt()));
     }

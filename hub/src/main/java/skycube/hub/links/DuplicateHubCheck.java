@@ -1,5 +1,7 @@
 package skycube.hub.links;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,10 +22,16 @@ import skycube.wire.TopologyRefusedException;
  *
  * <p>The hub that is dialed has no session to displace. But a process without a session calls to ask about its membership, and
  * hangs up once it has one. If the session replies after such a call, the caller is told to stop.
+ *
+ * <p>Just after a session has begun, the other connection is more likely one that the same process has given up, and whose end has
+ * yet to arrive. The refusal then reaches nobody, so it is sent all the same, but is no reason for a warning.
  */
 final class DuplicateHubCheck {
     private static final Logger LOG = LoggerFactory.getLogger(DuplicateHubCheck.class);
     private static final long REQUEST = Long.MAX_VALUE;
+
+    /** A hub gives up a call or a greeting sooner than this. */
+    private static final long LEFTOVER_MILLIS = 10_000;
 
     private record Call(Connection from, Session rival, long request, long at) {}
 
@@ -62,6 +70,9 @@ final class DuplicateHubCheck {
         if (isDisplaced(connection)) {
             displaced = null;
         }
+        if (call != null && call.from == connection) {
+            call = null;
+        }
     }
 
     void onCallDuring(Session session, Connection from, long request, Now now) {
@@ -80,8 +91,8 @@ final class DuplicateHubCheck {
     }
 
     /** The earlier process is hung up on, and dials again. */
-    void refuse(Session later) {
-        refuse(later.connection());
+    void refuse(Session later, Now now) {
+        refuse(later.connection(), requireNonNull(displaced), now);
         closeDisplaced();
     }
 
@@ -90,16 +101,21 @@ final class DuplicateHubCheck {
             closeDisplaced();
         }
         if (call != null && call.rival.answeredRequest() >= call.request) {
-            refuse(call.from);
+            refuse(call.from, call.rival, now);
             call = null;
         } else if (call != null && now.since(call.at) > Dialing.HUB_SILENCE_MILLIS) {
             closeCall();
         }
     }
 
-    private void refuse(Connection second) {
-        LOG.warn(
-                "Two processes seem to run as the hub {}. The one that connected later is told to stop", second.peer());
+    private void refuse(Connection second, Session first, Now now) {
+        if (first.ageMillis(now) > LEFTOVER_MILLIS) {
+            LOG.warn(
+                    "Two processes seem to run as the hub {}. The one that connected later is told to stop",
+                    second.peer());
+        } else {
+            LOG.info("Refusing a second connection of the hub {}, which has only just connected", second.peer());
+        }
         if (refused != null) {
             refused.close();
         }

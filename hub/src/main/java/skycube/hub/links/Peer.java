@@ -153,7 +153,7 @@ public final class Peer {
         DuplicateHubCheck.stopIfRefused(self, message);
         boolean isTaken = duplicates.owns(from);
         if (duplicates.showsDuplicate(from, message) && session != null) {
-            duplicates.refuse(session);
+            duplicates.refuse(session, now);
             use(null);
         }
         return isTaken;

@@ -100,6 +100,19 @@ final class PeerTest {
         assertThat(dialer.isUp()).isTrue();
     }
 
+    @Test
+    void aCallerThatHasHungUpSinceItGotTheSessionIsNotTakenForASecondProcess() {
+        Peer dialer = dialerWithSession();
+        var call = new LiveLink();
+
+        dialer.onCallWithoutSession(call, 7, now);
+        dialer.onClose(call, now);
+        dialer.session().handle(new Message.ChangesSent(7));
+        dialer.poll(Catalog.EMPTY, now);
+
+        assertThat(call.sent).isEmpty();
+    }
+
     private Peer dialerWithSession() {
         var file = new Layout(Schema.CDN, List.of("central", "east"), List.of());
         var dialer = new Peer(file, "central", _ -> link);
