@@ -156,12 +156,15 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [deletion-at-absent-site](deletion-at-absent-site.md): a query vanished by a deletion that only an absent site had.
 - [elections-end-the-wait](elections-end-the-wait.md): 32 changes of leader ended the wait after a site's restore.
 - [exact-but-not-final](exact-but-not-final.md): a large answer was shown as exact and complete, but not final.
+- [false-second-process](false-second-process.md): a hub warned of two processes where there was one.
 - [final-only-at-lost-hub](final-only-at-lost-hub.md): a final that only a lost hub had was made again without its site.
 - [healthy-hub-refuses-windows](healthy-hub-refuses-windows.md): a healthy hub refused windows.
 - [held-for-absent-site](held-for-absent-site.md): a top list was held for replies that could not come.
+- [hidden-hub-and-sites](hidden-hub-and-sites.md): a final that a lost hub had made out of sight was made again without its site.
 - [hub-answers-too-soon](hub-answers-too-soon.md): a hub answered before it knew.
 - [hub-moved-and-back](hub-moved-and-back.md): a hub's old folder passed for current.
 - [hubs-moved-in-turn](hubs-moved-in-turn.md): finals were lost when both hubs were moved in turn.
+- [long-absence-forgotten](long-absence-forgotten.md): a crash in one turn could make a hub forget that it may lack finals.
 - [long-hold](long-hold.md): a wide answer is held for over 2 s (open).
 - [lost-hub-returns](lost-hub-returns.md): two processes took part as one hub.
 - [moved-hubs-drop-old-finals](moved-hubs-drop-old-finals.md): moving a hub lost finals of windows that were older than the retention.
@@ -172,6 +175,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [one-backup-two-empty](one-backup-two-empty.md): a restore of one folder was not noticed.
 - [put-after-delete](put-after-delete.md): an acknowledged query vanished.
 - [question-is-410](question-is-410.md): a one-time question was 410, although the sites had the records.
+- [rebooted-hubs-wait](rebooted-hubs-wait.md): why no answer is final after both hubs reboot, until every site has been heard.
 - [replay-fills-heap](replay-fills-heap.md): a node ran out of memory while it replayed its log.
 - [restored-site-regresses](restored-site-regresses.md): an answer fell to the other hub's final, without the mark.
 - [resumed-hub-agrees](resumed-hub-agrees.md): a hub's old process could agree to a change before it was found out.
@@ -190,6 +194,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [unsuspected-lost-final](unsuspected-lost-final.md): five ways in which a final that only a lost hub had was still made again.
 - [upgrade-remakes-finals](upgrade-remakes-finals.md): a longer retention, set during an upgrade, made deleted finals again.
 - [written-off-says-send-again](written-off-says-send-again.md): a written-off site gave contrary advice.
+- [written-off-site-returns-query](written-off-site-returns-query.md): a written-off site brought back a query that had been called unknown.
 
 **Bugs under floods and costly requests**
 - [cold-compilers](cold-compilers.md): what a cold node compiles.
@@ -233,6 +238,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [request-leads](request-leads.md): five small ways to burden a node over HTTP.
 - [site-fills-hub](site-fills-hub.md): one site could fill a hub's heap and disk.
 - [stolen-site-key](stolen-site-key.md): one site node's key could destroy the cluster.
+- [thief-fills-small-disk](thief-fills-small-disk.md): a stolen site key could fill a hub's small disk.
 
 **Bugs in clients, a site's own answers and tests**
 - [aged-cluster-race](aged-cluster-race.md): the test of an old cluster failed now and then.

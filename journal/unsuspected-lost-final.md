@@ -18,7 +18,7 @@ and only if the other hub was up when they began. [The fleet](../docs/fleet.md#f
 **Tried and lost.** Counting short cuts too. A hub seems cut off whenever the other dies, until the sites have noticed.
 
 **Not tried.** The independent check of this fix found one more case: a partition that hides the other hub with all of a query's sites. To refuse there would make that query's
-windows 410 whenever a hub and its nearby sites are really lost together. It is a known issue.
+windows 410 whenever a hub and its nearby sites are really lost together. It was [mended later](hidden-hub-and-sites.md).
 
 **Cost.** If a hub is emptied or removed during the other's long absence, the unfinished windows of a site that is then written off are 410, even if
 it was dead all along. A one-time question gets them. Link protocol 17, folder format 7; older folders are read. The names of the connected sites are written each second.

@@ -9,6 +9,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.links.DiskLosses;
 import skycube.hub.links.Links;
+import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.Session;
 
@@ -18,6 +19,7 @@ import skycube.wire.Session;
  * <p>A deletion is acknowledged once the other hub or one site in service has stored it. So a hub learns of every such
  * deletion by asking the other hub, or else all sites in service. Once a hub may have lost its disk, one site can have the
  * only copy of an earlier deletion or query. So every site is asked then, and until all have replied the hubs' word is not enough.
+ * A site that is written off is not asked, so what only it has by then is given up.
  *
  * <pre>
  * 'c'     the time of the newest loss of a hub's disk since which every site has replied
@@ -66,6 +68,22 @@ final class CatalogQuorum {
         }
     }
 
+    /** Whether that query is on a second machine, from which it would not be given up. */
+    boolean isStoredElsewhere(Definition query) {
+        return peer().filter(session -> session.peerHasStored(query)).isPresent()
+                || links.sitesThatStored(query).anyMatch(site -> !isPassedOver(site));
+    }
+
+    /**
+     * Whether an entry that this hub lacks comes too late from that site. The hub has made up a later loss of a disk without the
+     * site, and may since have told clients that the query is unknown, or that it stands.
+     */
+    boolean isGivenUp(String site, Catalog.Entry entry) {
+        return entry instanceof Definition change
+                && (change.deleted() ? change.deletedAt() : change.createdAt()) < madeUpLoss
+                && isPassedOver(site);
+    }
+
     /** Whether that deletion is stored where the other hub's {@link #inquire} would find it. */
     boolean isConfirmed(Definition tombstone) {
         if (isOnlyHub()) {
@@ -97,6 +115,11 @@ final class CatalogQuorum {
     boolean mayHaveLostChangeAfter(long time) {
         long loss = links.diskLosses().atEitherHub();
         return loss != madeUpLoss && time < loss && !sitesInService().isEmpty();
+    }
+
+    /** With no site in service, those that are written off are all that a hub has to go by. */
+    private boolean isPassedOver(String site) {
+        return links.isWrittenOff(site, polledAt.get()) && !sitesInService().isEmpty();
     }
 
     private boolean haveAllSitesReplied(long request) {

@@ -78,6 +78,11 @@ final class Registrar {
         }
     }
 
+    /** See {@link CatalogQuorum#isGivenUp}. */
+    boolean isGivenUp(String site, Catalog.Entry entry) {
+        return quorum.isGivenUp(site, entry);
+    }
+
     void poll(Now now) {
         if (now.since(clearedAt) >= CLEAR_MILLIS) {
             clearedAt = now.elapsed();
@@ -124,7 +129,7 @@ final class Registrar {
         // name.
         boolean isNew = holder == wanted;
         BooleanSupplier knowsDeletions = isNew ? () -> true : quorum.inquireAbout(holder, now);
-        return waits.await(() -> knowsDeletions.getAsBoolean() && links.isStoredElsewhere(holder), confirmMillis, now)
+        return waits.await(() -> knowsDeletions.getAsBoolean() && quorum.isStoredElsewhere(holder), confirmMillis, now)
                 .thenApply(stored -> registry.names()
                         .nameOf(holder)
                         .filter(_ -> stored)

@@ -80,7 +80,7 @@ final class FinalsRecovery {
         heldHours = new HeldHoursExchange(finals, links.peer());
         byte[] note = store.get(KEY);
         isKnownToLack = note != null && note.length == 0;
-        if (links.missedReports().takeLongAbsence() || note != null || !store.isKnownCurrent()) {
+        if (links.missedReports().wasLongAbsent() || note != null || !store.isKnownCurrent()) {
             noteReason();
         }
     }
@@ -117,9 +117,10 @@ final class FinalsRecovery {
     /** Returns true once for each time through the windows, when nothing is left to ask for. */
     boolean poll(Collection<Query> queries, long time, Now now) {
         heldHours.poll(now);
-        if (links.missedReports().takeLongAbsence()) {
+        if (links.missedReports().wasLongAbsent()) {
             hasBegun = false;
             noteReason();
+            links.missedReports().forgetLongAbsence();
         }
         Session meeting =
                 links.hasPeersCatalog() && heldHours.isHeard() ? links.peer().session() : null;

@@ -86,7 +86,8 @@ final class ForgottenFinals {
         if (!question.needsPeersWord()) {
             return false;
         }
-        if (question.topic().mayHaveLostFinal(question.window(), missed::lostUpTo)) {
+        if (question.topic().mayHaveLostFinal(question.window(), missed::lostUpTo)
+                || question.topic().mayHaveLostHiddenFinal(question.window(), missed::lostWhileHiddenUpTo)) {
             return true;
         }
         long bothUpTo = Math.min(upTo, peersUpTo().orElse(Long.MAX_VALUE));

@@ -1,10 +1,13 @@
 package skycube.hub.links;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
@@ -14,7 +17,8 @@ import skycube.wire.Dialing;
 /**
  * Finds out when this hub was stopped, paused or cut off while the other may have run, and notes in {@link MissedReports}
  * which sites may have reported meanwhile. That is likely if the absence was long, and the site was there before it. It is
- * unlikely if only one of the two holds, and then counts only if the other hub was up. Times are by this machine's clock.
+ * unlikely if only one of the two holds, and then counts only if the other hub was up, or had the time to come and go. It also
+ * finds the {@link HiddenSites}. Times are by this machine's clock.
  *
  * <pre>
  * 'A'     time wasPeerUp isCutOff [cutOffAt] [sitesInTouch* [wasPeerUp sitesInTouch*]]: when this hub last ran, and was cut off
@@ -33,6 +37,9 @@ final class Absences {
     /** A site that runs says something more often. */
     private static final long GONE_MILLIS = 15_000;
 
+    /** A site and the other hub that were both last heard within this time may have gone behind one partition. */
+    private static final long TOGETHER_MILLIS = 22_000;
+
     /** @param sitesInTouch those that had lately been connected, also if their link was too starved for a whole frame */
     private record Departure(long at, boolean wasPeerUp, List<String> sitesInTouch) {}
 
@@ -43,6 +50,10 @@ final class Absences {
     /** By elapsed time. */
     private final Map<String, Long> inTouchAt = new TreeMap<>();
 
+    /** The sites that were there with the other hub when an absence began, which has just ended. */
+    private final Set<String> leftWithPeer = new HashSet<>();
+
+    private long peerUpAt = Now.LONG_AGO;
     private Optional<Departure> lastRun = Optional.empty();
     private boolean isCatchingUp;
     /** From a start or a pause until the hub has caught up. */
@@ -115,6 +126,30 @@ final class Absences {
         }
     }
 
+    /** @param isPeerUp as for {@link #poll} */
+    void findHiddenSites(
+            Collection<SiteLine> lines, Set<String> inReach, boolean isPeerUp, LongSupplier time, Now now) {
+        peerUpAt = isPeerUp ? now.elapsed() : peerUpAt;
+        HiddenSites hidden = missed.hiddenSites();
+        for (SiteLine line : lines) {
+            String site = line.site().name();
+            if (hidden.isHidden(site)) {
+                if (inReach.contains(site)) {
+                    hidden.onBack(site, time.getAsLong());
+                }
+            } else if (!isPeerUp && !inReach.contains(site) && hasLeftWithPeer(line, now)) {
+                hidden.onHidden(site, time.getAsLong());
+            }
+        }
+        leftWithPeer.clear();
+    }
+
+    private boolean hasLeftWithPeer(SiteLine line, Now now) {
+        String site = line.site().name();
+        boolean wasThere = inTouchAt.containsKey(site) || line.silentMillis(now) <= TOGETHER_MILLIS;
+        return leftWithPeer.contains(site) || (wasThere && now.since(peerUpAt) <= TOGETHER_MILLIS);
+    }
+
     private List<String> sitesInTouch(Now now) {
         inTouchAt.values().removeIf(time -> now.since(time) > GONE_MILLIS);
         return List.copyOf(inTouchAt.keySet());
@@ -128,8 +163,11 @@ final class Absences {
             boolean wasThere = left.sitesInTouch.contains(site) || line.silentMillis(now) <= awayMillis + GONE_MILLIS;
             if (isLong && wasThere) {
                 missed.addLikely(site, from, time);
-            } else if (left.wasPeerUp && (isLong || wasThere)) {
+            } else if (left.wasPeerUp ? isLong || wasThere : isLong && awayMillis >= HUB_RETURN_MILLIS) {
                 missed.addUnlikely(site, from, time);
+            }
+            if (left.wasPeerUp && wasThere) {
+                leftWithPeer.add(site);
             }
         }
     }

@@ -18,10 +18,12 @@ import skycube.wire.Message.LostWithSite;
  *
  * <pre>
  * 'M' site     likely(from to) lostUpTo [unlikely(from to)]
+ * 'a'          no value: there was a long absence, and the recovery of finals has yet to take it over
  * </pre>
  */
 public final class MissedReports {
     private static final char TABLE = 'M';
+    private static final byte[] LONG_ABSENCE_KEY = {'a'};
     private static final long NEVER = Long.MIN_VALUE;
 
     /** The span of the absences whose finals have yet to be copied. */
@@ -57,12 +59,15 @@ public final class MissedReports {
     private final DiskLosses diskLosses;
     private final Announcement<LostFinals> announcement;
     private final Map<String, Note> notes = new TreeMap<>();
+    private final HiddenSites hidden;
     private boolean wasLongAbsent;
 
     MissedReports(Store store, DiskLosses diskLosses, Peer peer) {
         this.store = store;
         this.diskLosses = diskLosses;
         announcement = new Announcement<>(peer);
+        hidden = new HiddenSites(store, diskLosses, peer);
+        wasLongAbsent = store.get(LONG_ABSENCE_KEY) != null;
         store.scan(new byte[] {TABLE}, (key, value) -> {
             var name = new ByteReader(key);
             var _ = name.oneByte();
@@ -70,21 +75,23 @@ public final class MissedReports {
         });
     }
 
-    /** Whether there is a long absence that has yet to be taken. */
+    /** Whether there is a long absence that the recovery of finals has yet to take over. */
     public boolean wasLongAbsent() {
         return wasLongAbsent;
     }
 
-    /** True once after each long absence. */
-    public boolean takeLongAbsence() {
-        boolean taken = wasLongAbsent;
-        wasLongAbsent = false;
-        return taken;
+    /** Call it once the absence is stored elsewhere. */
+    public void forgetLongAbsence() {
+        if (wasLongAbsent) {
+            wasLongAbsent = false;
+            store.write(List.of(new Store.Delete(LONG_ABSENCE_KEY)));
+        }
     }
 
     /** This hub is in touch with the other and has all its finals, or there is no other. */
     public void onFinalsCopied() {
         List.copyOf(notes.keySet()).forEach(site -> put(site, Note.settled(lostUpTo(site))));
+        hidden.onFinalsCopied();
     }
 
     /** A hub may have lost finals with that site, unknown to the other, of windows that end by the time returned. */
@@ -92,8 +99,18 @@ public final class MissedReports {
         return noteOf(site).lostUpToAfter(diskLosses.atOtherHub());
     }
 
+    /** The same for a final that needs only {@link HiddenSites}: it may be lost if this holds for each of its sites. */
+    public long lostWhileHiddenUpTo(String site) {
+        return hidden.lostUpTo(site);
+    }
+
+    HiddenSites hiddenSites() {
+        return hidden;
+    }
+
     void onLongAbsence() {
         wasLongAbsent = true;
+        store.write(List.of(new Store.Put(LONG_ABSENCE_KEY, new byte[0])));
     }
 
     void addLikely(String site, long from, long to) {
@@ -119,6 +136,7 @@ public final class MissedReports {
                 .filter(one -> one.upTo() != NEVER)
                 .toList();
         announcement.keepTold(new LostFinals(lost), now);
+        hidden.tellPeer(now);
     }
 
     private Note noteOf(String site) {

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,8 @@ import skycube.wire.SignedEntry;
  * earlier secrets count too. An entry without a valid proof may then be genuine and the only copy, as when an earlier release
  * stored it. So it is neither believed nor dropped: the site's catalog counts as not yet arrived, until the other hub has
  * sent that entry or an operator has decided.
+ *
+ * <p>A site is also told to drop a genuine entry that the hubs have given up with it, by its write-off.
  *
  * <pre>
  * 'V' site     authority:8 under which the site was vetted
@@ -100,14 +104,27 @@ public final class SiteEntryCheck {
         return now.since(failedAt.getOrDefault(site, Now.LONG_AGO)) < 2 * PAUSE_MILLIS;
     }
 
-    /** Returns some of the news that has come on those sessions and is to be believed. Later calls return the rest. */
-    List<SignedEntry> provedNews(List<Session> sessions, Catalog catalog, Now now) {
+    /**
+     * Returns some of the news that has come on those sessions and is to be believed. Later calls return the rest.
+     *
+     * @param isGivenUp whether it is too late for that site to bring that entry
+     */
+    List<SignedEntry> provedNews(
+            List<Session> sessions, Catalog catalog, BiPredicate<String, Catalog.Entry> isGivenUp, Now now) {
         var proved = new LinkedHashMap<Catalog.Entry, SignedEntry>();
         for (Session session : sessions) {
             String site = session.connection().peer();
             if (!isPaused(site, now)) {
+                Predicate<SignedEntry> isNews = one -> !catalog.has(one.entry()) && !proved.containsKey(one.entry());
+                giveUp(
+                        session.unstored().stream()
+                                .filter(one -> isGivenUp.test(site, one.entry()))
+                                .filter(isNews)
+                                .toList(),
+                        session,
+                        now);
                 session.unstored().stream()
-                        .filter(one -> !catalog.has(one.entry()) && !proved.containsKey(one.entry()))
+                        .filter(isNews)
                         .limit(CHECKS_IN_A_TURN - proved.size())
                         .gather(Gatherers.windowFixed(CHECKS_AT_ONCE))
                         .takeWhile(_ -> !isPaused(site, now))
@@ -156,6 +173,24 @@ public final class SiteEntryCheck {
             }
         }
         return passed;
+    }
+
+    /** The site's other news waits, as after a failed check, until it has dropped these. */
+    private void giveUp(List<SignedEntry> entries, Session session, Now now) {
+        if (entries.isEmpty()) {
+            return;
+        }
+        String site = session.connection().peer();
+        failedAt.put(site, now.elapsed());
+        session.send(
+                new Message.Unproved(entries.stream().map(SignedEntry::digest).toList()), now);
+        if (complaints.admits(site, now)) {
+            LOG.warn(
+                    "The site {} is written off, and has catalog entries that were lost with a hub's disk, such as {}. The hubs"
+                            + " have answered without them since, so it is told to drop them",
+                    site,
+                    describe(entries.getFirst().entry()));
+        }
     }
 
     private void reject(List<SignedEntry> forged, Session session, Now now) {

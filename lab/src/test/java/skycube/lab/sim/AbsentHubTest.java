@@ -105,7 +105,6 @@ class AbsentHubTest {
     }
 
     @Test
-    @KnownBug(value = "a site's and a hub's return while the other hub is away leave no trace", failsWith = "the final")
     void norIfBothTheSiteAndEastCameAndWent() {
         hubs.machine(EAST).kill();
         hubs.separate("s1", "east", "west");
@@ -120,22 +119,89 @@ class AbsentHubTest {
     }
 
     @Test
-    @KnownBug(value = "a hub and a site behind a partition cannot be told from lost ones", failsWith = "the final")
+    @KnownBug(value = "a site's and a hub's return during a short stop leave no trace", failsWith = "the final")
+    void norIfBothCameAndWentWithinAMinute() {
+        hubs.machine(EAST).kill();
+        hubs.separate("s1", "east", "west");
+        hubs.runUntil(40);
+        hubs.machine(WEST).kill();
+        hubs.machine(EAST).start();
+        hubs.join("s1", "east");
+        hubs.runUntil(80);
+        loseEastsDiskAndS1();
+
+        assertWindowIsGoneAfterWriteOff();
+    }
+
+    @Test
     void norIfAPartitionHidEastAndAllSitesOfTheQuery() {
-        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
-        hubs.separate("west", "east", "s1");
-        hubs.separate("east", "s0", "s2");
+        hideEastWithS1();
         hubs.runUntil(90);
-        assertThat(hubs.answer(EAST, "s1", 50).isFinal()).isTrue();
-        hubs.stopSite(1);
-        hubs.restartOn(EAST, new Disk());
-        hubs.join("east", "west", "s0", "s2");
+        loseBothBehindThePartition();
+
+        assertHiddenWindowIsGoneAfterWriteOff();
+    }
+
+    @ParameterizedTest(name = "{0} s after the partition began")
+    @ValueSource(ints = {2, 30})
+    void norIfWestRestartedDuringThatPartition(int seconds) {
+        hideEastWithS1();
+        hubs.run(seconds);
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.runUntil(90);
+        loseBothBehindThePartition();
+
+        assertHiddenWindowIsGoneAfterWriteOff();
+    }
+
+    @Test
+    void norIfWestMovedToAnEmptyFolderAfterThatPartition() {
+        hideEastWithS1();
+        hubs.runUntil(90);
+        loseBothBehindThePartition();
+        hubs.restartOn(WEST, new Disk());
         hubs.run(20);
 
-        hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        assertHiddenWindowIsGoneAfterWriteOff();
+    }
+
+    @Test
+    void aSiteThatWasLostWellBeforeEastsDiskCostsItsOwnQueryNoWindow() {
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        hubs.stopSite(1);
+        hubs.runUntil(60);
+        hubs.machine(EAST).kill();
+        hubs.runUntil(120);
+        hubs.machine(EAST).replaceDisk(new Disk());
+        hubs.machine(EAST).start();
+        hubs.run(20);
+
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(15), now));
         hubs.run(30);
 
-        assertThat(hubs.read(WEST, "s1", 50)).as("the final").isInstanceOf(Hub.Expired.class);
+        assertThat(hubs.answer(WEST, "s1", 50).isFinal()).isTrue();
+    }
+
+    @Test
+    void aCutThatEndsBetweenTwoStartsLeavesWestSayingThatItMayLackFinals() {
+        hubs.cutOff(WEST);
+        hubs.runUntil(50);
+        hubs.stopSite(1);
+        hubs.machine(EAST).kill();
+        hubs.run(20);
+        hubs.join("west", "s0", "s2");
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.run(7);
+        assertThat(hubs.machine(WEST).serving()).isEmpty();
+
+        hubs.machine(WEST).disk().sync();
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        hubs.run(20);
+
+        assertThat(hubs.status(WEST).isCopyingFinals()).isTrue();
     }
 
     @ParameterizedTest(name = "it was stopped, and not cut off: {0}")
@@ -170,6 +236,34 @@ class AbsentHubTest {
             assertThat(it.answer().sites()).hasSize(2).allMatch(Answer.Coverage::complete);
         });
         assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Hub.Expired.class);
+    }
+
+    private void hideEastWithS1() {
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        hubs.separate("west", "east", "s1");
+        hubs.separate("east", "s0", "s2");
+    }
+
+    private void loseBothBehindThePartition() {
+        assertThat(hubs.answer(EAST, "s1", 50).isFinal()).isTrue();
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, new Disk());
+        hubs.join("east", "west", "s0", "s2");
+        hubs.run(20);
+    }
+
+    private void assertHiddenWindowIsGoneAfterWriteOff() {
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        hubs.run(30);
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(hubs.read(hub, "s1", 50)).as("the final").isInstanceOf(Hub.Expired.class);
+            assertThat(hubs.answer(hub, "s1", 100).isFinal())
+                    .as("a window after the loss")
+                    .isTrue();
+            assertThat(hubs.answer(hub, "all", 70).isFinal())
+                    .as("one that east cannot have made")
+                    .isTrue();
+        }
     }
 
     private void loseEastsDiskAndS1() {

@@ -198,6 +198,21 @@ class MissedChangeTest {
                 .isEqualTo(hubs.answer(EAST, "s1", 30).sites());
     }
 
+    @Test
+    @KnownBug(value = "after a reboot, a current disk cannot be told from an old one", failsWith = "the mark")
+    void anExactAndCompleteAnswerIsFinalAfterBothHubsHaveRebootedWhileAnotherSiteIsAway() {
+        hubs.stopSite(0);
+        for (int hub : List.of(EAST, WEST)) {
+            hubs.restartOn(hub, hubs.machine(hub).copyOfDisk());
+        }
+        hubs.runUntil(120);
+
+        Answer answer = hubs.answer(WEST, "s1", 50);
+        assertThat(answer.exact()).isTrue();
+        assertThat(answer.sites()).singleElement().matches(Answer.Coverage::complete);
+        assertThat(answer.isFinal()).as("the mark").isTrue();
+    }
+
     private void cutOffAllSites() {
         hubs.separate("east", "s0", "s1", "s2");
         hubs.separate("west", "s0", "s1", "s2");

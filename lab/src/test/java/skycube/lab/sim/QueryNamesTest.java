@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
+import skycube.testing.KnownBug;
 
 /** A request that is repeated touches no query but the one that it was meant for. */
 class QueryNamesTest {
@@ -187,6 +188,95 @@ class QueryNamesTest {
         assertThat(delete(hub, "q", id)).isEqualTo(Hub.Deletion.DELETED);
         assertThat(delete(hub, "never")).isEqualTo(Hub.Deletion.UNKNOWN);
         assertBothList();
+    }
+
+    @Test
+    void aWrittenOffSiteDoesNotBringBackAQueryThatWasCalledUnknown() {
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.cut(WEST, "s0");
+        hubs.run(20);
+        hubs.put(EAST, "q", FIRST);
+        loseEastsDiskAndWriteOffS0();
+        assertThat(delete(WEST, "q")).isEqualTo(UNKNOWN);
+
+        hubs.join("s0", "east", "west");
+        hubs.run(30);
+
+        assertBothList();
+        assertThat(hubs.status(WEST).unprovedCatalogs()).isEmpty();
+    }
+
+    @Test
+    void aWrittenOffSiteDoesNotDeleteAQueryThatWasAcknowledgedSince() {
+        hubs.put(EAST, "q", FIRST);
+        hubs.run(5);
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.cut(WEST, "s0");
+        hubs.run(20);
+        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+        loseEastsDiskAndWriteOffS0();
+        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+
+        hubs.join("s0", "east", "west");
+        hubs.run(30);
+
+        assertBothList("q " + FIRST);
+    }
+
+    @Test
+    @KnownBug(value = "a hub does not wait for a site that has retired", failsWith = "the queries")
+    void aRetiredSiteDoesNotBringBackAQueryThatWasCalledUnknown() {
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).setFile(Topologies.withUntil(hubs.machine(EAST).file(), "s0", TwoHubs.at(70)));
+        hubs.machine(EAST).start();
+        hubs.run(15);
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.cut(WEST, "s0");
+        hubs.run(20);
+        hubs.put(EAST, "q", FIRST);
+        loseEastsDiskAndS0();
+        assertThat(delete(WEST, "q")).isEqualTo(UNKNOWN);
+
+        hubs.join("s0", "east", "west");
+        hubs.run(30);
+
+        assertThat(hubs.hub(WEST).queries()).as("the queries").isEmpty();
+    }
+
+    @Test
+    void aWrittenOffSiteIsNotAQuerysSecondMachine() {
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s0", TwoHubs.at(15), now));
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.run(20);
+
+        assertThat(hubs.put(EAST, "q", FIRST)).isInstanceOf(Hub.Unconfirmed.class);
+    }
+
+    @Test
+    void hubsThatHaveBothLostTheirDisksTakeTheQueriesOfAWrittenOffSite() {
+        hubs.put(EAST, "q", FIRST);
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s0", TwoHubs.at(15), now));
+        hubs.run(5);
+        hubs.stopSite(1);
+        hubs.stopSite(2);
+        hubs.restartOn(EAST, new Disk());
+        hubs.restartOn(WEST, new Disk());
+        hubs.run(30);
+
+        assertBothList("q " + FIRST);
+    }
+
+    private void loseEastsDiskAndS0() {
+        hubs.cut(EAST, "s0");
+        hubs.join("east", "west", "s1", "s2");
+        hubs.restartOn(EAST, new Disk());
+        hubs.run(30);
+    }
+
+    private void loseEastsDiskAndWriteOffS0() {
+        loseEastsDiskAndS0();
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s0", TwoHubs.at(15), now));
+        hubs.run(5);
     }
 
     @Test

@@ -218,14 +218,22 @@ public final class FleetJudge {
         Final known = finals.get(new Key(query, window));
         boolean haveBothLostDisks =
                 world.hubs().stream().allMatch(hub -> diskLosses.hasLostDiskSince(hub, window.end()));
+        List<FleetSite> sites = newest().stream()
+                .flatMap(fleet -> fleet.sites().stream())
+                .filter(site -> isBetweenTimes(site, window)
+                        && question.where().covers().test(site.placeAt(window.start())))
+                .toList();
         return (known == null || isOnNoDisk(known))
-                && newest().stream()
-                        .flatMap(fleet -> fleet.sites().stream())
-                        .filter(site -> isBetweenTimes(site, window)
-                                && question.where().covers().test(site.placeAt(window.start())))
+                && sites.stream()
                         .anyMatch(site -> (haveBothLostDisks && hasWithdrawnRecords(site, window))
                                 || (window.end() <= site.finalsLostUpTo(window, Long.MAX_VALUE)
-                                        && absences.stream().anyMatch(hub -> hub.mayHaveHidden(site.name(), window))));
+                                        && mayHaveBeenFinalUnseen(site, sites, window)));
+    }
+
+    private boolean mayHaveBeenFinalUnseen(FleetSite writtenOff, List<FleetSite> all, Span window) {
+        List<String> names = all.stream().map(FleetSite::name).toList();
+        return absences.stream()
+                .anyMatch(hub -> hub.mayHaveHidden(writtenOff.name(), window) || hub.mayHaveHiddenAll(names, window));
     }
 
     /** Whether that hub has lost its disk, rebooted or been long away since it last compared finals with the other. */

@@ -23,6 +23,7 @@ final class HubAbsences {
     private static final long LONG_MILLIS = 15_000;
     private static final long LONG_IF_OTHER_WAS_DOWN_MILLIS = 60_000;
     private static final long LONG_CUT_MILLIS = 11_000;
+    private static final long HIDDEN_MILLIS = 10_000;
     private static final long PAUSE_MILLIS = 5_000;
 
     /** A hub notes once a second that it runs, and the judge looks ten times a second. */
@@ -77,6 +78,11 @@ final class HubAbsences {
     /** By site. */
     private final Map<String, Long> lostUpTo = new HashMap<>();
 
+    /** By site: while the hub hears neither it nor the other hub, which it had both heard just before. */
+    private final Map<String, Absence> hidden = new HashMap<>();
+
+    private final Map<String, Long> hiddenUpTo = new HashMap<>();
+
     private @Nullable Absence stop;
     private @Nullable Absence cut;
     private long apartAt;
@@ -93,6 +99,11 @@ final class HubAbsences {
     /** Whether the window can have been final with that site at the other hub alone, which then lost it. */
     boolean mayHaveHidden(String site, Span window) {
         return window.end() <= lostUpTo.getOrDefault(site, NEVER);
+    }
+
+    /** Whether all those sites were hidden with the other hub until the window had ended, and that hub then lost its disk. */
+    boolean mayHaveHiddenAll(List<String> sites, Span window) {
+        return sites.stream().allMatch(site -> window.end() <= hiddenUpTo.getOrDefault(site, NEVER));
     }
 
     /** By what this object sees: its hub's absences, and the other's disk. */
@@ -116,7 +127,9 @@ final class HubAbsences {
         if (!uncopied.isEmpty()) {
             world.sites().forEach(site -> noteLosses(site.layout().name()));
         }
+        world.sites().forEach(site -> lookForHidden(site.layout().name(), now));
         if (now - apartAt >= COPY_MILLIS) {
+            hidden.clear();
             comparedAt = now;
             uncopied.removeIf(absence -> absence != stop && absence != cut);
         }
@@ -157,6 +170,23 @@ final class HubAbsences {
         awareAt = cut == null ? now : awareAt;
     }
 
+    private void lookForHidden(String site, long now) {
+        boolean isInReach = hasHeard(hub, site, SILENCE_MILLIS);
+        boolean hasJustLeft = apartAt == now
+                && otherRanAt.ceiling(now - 2 * GONE_MILLIS) != null
+                && world.hubs().stream().anyMatch(at -> hasHeard(at, site, 2 * GONE_MILLIS));
+        if (!isInReach && hasJustLeft) {
+            hidden.computeIfAbsent(site, _ -> new Absence(true, now));
+        }
+        if (hidden.get(site) instanceof Absence absence) {
+            absence.to = isInReach ? absence.to : now;
+            long end = Math.min(absence.to, otherLostDisk.at);
+            if (end >= absence.from + HIDDEN_MILLIS - SLACK_MILLIS) {
+                hiddenUpTo.merge(site, end + SLACK_MILLIS + Math.max(0, skewMillis), Math::max);
+            }
+        }
+    }
+
     private Absence begin(boolean isCut, long from) {
         uncopied.add(new Absence(isCut, from));
         return uncopied.getLast();
@@ -173,8 +203,9 @@ final class HubAbsences {
 
     private void noteLosses(String site) {
         Predicate<Absence> isLikely = absence -> isLong(absence) && absence.sitesThere.contains(site);
-        Predicate<Absence> isUnlikely = absence ->
-                wasOtherUp(absence) && (isLong(absence) || (!absence.isCut && absence.sitesThere.contains(site)));
+        Predicate<Absence> isUnlikely = absence -> wasOtherUp(absence)
+                ? isLong(absence) || (!absence.isCut && absence.sitesThere.contains(site))
+                : absence.millis + SLACK_MILLIS >= LONG_IF_OTHER_WAS_DOWN_MILLIS;
         noteLoss(site, isLikely, Math.max(otherLostDisk.at, otherRebooted.at));
         noteLoss(site, isUnlikely, otherLostDisk.at);
     }
