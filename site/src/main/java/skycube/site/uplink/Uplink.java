@@ -20,6 +20,7 @@ import skycube.cube.Now;
 import skycube.cube.Spill;
 import skycube.site.CatalogKeeper;
 import skycube.site.Cube;
+import skycube.site.RecordsBehindException;
 import skycube.wire.Catalog;
 import skycube.wire.Chain;
 import skycube.wire.Connection;
@@ -82,7 +83,49 @@ public final class Uplink implements Endpoint {
             RandomGenerator random,
             long memoryBytes,
             OutboxBudget outboxes,
-            LongSupplier clock) {}
+            LongSupplier clock,
+            LeadDoubt leadDoubt) {
+        /** For a node that is never in doubt whether it still leads. */
+        public Parts(
+                Layout layout,
+                Layout.Site site,
+                Cube cube,
+                CatalogKeeper catalog,
+                Supplier<List<Demand>> demands,
+                Supplier<OptionalLong> leadingTerm,
+                Supplier<LogHistory> history,
+                Connection.Dialer dialer,
+                SortedMap<String, Connection.Dialer> tunnels,
+                FrameCodec codec,
+                LinkControl budget,
+                RandomGenerator random,
+                long memoryBytes,
+                OutboxBudget outboxes,
+                LongSupplier clock) {
+            this(
+                    layout,
+                    site,
+                    cube,
+                    catalog,
+                    demands,
+                    leadingTerm,
+                    history,
+                    dialer,
+                    tunnels,
+                    codec,
+                    budget,
+                    random,
+                    memoryBytes,
+                    outboxes,
+                    clock,
+                    () -> 0);
+        }
+    }
+
+    /** See {@link SiteLog#leadDoubtMillis}. */
+    public interface LeadDoubt {
+        long millis();
+    }
 
     /** For metrics. Rates are in bytes a second. */
     public record Stats(long bytesSent, long framesSent, long chainsBegun, long linkRate, long backlogBytes) {}
@@ -209,6 +252,9 @@ public final class Uplink implements Endpoint {
         } catch (Spill.NoRoomException e) {
             // Only the chain's own tables are half changed, and the site can go on saving records without them.
             LOG.warn("Beginning the chain anew, since neither heap nor disk has room for it: {}", e.toString());
+            var _ = discardOrders(now);
+        } catch (RecordsBehindException e) {
+            LOG.info("Ending the chain: {}", e.getMessage()); // This node has stopped leading during this turn.
             var _ = discardOrders(now);
         }
     }
@@ -423,6 +469,7 @@ public final class Uplink implements Endpoint {
         feed.poll(gone -> lines.forEach(line -> line.send(gone, now)), now);
         feed.heed(lines.stream().filter(HubLine::isUp).map(HubLine::outlook).toList(), now);
         if (delivery.hasRoom()) {
+            feed.keepWithin(delivery.hubRoom(now));
             feed.build(delivery.nextNumber(), delivery.bytesPerSecond(), budget.boldestBytes(), now)
                     // A deposed leader's cube may have moved on into the next epoch. The next poll ends the chain.
                     .filter(_ -> parts.history().get() == history)

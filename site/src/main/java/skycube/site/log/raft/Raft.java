@@ -69,6 +69,7 @@ public final class Raft implements Closeable {
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private final ElectionWatch elections = new ElectionWatch();
+    private final SlowVotes votes = new SlowVotes();
     private final User user;
     private final Gate gate;
     private final RaftFolder folder;
@@ -103,6 +104,7 @@ public final class Raft implements Closeable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         division = server.getDivision(Settings.GROUP);
+        ElectionTimeouts.install(division, votes);
     }
 
     /** Deletes all entries in that folder, on which no server may be running. */
@@ -147,6 +149,20 @@ public final class Raft implements Closeable {
                 : OptionalLong.empty();
     }
 
+    /**
+     * For how long another node may have been leading, although this one has not stepped down. A follower that has answered lets
+     * none be elected for an election timeout, so a sound leader has no doubt. One that does not lead gets {@link Integer#MAX_VALUE}.
+     */
+    public long leadDoubtMillis() {
+        if (!division.getInfo().isLeader()) {
+            return Integer.MAX_VALUE;
+        }
+        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .mapToLong(follower -> Math.max(0, follower.getLastRpcElapsedTimeMs() - Settings.LEAST_ELECTION_MILLIS))
+                .min()
+                .orElse(Integer.MAX_VALUE);
+    }
+
     public Optional<String> leader() {
         return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
     }
@@ -179,6 +195,11 @@ public final class Raft implements Closeable {
     /** Whether Ratis has given up an election without ending it, so that only a new run can take part in the next. */
     public boolean isStuckInElection() {
         return elections.isStuck(division.getInfo().isCandidate(), System.nanoTime());
+    }
+
+    /** A leader then has no need to wait long for a reply. */
+    public void onFollowersSound() {
+        votes.onFollowersSound();
     }
 
     /** It touches no file. */
@@ -221,7 +242,9 @@ public final class Raft implements Closeable {
         var parameters = new Parameters();
         var envelope = new Envelope(parts.incarnations(), gate);
         parameters.put(
-                Transport.GUARD, new Transport.Guard(envelope, elections, this::recordMark), Transport.Guard.class);
+                Transport.GUARD,
+                new Transport.Guard(envelope, elections, votes, this::recordMark),
+                Transport.Guard.class);
         GrpcConfigKeys.TLS.setConf(parameters, parts.tls().forRatis());
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
