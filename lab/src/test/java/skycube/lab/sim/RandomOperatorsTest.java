@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class RandomOperatorsTest {
     /** Later seeds that have caught a bug; journal/simulator.md says which. */
     private static final long[] PAST_FINDS = {
-        118, 145, 175, 232, 357, 528, 665, 892, 989, 2629, 6451, 7793, 20251, 100234
+        118, 145, 175, 232, 357, 528, 665, 892, 989, 2629, 6451, 7793, 20251, 30399, 100234
     };
 
     /** The same for {@code --slips}. */

@@ -6,6 +6,7 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
+import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
@@ -39,6 +41,22 @@ class WrongClocksTest {
         hubs.put(EAST, "count", COUNT);
         finalStart = Span.sliceOf(now()) + 5_000;
         hubs.run(25);
+    }
+
+    @Test
+    void windowsThatWereOpenWhenTheTimeWentBackStillBecomeFinal() {
+        hubs.separate("s1", "east", "west");
+        hubs.runUntil(70);
+        List<Answer> stream = hubs.follow(EAST, "count", OptionalLong.of(TwoHubs.at(50)));
+
+        hubs.setAllClocksOff(-300_000);
+        hubs.run(10);
+        hubs.setAllClocksOff(0);
+        hubs.join("s1", "east", "west");
+        hubs.run(60);
+
+        assertThat(stream)
+                .anyMatch(answer -> answer.isFinal() && answer.window().start() == TwoHubs.at(50));
     }
 
     @Test
