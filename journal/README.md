@@ -147,6 +147,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [rollup-hidden-by-pane](rollup-hidden-by-pane.md): a pane of 5 s hid the roll-up of its minute.
 - [scrape-hub-clock](scrape-hub-clock.md): a hub's wrong clock emptied a query's scrape.
 - [straddling-window-expires](straddling-window-expires.md): a window that began before its site turned 410.
+- [time-back-forgets-windows](time-back-forgets-windows.md): a time that went back made a hub take open windows for final.
 - [two-clocks-delete-finals](two-clocks-delete-finals.md): two wrong clocks deleted a hub's finals.
 
 **Bugs in what a hub answers, and in the fleet**
@@ -182,6 +183,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [put-after-delete](put-after-delete.md): an acknowledged query vanished.
 - [question-is-410](question-is-410.md): a one-time question was 410, although the sites had the records.
 - [rebooted-hubs-wait](rebooted-hubs-wait.md): why no answer is final after both hubs reboot, until every site has been heard.
+- [refused-write-off-stays-noted](refused-write-off-stays-noted.md): a write-off took effect after a reply that nothing had changed.
 - [replay-fills-heap](replay-fills-heap.md): a node ran out of memory while it replayed its log.
 - [restored-site-regresses](restored-site-regresses.md): an answer fell to the other hub's final, without the mark.
 - [resumed-hub-agrees](resumed-hub-agrees.md): a hub's old process could agree to a change before it was found out.

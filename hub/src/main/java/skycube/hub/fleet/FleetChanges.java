@@ -176,11 +176,17 @@ final class FleetChanges {
                                     + " Bring them back and ask again. Or write off each of them within %d minutes: those write-offs take effect together, with the last")
                             .formatted(change.awaitedSites, PendingWriteOffs.LIFE.toMinutes())));
         }
+        String pendingNote = proof.certainty() == FleetCertainty.PROVED
+                ? ""
+                : (". A write-off of a site that this hub has not heard since it started stays noted for %d minutes: those write-offs"
+                                + " take effect together, with the last")
+                        .formatted(PendingWriteOffs.LIFE.toMinutes());
         return Optional.of(new Unsettled(
                 change.mayHold
                         ? "the other hub, or a site within reach, did not confirm it in time. It may still take effect, and asking again is safe"
                         : "nothing has changed, because both hubs must agree and the other is out of reach. Bring it"
                                 + " back, or replace or remove it in the topology, and ask again. If this hub's topology has"
-                                + " left it out already, the hub's status says why that has not removed it"));
+                                + " left it out already, the hub's status says why that has not removed it"
+                                + pendingNote));
     }
 }

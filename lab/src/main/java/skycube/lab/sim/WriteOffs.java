@@ -77,7 +77,7 @@ final class WriteOffs {
             }
             boolean isOpen = mayHold
                     || (outcome instanceof ChangeOutcome.Unsettled(String reason)
-                            && !reason.startsWith("nothing has changed"));
+                            && (!reason.startsWith("nothing has changed") || reason.contains("take effect together")));
             if (!isOpen) {
                 tools.judge.onRefused(asked, true);
             }

@@ -65,6 +65,14 @@ class RestoredHubsTest {
     }
 
     @Test
+    void aWriteOffThatFindsTheOtherHubDownSaysThatItMayStillTakeEffect() {
+        hubs.machine(WEST).kill();
+        writeOff("s0");
+
+        assertThat(writeOff("s2")).asString().contains("the other is out of reach", "stays noted");
+    }
+
+    @Test
     void norDoesTheRemovalOfAHub() {
         hubs.machine(WEST).kill();
         hubs.machine(EAST).setLostHub(Optional.of("west"));

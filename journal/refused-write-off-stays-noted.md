@@ -1,0 +1,22 @@
+# A write-off took effect after a reply that nothing had changed
+
+**How it showed.** In the simulator, seeds 100294, 100365 and 101170 with `--operators`. Both hubs had rebooted or lost their disks.
+
+**Cause.** Such a hub [keeps write-offs for ten minutes](backups-repeat-edit.md), and carries them out together. Its reply said so if it waited for other sites, but not if it waited for the other hub.
+
+**Fix.** Both replies say so. The simulator's judge no longer takes such a reply for a refusal.
+
+**Cost.** None.
+
+**Test.** `RestoredHubsTest.aWriteOffThatFindsTheOtherHubDownSaysThatItMayStillTakeEffect`.
+
+## Other seeds of that search that still fail
+
+They fail on earlier commits too. None shows a wrong number.
+
+| seeds | promise | what happens |
+| --- | --- | --- |
+| 100341, 100386, 100644, 100989 | `BACKFILL_ENDS` | a hub gave a window up while it was the only one. The other hub is added again on its old disk, and has a final without a written-off site. The first stays at 410, since [such a final may be a second one](given-up-hides-peers-final.md) |
+| 101137 | `CHANGES_LAST` | both hubs are emptied, and a site is written off unheard. An accepted loss that they do not get back is dropped with it, as [documented](../docs/fleet.md#a-hubs-start) |
+| 100544 | `ANSWERS_ARE_FRESH` | an answer by `region` is 503 at a rebooted hub that hears neither the other hub nor every site |
+| 100727, 100995 | `ANSWERS_ARE_FRESH` | a site has started on other folders. Its batch is late and the site is named as missing, or the batch is booked into a window that its earlier log had completed. These two were not traced further |
