@@ -101,6 +101,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [slow-disks-save-nothing](slow-disks-save-nothing.md): syncs of 400 ms stopped a site's receipts.
 - [slow-leader-disk](slow-leader-disk.md): a leader on a slow disk kept the lead, and refused most batches.
 - [burst-withholds-receipts](burst-withholds-receipts.md): after a burst, a site gave no receipts until its cube had caught up.
+- [third-disk-stays-full](third-disk-stays-full.md): after three full disks, the last node kept its expired files.
 - [two-failures-make-late](two-failures-make-late.md): a rolling restart of the followers made a punctual producer's records late.
 - [slow-vote](slow-vote.md): with one node down and another on a slow disk, a site elected no leader.
 - [slow-receipts-make-late](slow-receipts-make-late.md): slow receipts made punctual producers' records late.
@@ -131,6 +132,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 **Bugs in expiry, and with wrong clocks**
 - [early-since-dropped](early-since-dropped.md): sites dropped totals that an absent hub still needed.
 - [expiry-before-split](expiry-before-split.md): a percentile's window was neither final nor 410.
+- [retained-lacks-new-query](retained-lacks-new-query.md): a new query's window was answered from records that were about to go.
 - [expiry-overtakes-load](expiry-overtakes-load.md): records that expired while they were being read cost a window for good.
 - [given-up-hides-older](given-up-hides-older.md): one window that was given up made all older ones 410.
 - [given-up-hides-peers-final](given-up-hides-peers-final.md): a hub kept a 410 although the other hub had the final.
