@@ -98,6 +98,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [refusing-node-makes-late](refusing-node-makes-late.md): a node that refused records made a quiet producer's records late.
 - [replaced-disks-lose-segment](replaced-disks-lose-segment.md): a node on an empty disk said 200 without one file of records.
 - [rollback-drops-log](rollback-drops-log.md): going back a release could have dropped a site's log.
+- [set-aside-copy](set-aside-copy.md): a passing read error could cost the only copy of a roll-up file.
 - [slow-disks-save-nothing](slow-disks-save-nothing.md): syncs of 400 ms stopped a site's receipts.
 - [slow-leader-disk](slow-leader-disk.md): a leader on a slow disk kept the lead, and refused most batches.
 - [burst-withholds-receipts](burst-withholds-receipts.md): after a burst, a site gave no receipts until its cube had caught up.

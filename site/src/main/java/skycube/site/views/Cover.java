@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
+import skycube.site.Horizon;
 import skycube.site.Records;
 
 /**
@@ -23,8 +24,10 @@ record Cover(List<ChunkSource> sources, List<Long> gaps) {
     /** Which slices of a span may hold records. None before the site began does. Of those that have expired, any may. */
     record Extent(Span span, long[] occupied, long begunAt, long keptFrom) {
         static Extent of(Span span, Snapshot snapshot, Records records) {
+            Horizon before = records.horizon(); // It goes back if the log starts anew meanwhile.
             long[] occupied = snapshot.occupied(span, records);
-            return new Extent(span, occupied, records.horizon().begunAt(), records.keptFrom());
+            return new Extent(
+                    span, occupied, records.horizon().begunAt(), Math.max(before.recordsFrom(), records.keptFrom()));
         }
 
         /** As if the records before that time had expired already. */

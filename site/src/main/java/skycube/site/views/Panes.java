@@ -133,7 +133,7 @@ final class Panes {
     byte[] readChunk(Span span, int file, long offset) throws IOException {
         List<Pane> files = filesOf(span);
         if (file >= files.size()) {
-            return new byte[0];
+            return file == 0 ? readSetAside(span, offset) : new byte[0];
         }
         Pane pane = files.get(file);
         try {
@@ -142,6 +142,20 @@ final class Panes {
             lose(pane, e);
             throw e;
         }
+    }
+
+    /** The fault may have passed, and a node that is told that there is no copy gives the span up. It checks what it gets. */
+    private byte[] readSetAside(Span span, long offset) {
+        for (Pane pane : setAside) {
+            try {
+                if (pane.span.equals(span)) {
+                    return store.read(pane.name, offset, Math.clamp(pane.bytes - offset, 0, PaneSource.CHUNK_BYTES));
+                }
+            } catch (IOException e) {
+                LOG.debug("The pane {} still cannot be read: {}", pane.name, e.toString());
+            }
+        }
+        return new byte[0];
     }
 
     /** Copies another node's files of a slice, and tells whether any came. Like all, they are checked when read. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -161,6 +162,21 @@ class RollUpCopiesTest {
         }
         site.live(MINUTE);
         assertThat(filesOf(second, SECOND_MINUTE)).isEmpty();
+    }
+
+    @Test
+    void theOnlyCopyIsGivenToTheOthersOnceAnErrorInReadingItHasPassed() throws IOException {
+        site.live(10 * MINUTE);
+        var isFailing = new AtomicBoolean(true);
+        leader.disk.delete(leader.fileOf(SECOND_MINUTE));
+        third.disk.delete(third.fileOf(SECOND_MINUTE));
+        second.startOn(new UnreadableDisk(second.disk, isFailing::get));
+        site.failureOf(second, SECOND_MINUTE);
+
+        isFailing.set(false);
+        leader.start();
+
+        site.assertAnswers(leader, SECOND_MINUTE);
     }
 
     private static List<String> filesOf(Node node, Span span) throws IOException {
