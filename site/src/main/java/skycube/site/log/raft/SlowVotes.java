@@ -31,6 +31,8 @@ final class SlowVotes {
     /** Ratis's shortest election timeout. */
     private static final long USUAL_MILLIS = 1_000;
 
+    private static final long GRACE_MILLIS = 100;
+
     private static final long LONGEST_WAIT_MILLIS = 15_000;
 
     /** A term's first entry begins a file, and so takes more syncs than a vote. */
@@ -116,17 +118,24 @@ final class SlowVotes {
         }
     }
 
-    /** A paused node must not draw out a split vote. */
-    private static RequestVoteReplyProto askBriefly(Call call) throws IOException {
+    /** A paused node must not draw out a split vote, so this ends soon after the awaited voter has refused. */
+    private RequestVoteReplyProto askBriefly(Call call) throws IOException {
+        long startNanos = System.nanoTime();
         var reply = new FutureTask<>(call::make);
         Thread.ofPlatform().daemon().name("log-vote").start(reply);
-        try {
-            return reply.get(USUAL_MILLIS, MILLISECONDS);
-        } catch (ExecutionException | TimeoutException e) {
-            throw new IOException("no vote came", e);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException();
+        while (true) {
+            try {
+                return reply.get(GRACE_MILLIS, MILLISECONDS);
+            } catch (TimeoutException e) {
+                if (!isVoteAwaited() || millisSince(startNanos) >= USUAL_MILLIS) {
+                    throw new IOException("no vote came", e);
+                }
+            } catch (ExecutionException e) {
+                throw new IOException("no vote came", e);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            }
         }
     }
 
