@@ -26,4 +26,5 @@ whatever its size, as on very slow disks, a site sends only about 50 kB in each 
 
 **Left.** The first frames of a flood, up to a megabyte, leave before any wait is known. And 50 kB are too many for a hub that decodes under about 20 kB a second for each site.
 
-**Tests.** `BusyHubsTest.everyQueryStaysFresh…` and `HubWindowTest`. `BusyHubsTest.aCountDoesNotWait…`, with hubs that decode 10 kB a second, is still expected to fail.
+**Tests.** `BusyHubsTest.everyQueryStaysFresh…` and `HubWindowTest`. `BusyHubsTest.aCountDoesNotWait…`, with hubs that decode 10 kB a second, is still expected to fail. Its listing now
+has a sum in place of a count. With the count it could never have passed: it then owed every name of the flood within 15 s, and those take 96 s to decode.

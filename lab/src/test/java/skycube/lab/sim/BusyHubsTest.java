@@ -16,7 +16,10 @@ import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
 import skycube.wire.Frame;
 
-/** Both hubs are so short of CPU that they decode only some tens of kB of a flood's names a second. */
+/**
+ * Both hubs are so short of CPU that they decode only some tens of kB of a flood's names a second. The listings have no count. With one, they
+ * would owe every group with 0.02% of these small windows, which is every name of the flood.
+ */
 class BusyHubsTest implements Seams {
     private final List<SlowDecoder> decoders = new ArrayList<>();
     private long bytesPerMillisecond = 10;
@@ -41,7 +44,7 @@ class BusyHubsTest implements Seams {
         Scenario scenario = Scenario.calm(
                         new Load(30, 5_000, 1.1, false, 170),
                         StandingQuery.of(Question.by("section", Value.HITS), 10),
-                        StandingQuery.of(Question.by("domain", Value.HITS), 10))
+                        StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES), 10))
                 .with(FLOOD, 0, 20, 10, 400);
 
         assertThat(Simulation.run(scenario, this, (_, _, _) -> {}).report()).isEmpty();
