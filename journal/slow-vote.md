@@ -19,7 +19,7 @@ nodes up and syncs of 0.8 s: a restart of the leader stopped the site for over 9
 
 **Cost.** A leader that was elected by a slow vote, and then loses that follower too, may take up to 45 s to say so at `/health`. It confirms nothing meanwhile.
 A split vote while the old leader is paused takes a tenth of a second longer. At first that was a whole second, and the independent check of node faults,
-on an overloaded machine, saw answers up to 16.8 s stale after two such elections. Failover after a kill or a pause took 2.4 s on average in 24 tries, and 2.3 s before.
+on an overloaded machine, saw answers up to 16.8 s stale after two elections that each took two terms. Failover after a kill or a pause took 2.4 s on average in 24 tries, and 2.3 s before.
 
 **Tests.** `StalledDiskTest.twoNodesSaveRecordsWhileTheSyncsOfOneTakeSeconds` and `aSoundNodeIsElectedWithTheVoteOfOneWhoseSyncsTakeSeconds`. The second,
 while it was expected to fail, wanted the leader to serve within 20 s. Its six syncs of 3 s and the election timeout take 19 to 22 s. So it now wants exactly one
