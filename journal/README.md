@@ -187,6 +187,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [rebooted-hubs-wait](rebooted-hubs-wait.md): why no answer is final after both hubs reboot, until every site has been heard.
 - [refused-write-off-stays-noted](refused-write-off-stays-noted.md): a write-off took effect after a reply that nothing had changed.
 - [replay-fills-heap](replay-fills-heap.md): a node ran out of memory while it replayed its log.
+- [restored-site-books-behind-final](restored-site-books-behind-final.md): a restored site books records into windows that are final.
 - [restored-site-regresses](restored-site-regresses.md): an answer fell to the other hub's final, without the mark.
 - [resumed-hub-agrees](resumed-hub-agrees.md): a hub's old process could agree to a change before it was found out.
 - [running-hub-removed](running-hub-removed.md): a running hub was removed, with no partition.
@@ -252,7 +253,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [request-leads](request-leads.md): five small ways to burden a node over HTTP.
 - [site-fills-hub](site-fills-hub.md): one site could fill a hub's heap and disk.
 - [stolen-site-key](stolen-site-key.md): one site node's key could destroy the cluster.
-- [thief-fills-small-disk](thief-fills-small-disk.md): a stolen site key could fill a hub's small disk.
+- [thief-fills-small-disk](thief-fills-small-disk.md): a stolen site key can fill a hub's small disk.
 
 **Bugs in clients, a site's own answers and tests**
 - [aged-cluster-race](aged-cluster-race.md): the test of an old cluster failed now and then.

@@ -10,6 +10,8 @@ after the site's write-off the window was final again, with another number.
 
 Both count only if the disk is surely lost, and only until the hubs have compared their finals. [The fleet](../docs/fleet.md#finals-that-only-one-hub-has) has the rule.
 
+The independent attack on this fix found that a site which had been written off long before counted as not hidden, and so switched the rule off. That is mended.
+
 **Cost.** If a hub and a site really are lost together, a query over only lost sites has 410 for the windows until that hub was replaced or removed. They used to be final, and mostly empty.
 If a hub is lost while the other is away for a minute, the unfinished windows of a site that is then written off are 410, even if it was dead all along.
 A one-time question gets all of those. Link protocol 18, with one new message, and one new table in a hub's store. Speed was not measured.

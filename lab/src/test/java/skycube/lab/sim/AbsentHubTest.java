@@ -159,6 +159,20 @@ class AbsentHubTest {
     }
 
     @Test
+    void norIfTheQuerysOtherSiteHadBeenWrittenOffEarlier() {
+        hubs.put(EAST, "s1", COUNT + " WHERE site <> 's0'");
+        hubs.stopSite(2);
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s2", at(15), now));
+        hubs.runUntil(48);
+        hubs.separate("west", "east", "s1");
+        hubs.separate("east", "s0", "s2");
+        hubs.runUntil(90);
+        loseBothBehindThePartition();
+
+        assertHiddenWindowIsGoneAfterWriteOff();
+    }
+
+    @Test
     void aSiteThatWasLostWellBeforeEastsDiskCostsItsOwnQueryNoWindow() {
         hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
         hubs.stopSite(1);

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.cube.Span;
@@ -23,6 +24,7 @@ import skycube.lab.sim.world.SimulatedLog;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
 import skycube.lab.sim.world.Timeline;
+import skycube.site.SiteLog;
 import skycube.testing.KnownBug;
 import skycube.wire.Message;
 import skycube.wire.Messages;
@@ -128,6 +130,26 @@ class DataLossTest {
         Answer atEast = restoreWhileBothHubsAreDown(false);
 
         assertThat(answer(WEST, 30).sites()).as("the hubs' finals").isEqualTo(atEast.sites());
+    }
+
+    @Test
+    @KnownBug(value = "a restored site does not know how far it had sealed", failsWith = "the booked time")
+    void aRecordThatARestoredSiteTakesIsNotBookedIntoAFinalWindow() {
+        SimulatedLog copy = site().log().copy();
+        runUntil(45);
+        assertThat(answer(EAST, 30).isFinal()).isTrue();
+        copy.acceptDataLoss();
+        startOn(copy);
+
+        var builder = new BatchBuilder(Schema.CDN);
+        builder.add(TwoHubs.at(32), "late.example", "/", 200, 1, 1);
+        Batch batch = builder.build();
+        var receipts = new ArrayList<SiteLog.Receipt>();
+        hubs.runWhile(() -> !receipts.addAll(site().save(null, batch).stream().toList()));
+
+        assertThat(Math.max(TwoHubs.at(32), receipts.getFirst().sealedBefore()))
+                .as("the booked time")
+                .isGreaterThanOrEqualTo(TwoHubs.at(35));
     }
 
     @Test

@@ -19,6 +19,7 @@ import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.testing.KnownBug;
 import skycube.wire.Layout;
 
 /** What becomes of the finals that only the hubs have, when their disks are lost. */
@@ -189,6 +190,33 @@ class LostHubDisksTest {
         writeOffAt(EAST);
 
         assertOnlyLaterWindowsBecomeFinal(EAST, WEST);
+    }
+
+    @Test
+    @KnownBug(value = "a final that lacks a site does not replace a 410", failsWith = "the hubs' replies")
+    void aHubTakesTheFinalThatARemovedHubBringsBack() {
+        hubs.runUntil(50);
+        hubs.stopSite(1);
+        hubs.run(10);
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).start();
+        writeOffAt(WEST);
+        Layout both = hubs.machine(WEST).file();
+        hubs.machine(EAST).kill();
+        hubs.restartOn(WEST, new Disk());
+        hubs.run(20);
+        hubs.machine(WEST).setLostHub(Optional.of("east"));
+        hubs.askToRemoveOtherAt(WEST);
+        hubs.run(30);
+
+        hubs.machine(EAST).start();
+        hubs.machine(WEST).kill();
+        hubs.machine(WEST).setFile(both);
+        hubs.machine(WEST).start();
+        hubs.run(60);
+
+        assertThat(hubs.answer(EAST, "all", 55).isFinal()).isTrue();
+        assertThat(hubs.read(WEST, "all", 55)).as("the hubs' replies").isInstanceOf(Hub.Found.class);
     }
 
     @Test

@@ -231,7 +231,11 @@ public final class FleetJudge {
     }
 
     private boolean mayHaveBeenFinalUnseen(FleetSite writtenOff, List<FleetSite> all, Span window) {
-        List<String> names = all.stream().map(FleetSite::name).toList();
+        List<String> names = all.stream()
+                .filter(site ->
+                        site.writeOff().stream().allMatch(off -> window.end() <= Math.max(off.from(), off.agreedBy())))
+                .map(FleetSite::name)
+                .toList();
         return absences.stream()
                 .anyMatch(hub -> hub.mayHaveHidden(writtenOff.name(), window) || hub.mayHaveHiddenAll(names, window));
     }
