@@ -77,12 +77,20 @@ final class WriteOffs {
             }
             boolean isOpen = mayHold
                     || (outcome instanceof ChangeOutcome.Unsettled(String reason)
-                            && (!reason.startsWith("nothing has changed") || reason.contains("take effect together")));
+                            && (!reason.startsWith("nothing has changed") || staysNoted(reason, site, hub)));
             if (!isOpen) {
                 tools.judge.onRefused(asked, true);
             }
             tools.steps.after(tools.random.nextInt(10_000), () -> ask(site, from, tools.anyHub(), isOpen));
         });
+    }
+
+    /** A hub that may have missed a change keeps the write-off of a site that it does not hear, and says so. */
+    private boolean staysNoted(String reason, Producer site, SimulatedHub hub) {
+        return reason.contains("take effect together")
+                && tools.status(hub, site)
+                        .filter(status -> status.reachable() && status.bytesReceived() > 0)
+                        .isEmpty();
     }
 
     private void requireWrittenOff(String site, long from) {
