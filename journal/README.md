@@ -254,7 +254,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [request-leads](request-leads.md): five small ways to burden a node over HTTP.
 - [site-fills-hub](site-fills-hub.md): one site could fill a hub's heap and disk.
 - [stolen-site-key](stolen-site-key.md): one site node's key could destroy the cluster.
-- [thief-fills-small-disk](thief-fills-small-disk.md): a stolen site key can fill a hub's small disk.
+- [thief-fills-small-disk](thief-fills-small-disk.md): a stolen site key could fill a hub's small disk.
 
 **Bugs in clients, a site's own answers and tests**
 - [aged-cluster-race](aged-cluster-race.md): the test of an old cluster failed now and then.

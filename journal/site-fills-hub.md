@@ -25,7 +25,7 @@ and hold no name that a record cannot have.
 each new chain. And in another site's outage, well-compressed totals counted as 200 times their room on disk. Now a site ends a frame at 16 MB of names, a
 frame may count as much as the whole heap, and nobody is refused for the disk until that is really nearly full.
 
-**Left.** A frame just within these limits could still exhaust the heap, until hubs came to [apply a frame in parts](frame-fills-heap.md). One can [still fill a small disk](thief-fills-small-disk.md). A thief can load a hub as a flood does.
+**Left.** A frame just within these limits could still exhaust the heap, until hubs came to [apply a frame in parts](frame-fills-heap.md). One could [still fill a small disk](thief-fills-small-disk.md). A thief can load a hub as a flood does.
 
 **Cost.** Not measured. A sound site that has filled fifteen sixteenths of a hub's room on disk is now refused, where the hub would soon have paused.
 

@@ -17,6 +17,12 @@ final class SiteQuota {
     /** A site is then refused if its facts are this many times the room that is left. The store compresses them. */
     private static final long DISK_FACTOR = 8;
 
+    /**
+     * The store copies up to this much when it merges its files, and fails if there is no room for that. So a small disk whose
+     * room is half gone takes no more from a site whose facts would not fit into the rest.
+     */
+    private static final long MERGE_BYTES = 512 << 20;
+
     /** A smaller heap is given its limit as if it were this large. */
     private static final long LEAST_HEAP_BYTES = 16 << 20;
 
@@ -72,12 +78,14 @@ final class SiteQuota {
 
     Optional<String> excessOf(String site) {
         long freeBytes = store.freeBytes();
-        boolean isDiskFull = freeBytes < mostFreeBytes.accumulateAndGet(freeBytes, Math::max) / FULL_DIVISOR;
+        long mostFree = mostFreeBytes.accumulateAndGet(freeBytes, Math::max);
         Usage usage = usages.getOrDefault(site, Usage.NONE);
         if (usage.heapBytes > maxHeapBytes) {
             return Optional.of("its windows that are not final take half of this hub's heap" + REMEDY);
         }
-        return isDiskFull && usage.diskBytes > SMALL_BYTES && usage.diskBytes / DISK_FACTOR > freeBytes
+        boolean fillsDisk = freeBytes < mostFree / FULL_DIVISOR && usage.diskBytes / DISK_FACTOR > freeBytes;
+        boolean blocksMerges = freeBytes < Math.min(mostFree / 2, MERGE_BYTES) && usage.diskBytes > freeBytes;
+        return usage.diskBytes > SMALL_BYTES && (fillsDisk || blocksMerges)
                 ? Optional.of("its windows that are not final take most of the room on this hub's disk" + REMEDY)
                 : Optional.empty();
     }

@@ -35,11 +35,17 @@ final class FrameLimit {
     /** Hundreds of queries can share a view, each with its own windows, and must not make its reports too costly to take. */
     private static final int MAX_COUNTED_SERIES = 16;
 
-    /** A frame of this much is taken however small the hub is. */
+    /** A frame of this much is taken however small the hub is, if the disk has room for its totals. */
     private static final long LEAST_LIMIT_BYTES = 256 << 20;
 
     /** A large frame is written twice, and its tables may spill. */
     private static final long DISK_DIVISOR = 3;
+
+    /** The store needs up to this much room to merge its files. A smaller disk keeps half of its room for that. */
+    private static final long MERGE_BYTES = 768 << 20;
+
+    /** Totals of this much are taken however full the disk is, since the hub has room in reserve. */
+    private static final long LEAST_TOTALS_BYTES = 4 << 20;
 
     private final Ledger ledger;
     private final long heapBytes;
@@ -56,6 +62,17 @@ final class FrameLimit {
             throw new CorruptException("the frame would take " + bytes
                     + " bytes to apply, which is more than the heap, or too much for the disk");
         }
+        long totalsBytes =
+                frame.reports().stream().mapToLong(FrameLimit::totalsBytesOf).reduce(0, Fold::add);
+        if (totalsBytes > LEAST_TOTALS_BYTES && totalsBytes > roomForTotals()) {
+            throw new CorruptException(
+                    "the frame's totals would take " + totalsBytes + " bytes, which is too much for the disk");
+        }
+    }
+
+    private long roomForTotals() {
+        long freeBytes = ledger.freeDiskBytes();
+        return (freeBytes - Math.min(freeBytes / 2, MERGE_BYTES)) / DISK_DIVISOR;
     }
 
     /** A report that names other series than the one before it may add as many bookmarks. */
@@ -85,15 +102,18 @@ final class FrameLimit {
                         report.blocks().stream().flatMap(block -> block.windows().stream()))
                 .collect(Collectors.toCollection(TreeSet::new))
                 .size();
-        long copies = report.blocks().stream()
-                .mapToLong(block -> block.windows().size() * bytesOf(block.totals()))
-                .reduce(0, Fold::add);
         return Fold.add(
-                copies,
+                totalsBytesOf(report),
                 REPORT_BYTES
                         + windows
                                 * (BOARD_BYTES
                                         + HISTOGRAM_BYTES * report.shape().distributions()));
+    }
+
+    private static long totalsBytesOf(Report report) {
+        return report.blocks().stream()
+                .mapToLong(block -> block.windows().size() * bytesOf(block.totals()))
+                .reduce(0, Fold::add);
     }
 
     private static long bytesOf(Partial totals) {

@@ -23,7 +23,6 @@ import skycube.cube.Split;
 import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
-import skycube.testing.KnownBug;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
@@ -57,7 +56,6 @@ class SiteQuotaTest {
     }
 
     @Test
-    @KnownBug(value = "a thief's facts cannot be told from sound ones that compress well", failsWith = "the room")
     void aSiteIsRefusedWhileASmallDiskStillHasRoomToMergeItsFacts() {
         long room = 200 << 20;
         store.setFreeBytes(room);
@@ -67,7 +65,7 @@ class SiteQuotaTest {
             store.setFreeBytes(room);
         }
 
-        assertThat(room).as("the room").isGreaterThan(70 << 20);
+        assertThat(room).isGreaterThan(70 << 20);
     }
 
     @Test

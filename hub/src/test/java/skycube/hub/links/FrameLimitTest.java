@@ -17,7 +17,6 @@ import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
 import skycube.hub.ledger.Ledger;
-import skycube.testing.KnownBug;
 import skycube.wire.Frame;
 import skycube.wire.Report;
 
@@ -49,7 +48,6 @@ class FrameLimitTest {
     }
 
     @Test
-    @KnownBug(value = "a thief's frame cannot be told from a sound one that compresses well", failsWith = "throwable")
     void aSmallDiskTakesNoFrameThatCouldFillIt() {
         var limit = new FrameLimit(8L << 30, ledger);
 
