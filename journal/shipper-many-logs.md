@@ -12,9 +12,12 @@ for ten days are not asked for, since the site has forgotten their marks.
 **Runs,** with the whole cluster on the shipper's two cores. The rotation of 600 logs cost 3 s and no late line. A first start took 9 s with 10 logs, and 30 s with
 200, which had not ended after 230 s before. A round of 64 took 600 ms while the JVMs were cold, and later 100 ms.
 
+**What failed.** At first a node that was paused during such a round got the next request too, and so kept the shipper for over 10 s. The independent attempt to
+break the fix found that. The shipper now goes on to the next node.
+
 **Not chosen.** Asking only for a log's newest files, or sending before the answers are in, would be quicker still. But a lost state could then go unnoticed,
 or be noticed only after lines were sent.
 
 **Cost.** Up to 64 connections to one node for a moment. The lines of a first start's wait can still be late.
 
-**Tests.** `ManyLogsTest`, and `SiteClientTest.requestsThatAreSentTogetherDoNotWaitForAPausedNode`.
+**Tests.** `ManyLogsTest`, `CourierTest.itAlsoLeavesANode…`, and `SiteClientTest.requestsThatAreSentTogetherDoNotWaitForAPausedNode`.

@@ -119,7 +119,11 @@ final class Courier {
 
     /** One try at the node that answered last, for requests that may be repeated in any order. */
     List<Reply> tryTogether(List<ShipperCheckpoint> requests) throws InterruptedException {
-        return nodes.get(node).postTogether(requests);
+        List<Reply> replies = nodes.get(node).postTogether(requests);
+        if (replies.stream().anyMatch(reply -> reply.status() == 0)) {
+            node = (node + 1) % nodes.size(); // That node may be paused, and has had its turn.
+        }
+        return replies;
     }
 
     /** One node's absence is no reason to keep the others waiting. Overload and a full disk are the whole site's. */

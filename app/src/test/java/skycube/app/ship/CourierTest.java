@@ -33,6 +33,17 @@ class CourierTest {
     }
 
     @Test
+    void itAlsoLeavesANodeThatDidNotAnswerRequestsThatWentTogether() throws InterruptedException {
+        replies.addAll(List.of(SAVED, Reply.none("no reply in time")));
+        courier.tryTogether(Collections.nCopies(2, ShipperCheckpoint.first("ship-1")));
+        replies.addAll(List.of(SAVED, SAVED));
+        courier.tryTogether(Collections.nCopies(2, ShipperCheckpoint.first("ship-1")));
+        deliver(SAVED);
+
+        assertThat(asked).containsExactly(0, 0, 1, 1, 1);
+    }
+
+    @Test
     void itWaitsAsLongAsItIsToldTo() throws InterruptedException {
         deliver(new Reply(429, "", 3_000), new Reply(507, "", 30_000), new Reply(503, "", 1_000), SAVED);
 
@@ -78,9 +89,17 @@ class CourierTest {
     }
 
     private Courier.Destination node(int number) {
-        return _ -> {
-            asked.add(number);
-            return replies.remove();
+        return new Courier.Destination() {
+            @Override
+            public Reply post(ShipperCheckpoint batch) {
+                asked.add(number);
+                return replies.remove();
+            }
+
+            @Override
+            public List<Reply> postTogether(List<ShipperCheckpoint> requests) {
+                return requests.stream().map(this::post).toList();
+            }
         };
     }
 }
