@@ -13,4 +13,4 @@ over, which went only 32 MB further at each look.
 **Cost.** Such a log is decompressed from its start whenever it has grown, and other logs wait meanwhile. `--from-end` takes that long too.
 The independent attempt to break the fix measured it on a crowded machine: a plain log beside 10 GB of text was up to 18 s behind, and 35 of its 100 lines were late. Beside 3 GB none were.
 
-**Test.** `CompressedLogTest`.
+**Test.** `CompressedLogTest`. Its `aLookReadsOnlyWhatALongLogHasGained` shows that cost, and is expected to fail.

@@ -3,11 +3,14 @@ package skycube.app.ship;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import skycube.testing.KnownBug;
 
 /** The server itself compresses the log, one piece at each flush, as nginx does with {@code access_log … gzip}. */
 class CompressedLogTest extends ShippingFixture {
@@ -32,17 +35,45 @@ class CompressedLogTest extends ShippingFixture {
     void newLinesAreReadThoughALongLogGrowsAtEveryLook() throws Exception {
         flush(Compression.XZ.stepBytes() * 8, Compression.XZ);
         ship();
-        ShipperCheckpoint stored = ShipperCheckpoint.load(state).orElseThrow();
-        var options = new Shipper.Options(arguments, state, cluster, format, fromEnd, whenUnsure);
-        var marks = new SiteMarks(new Courier(nodes, _ -> {}));
 
-        try (var follower = new LogFollower(options, stored.progress(), stored.whereabouts(), marks)) {
+        try (var follower = followerFromState()) {
             follower.begin(false);
             for (int look = 0; look < 3; look++) {
                 flush(1_000, Compression.XZ);
                 assertThat(follower.read(LogFollower.Mode.FOLLOW).records()).isNotEmpty();
             }
         }
+    }
+
+    @Test
+    @KnownBug(value = "a compressed log is read from its start whenever it has grown", failsWith = "only the new text")
+    void aLookReadsOnlyWhatALongLogHasGained() throws Exception {
+        flush(8 << 20, Compression.GZIP);
+        ship();
+
+        try (var follower = followerFromState()) {
+            follower.begin(false);
+            flush(1_000, Compression.GZIP);
+            assertThat(follower.read(LogFollower.Mode.FOLLOW).records()).isNotEmpty();
+            // Only a look that reads the old text again, while other logs wait, can stumble over this.
+            byte[] bytes = Files.readAllBytes(log);
+            Arrays.fill(bytes, bytes.length / 2, bytes.length / 2 + 100, (byte) -1);
+            Files.write(log, bytes);
+            flush(1_000, Compression.GZIP);
+
+            assertThatCode(() -> assertThat(
+                                    follower.read(LogFollower.Mode.FOLLOW).records())
+                            .isNotEmpty())
+                    .as("reading only the new text")
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    private LogFollower followerFromState() throws IOException {
+        ShipperCheckpoint stored = ShipperCheckpoint.load(state).orElseThrow();
+        var options = new Shipper.Options(arguments, state, cluster, format, fromEnd, whenUnsure);
+        var marks = new SiteMarks(new Courier(nodes, _ -> {}));
+        return new LogFollower(options, stored.progress(), stored.whereabouts(), marks);
     }
 
     private void flush(int bytes, Compression compression) throws IOException {
