@@ -223,7 +223,7 @@ date from when the decision was made, mostly on a shared and busy machine; the r
 - [hub-damage-while-running](hub-damage-while-running.md): one flipped bit made an answer 500 for good.
 - [hub-memory-percentile](hub-memory-percentile.md): percentiles over a flood's keys.
 - [hub-memory](hub-memory.md): a flood put both hubs in a crash loop.
-- [refreshes-wait-at-slow-hub](refreshes-wait-at-slow-hub.md): a site's refreshes waited at a slow hub behind its flood's tail.
+- [refreshes-wait-at-slow-hub](refreshes-wait-at-slow-hub.md): a site's refreshes wait at a slow hub behind its flood's tail (open).
 - [percentile-holds-up-leader](percentile-holds-up-leader.md): a percentile by a flood's keys held up a leader's other queries.
 - [after-waits-for-window](after-waits-for-window.md): `after` is 503 for over 15 s if a large window must cross again (open).
 - [deposed-leader-looks-fresh](deposed-leader-looks-fresh.md): a deposed leader's reports passed for current.

@@ -44,6 +44,6 @@ commit passed it, with 11.0 s.
 One window of five minutes was not final 420 s after the traffic. Some from before the flood took 160 to 270 s, and both hubs fell silent for 4 s several times.
 That run had no log of turns, so its causes are not known, nor whether these fixes made anything worse. Begin with the hubs' turns and the `Evaluator`'s shares.
 
-- A hub that decodes far slower than the pace that it grants kept a site's refreshes behind its tail. That has [since been mended](refreshes-wait-at-slow-hub.md), but for a flood's first frames.
+- A hub that decodes far slower than the pace that it grants keeps a site's refreshes behind its tail. A fix was [tried and taken back](refreshes-wait-at-slow-hub.md).
 - Histograms were never deferred. That too has [since been mended](percentile-holds-up-leader.md).
 - One step cannot be cut short: a table of millions that doubles, or a top-up that meets new names after known ones. We saw up to 3 s.

@@ -1,30 +1,29 @@
-# A site's refreshes waited at a slow hub behind its flood's tail
+# A site's refreshes wait at a slow hub behind its flood's tail (open)
 
-**How it showed.** It was [a known issue](flood-delays-refreshes.md#what-remains), found by reading. With ten flooded light sites, and both hubs on the same four cores
-as they, frames of 50 bytes waited up to 9 s at a hub.
+**How it shows.** It was [found by reading](flood-delays-refreshes.md#what-remains). With ten flooded light sites, and both hubs on the same four cores
+as they, frames waited up to 9 s at a hub.
 
 **Cause.** A hub takes a chain's frames in order. The pace that it grants for tails is fixed, and `LinkBudget` leaves the wait at the hub out of its
-samples, as it must. So a site kept as much at a slow hub as its link can have in flight, about a megabyte, and each refresh waited for all of that.
+samples, as it must. So a site keeps as much at a slow hub as its link can have in flight, about a megabyte, and each refresh waits for all of that.
 
-**Fix.** Acknowledgements already say how long a frame waited. Once that is over 2 s, `HubWindow` limits what is unacknowledged to what the hub worked off in 2 s, and to no
-less than 50 kB. Tails wait for room in that window. Refreshes do not, but a round of them is cut down to it, the costliest first. The window grows again with each frame
-that waits less. A hub that is passed over does not count, nor does one that is too slow for 50 kB while the other is prompt, or that acknowledges nothing of what is relayed.
+**Tried, and taken back.** Once a frame had waited over 2 s, the site left unacknowledged only what that hub had worked off in 2 s, and at least 50 kB (commit 03a2326e).
+It helped. These are two flooded sites of 30,000 records a second under 400 queries, with both hubs and three busy loops on one core, one run each:
 
-Two flooded sites of 30,000 records a second under 400 queries, with both hubs and three busy loops on one core. One run each, on a machine that others used too:
+| | freshness p99, max | late answers |
+| --- | ---: | ---: |
+| without | 14.9, 21.6 s | 1,435 |
+| with | 11.8, 15.7 s | 42 |
 
-| | freshness p99, max | late answers | longest wait at a hub |
-| --- | ---: | ---: | ---: |
-| before | 14.9, 21.6 s | 1,435 | 10.6 s or more |
-| after | 11.8, **15.7 s** | 42 | 6.3 s |
+But the independent attempt to break it gave a lone hub syncs of 1.3 s. Each frame then waits over 2 s whatever its size, so the limit fell to 50 kB, and a listing's finals,
+which had taken at most 23 s, fell ever further behind. A flood's final on crowded cores also missed its time with that version; the cause of that was not sought. Three mends were tried, one run each on crowded cores:
 
-So that run still fails. Top lists were 18% wide at p99 in both.
+| | |
+| --- | --- |
+| allow for the least recent wait | learnt too late: finals took 49 s and more |
+| and for the waits of light frames | no better, and a hub that decodes slowly was late again |
+| the hub says when its syncs are slow, and then has no limit | no backlog built up, but finals took up to 44 s, and we had no test that told it from the bug |
 
-**Tried, and not kept.** Beginning each chain with the smallest window. It would cost every new leader some round trips, and a hub that decodes 10 kB a second is late all the same.
+The last is where to begin. It does nothing for a hub whose turns are long for another reason. Nor does any of this help against a flood's first frames, which leave before a wait is known.
 
-**Cost.** Nothing changes until a frame has waited 2 s. From then on a flood's tails and finals come at the pace of the slower hub. If every hub keeps each frame for over 2 s
-whatever its size, as on very slow disks, a site sends only about 50 kB in each such wait. No format changes.
-
-**Left.** The first frames of a flood, up to a megabyte, leave before any wait is known. And 50 kB are too many for a hub that decodes under about 20 kB a second for each site.
-
-**Tests.** `BusyHubsTest.everyQueryStaysFresh…` and `HubWindowTest`. `BusyHubsTest.aCountDoesNotWait…`, with hubs that decode 10 kB a second, is still expected to fail. Its listing now
-has a sum in place of a count. With the count it could never have passed: it then owed every name of the flood within 15 s, and those take 96 s to decode.
+**Test.** `BusyHubsTest`, expected to fail. Its listing now has a sum in place of a count. With the count it could never have passed: it then owed every name of the flood
+within 15 s, and those take 96 s to decode.

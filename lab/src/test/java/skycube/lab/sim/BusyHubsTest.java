@@ -17,28 +17,17 @@ import skycube.testing.KnownBug;
 import skycube.wire.Frame;
 
 /**
- * Both hubs are so short of CPU that they decode only some tens of kB of a flood's names a second. The listings have no count. With one, they
+ * Both hubs are so short of CPU that they decode only 10 kB of a flood's names a second. The listing has no count. With one, it
  * would owe every group with 0.02% of these small windows, which is every name of the flood.
  */
 class BusyHubsTest implements Seams {
+    private static final long BYTES_PER_MILLISECOND = 10;
+
     private final List<SlowDecoder> decoders = new ArrayList<>();
-    private long bytesPerMillisecond = 10;
-
-    @Test
-    void everyQueryStaysFreshThroughAFloodThatTheHubsCannotKeepUpWith() {
-        bytesPerMillisecond = 40;
-        Scenario scenario = Scenario.calm(
-                        new Load(30, 5_000, 1.1, false, 170),
-                        StandingQuery.of(Question.by("section", Value.HITS), 10),
-                        StandingQuery.of(Question.by("domain", Value.TOTAL_BYTES), 10))
-                .with(FLOOD, 0, 20, 60, 200);
-
-        assertThat(Simulation.run(scenario, this, (_, _, _) -> {}).report()).isEmpty();
-    }
 
     @Test
     @KnownBug(
-            value = "a flood's first frames leave before any wait has shown how slow the hubs are",
+            value = "the pace that a hub grants does not follow what it can really decode",
             failsWith = "ANSWERS_ARE_FRESH")
     void aCountDoesNotWaitBehindAFloodsTailAtTheHubs() {
         Scenario scenario = Scenario.calm(
@@ -76,7 +65,7 @@ class BusyHubsTest implements Seams {
     }
 
     /** The frames after a large one wait for the time that it has taken. */
-    private final class SlowDecoder implements Executor {
+    private static final class SlowDecoder implements Executor {
         private final Queue<Runnable> tasks = new ArrayDeque<>();
         private long time;
         private long busyUntil;
@@ -99,7 +88,7 @@ class BusyHubsTest implements Seams {
                     .flatMap(report -> report.blocks().stream())
                     .mapToLong(block -> block.totals().groups().keys().keyBytes())
                     .sum();
-            busyUntil = Math.max(busyUntil, time) + (bytes < 10_000 ? 0 : bytes / bytesPerMillisecond);
+            busyUntil = Math.max(busyUntil, time) + (bytes < 10_000 ? 0 : bytes / BYTES_PER_MILLISECOND);
             return frame;
         }
     }

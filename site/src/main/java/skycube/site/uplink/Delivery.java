@@ -2,7 +2,6 @@ package skycube.site.uplink;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -50,8 +49,6 @@ final class Delivery {
         final HubLine line;
         /** It tests the other reader's way while this one's is stalled. */
         final SpeedTest otherWay = new SpeedTest();
-
-        final HubWindow window = new HubWindow();
 
         long acknowledged;
         long sent;
@@ -135,15 +132,6 @@ final class Delivery {
                 / Math.max(1, readers.stream().filter(this::isDirect).count());
     }
 
-    /** The room at the hub that has least. One that is hopelessly slow is not allowed to slow the other's backlog. */
-    Feed.HubRoom hubRoom(Now now) {
-        return readers.stream()
-                .filter(reader -> reader.way != null && !isLeftBehind(reader, now))
-                .map(reader -> new Feed.HubRoom(reader.window.bytes(), keptBytes(reader.acknowledged, next)))
-                .min(Comparator.comparingLong(room -> room.windowBytes() - room.unacknowledgedBytes()))
-                .orElse(Feed.HubRoom.UNLIMITED);
-    }
-
     void add(Feed.Built frame, Now now) {
         kept.put(next++, new Kept(frame, now.elapsed()));
         keptBytes += frame.frame().length;
@@ -155,7 +143,6 @@ final class Delivery {
                 readers.stream().filter(one -> one.line == from).findFirst().orElseThrow();
         heardAt = now.elapsed();
         if (ack.next() > reader.acknowledged && ack.next() <= next) {
-            reader.window.onAcknowledged(keptBytes(reader.acknowledged, ack.next()), ack.waitedMillis(), now);
             reader.acknowledged = ack.next();
             reader.sent = Math.max(reader.sent, ack.next());
             reader.waitingSince = now.elapsed();
@@ -189,24 +176,6 @@ final class Delivery {
             }
         }
         probe(now);
-    }
-
-    private boolean isLeftBehind(Reader reader, Now now) {
-        if (!isDirect(reader) && now.since(reader.advancedAt) > 2 * RELAY_LAG_MILLIS) {
-            return true; // The relay may be stuck, or that hub may refuse the site.
-        }
-        if (passedOver != null) {
-            return passedOver.reader == reader;
-        }
-        return reader.window.isSmallest()
-                && readers.stream()
-                        .anyMatch(other -> other != reader && other.way != null && other.waitedMillis < PROMPT_MILLIS);
-    }
-
-    private long keptBytes(long fromNumber, long toNumber) {
-        return kept.subMap(fromNumber, toNumber).values().stream()
-                .mapToLong(frame -> frame.built.frame().length)
-                .sum();
     }
 
     private void reviewSlowHub(Now now) {

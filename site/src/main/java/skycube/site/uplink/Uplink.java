@@ -469,7 +469,6 @@ public final class Uplink implements Endpoint {
         feed.poll(gone -> lines.forEach(line -> line.send(gone, now)), now);
         feed.heed(lines.stream().filter(HubLine::isUp).map(HubLine::outlook).toList(), now);
         if (delivery.hasRoom()) {
-            feed.keepWithin(delivery.hubRoom(now));
             feed.build(delivery.nextNumber(), delivery.bytesPerSecond(), budget.boldestBytes(), now)
                     // A deposed leader's cube may have moved on into the next epoch. The next poll ends the chain.
                     .filter(_ -> parts.history().get() == history)
