@@ -18,6 +18,6 @@ break the fix found that. The shipper now goes on to the next node.
 **Not chosen.** Asking only for a log's newest files, or sending before the answers are in, would be quicker still. But a lost state could then go unnoticed,
 or be noticed only after lines were sent.
 
-**Cost.** Up to 64 connections to one node for a moment. The lines of a first start's wait can still be late.
+**Cost.** Up to 64 connections to one node for a moment. The lines of a first start's wait can still be late, which `ManyLogsTest` shows as an expected failure.
 
 **Tests.** `ManyLogsTest`, `CourierTest.itAlsoLeavesANode…`, and `SiteClientTest.requestsThatAreSentTogetherDoNotWaitForAPausedNode`.

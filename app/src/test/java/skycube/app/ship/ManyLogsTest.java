@@ -18,11 +18,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.app.Failure;
+import skycube.testing.KnownBug;
 
 /** A real site takes about 40 ms for each round of requests, and no line is sent until those about marks are over. */
 class ManyLogsTest extends ShippingFixture {
     private int rounds;
     private int requestsTogether;
+    private int requestsBeforeAnyLine;
     private int mostThatFitTheWay = Integer.MAX_VALUE;
     private IntPredicate isRefused = _ -> false;
 
@@ -43,6 +45,7 @@ class ManyLogsTest extends ShippingFixture {
 
             @Override
             public List<Courier.Reply> postTogether(List<ShipperCheckpoint> requests) {
+                requestsBeforeAnyLine += site.records().isEmpty() ? requests.size() : 0;
                 rounds++;
                 if (requests.size() > mostThatFitTheWay) {
                     return Collections.nCopies(requests.size(), Courier.Reply.none("timed out"));
@@ -70,6 +73,15 @@ class ManyLogsTest extends ShippingFixture {
 
         assertEachSavedOnce();
         assertThat(rounds).isLessThan(150);
+    }
+
+    @Test
+    @KnownBug(value = "no line is sent until the site has been asked about every log", failsWith = "before any line")
+    void aLogsLinesDoNotWaitForTheRequestsAboutAllOtherLogs() throws Exception {
+        ship();
+
+        assertEachSavedOnce();
+        assertThat(requestsBeforeAnyLine).as("requests before any line").isLessThan(arguments.size());
     }
 
     @Test
