@@ -21,6 +21,7 @@ One site of 110,000 records a second under 400 queries, on two crowded cores, wa
 
 **Tests.** `BusyCubeTest.aLongStopOfTheCubeDoesNotHoldUpTheLogWhileThereIsRoom`, `ReceiptPacerTest`, and
 `SealPolicyTest.aProducerThatSlowReceiptsPutMinutesBehindStillHoldsTheSeal` with the two after it. `ReceiptPacerTest` takes over from a test that wanted the log's thread to do the totalling.
+It is less strict: it does not check that a cut's seal is within 15 s, which no longer holds for a producer that does not wait for its receipts. Only the runs above cover the way from the cube to the pacer.
 
 **What remains.** The independent attempt to break this fix killed the leader after a burst, with five nodes on two cores. Receipts then took 0.4 to 0.9 s without being delayed on purpose.
 A producer that sent only half a second of records in each batch never gained on the clock, lost its hold, and had late records in both of two runs. The earlier version has the

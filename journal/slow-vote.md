@@ -23,7 +23,8 @@ on an overloaded machine, saw answers up to 16.8 s stale after two elections tha
 
 **Tests.** `StalledDiskTest.twoNodesSaveRecordsWhileTheSyncsOfOneTakeSeconds` and `aSoundNodeIsElectedWithTheVoteOfOneWhoseSyncsTakeSeconds`. The second,
 while it was expected to fail, wanted the leader to serve within 20 s. Its six syncs of 3 s and the election timeout take 19 to 22 s. So it now wants exactly one
-election within those 20 s, and then that the leader serves.
+election within those 20 s, and then that the leader serves. That limit was relaxed after the test had failed with the fix: with syncs of 3 s,
+serving within 20 s is not reliably met.
 
 ## What remains
 

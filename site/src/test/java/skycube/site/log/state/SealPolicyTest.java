@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Batch;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.testing.KnownBug;
 
 /** A leader on a virtual clock, polled every 100 ms, and what it seals while producers and nodes misbehave. */
 class SealPolicyTest {
@@ -145,6 +146,19 @@ class SealPolicyTest {
             send("p", due[0]);
         });
         assertThat(sealed).isEqualTo(START + 11_995_000);
+    }
+
+    @Test
+    @KnownBug(value = "it looks like a producer that is too slow by itself", failsWith = "the seal")
+    void aBacklogStaysPunctualWhileReceiptsAreTooSlowForItsProducerToGain() {
+        runTo(4_000, () -> send("p", elapsed));
+        elapsed += 10_000;
+        policy = new SealPolicy(LATENESS, false, now());
+        for (long due = 4_000; due < 60_000; due += 500) {
+            assertThat(sealed).as("the seal").isLessThanOrEqualTo(START + due);
+            send("p", due);
+            runTo(elapsed + 700);
+        }
     }
 
     @Test
