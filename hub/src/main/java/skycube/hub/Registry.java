@@ -25,16 +25,16 @@ final class Registry {
 
     private final Store store;
     private final CatalogKeys keys;
-    private final Crew crew;
+    private final WorkerPool workerPool;
     private final CatalogQuota quota = new CatalogQuota();
     private Catalog catalog;
     /** Replaced whole, so that any thread may read it. */
     private volatile NameIndex names;
 
-    Registry(Store store, CatalogKeys keys, Crew crew) {
+    Registry(Store store, CatalogKeys keys, WorkerPool workerPool) {
         this.store = store;
         this.keys = keys;
-        this.crew = crew;
+        this.workerPool = workerPool;
         var stored = new ArrayList<SignedEntry>();
         store.scan(new byte[] {DEFINITIONS}, (_, value) -> stored.add(load(value, Definition::read)));
         store.scan(new byte[] {DELETED_IDS}, (_, value) -> stored.add(load(value, DeletedIds::read)));
@@ -84,7 +84,7 @@ final class Registry {
                 .filter(one -> one.proof().authority() != keys.authority())
                 .toList();
         Catalog before = catalog;
-        catalog = joined.with(crew.map(toSign, one -> keys.sign(one.entry())));
+        catalog = joined.with(workerPool.map(toSign, one -> keys.sign(one.entry())));
         if (catalog != before) {
             storeChangesSince(before);
         }

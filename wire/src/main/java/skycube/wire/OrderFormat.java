@@ -53,16 +53,17 @@ final class OrderFormat {
     }
 
     /** A share keeps its exponent and six bits, which rounds it down by under 2%. */
-    private static void writeSieves(List<Sieve> sieves, ByteWriter out) {
+    private static void writeSieves(List<SendThreshold> sieves, ByteWriter out) {
         out.list(
                 sieves,
-                sieve -> out.varint(sieve.measure())
-                        .varint(sieve.floor())
-                        .varint(Float.floatToIntBits(sieve.share()) >>> 17));
+                sendThreshold -> out.varint(sendThreshold.measure())
+                        .varint(sendThreshold.floor())
+                        .varint(Float.floatToIntBits(sendThreshold.share()) >>> 17));
     }
 
-    private static List<Sieve> readSieves(ByteReader in) {
-        return in.list(() -> new Sieve(in.below(1 << 16), in.varint(), Float.intBitsToFloat(in.below(1 << 14) << 17)));
+    private static List<SendThreshold> readSieves(ByteReader in) {
+        return in.list(
+                () -> new SendThreshold(in.below(1 << 16), in.varint(), Float.intBitsToFloat(in.below(1 << 14) << 17)));
     }
 
     private static List<Name> readNames(ByteReader in) {

@@ -40,7 +40,7 @@ final class AnswerHandlers {
     private static final int MAX_LARGE_SCRAPES = 2;
     private static final int SCRAPE_WAIT_SECONDS = 5;
 
-    private final Desk desk;
+    private final HubCaller hubCaller;
     private final Schema schema;
     private final AnswerPages pages;
     private final Semaphore streams = new Semaphore(MAX_STREAMS);
@@ -48,8 +48,8 @@ final class AnswerHandlers {
     private final Semaphore largeScrapes = new Semaphore(MAX_LARGE_SCRAPES);
     private final LongAdder slowReaders = new LongAdder();
 
-    AnswerHandlers(Desk desk, Schema schema, AnswerPages pages) {
-        this.desk = desk;
+    AnswerHandlers(HubCaller hubCaller, Schema schema, AnswerPages pages) {
+        this.hubCaller = hubCaller;
         this.schema = schema;
         this.pages = pages;
     }
@@ -63,9 +63,10 @@ final class AnswerHandlers {
                 call,
                 name,
                 start,
-                () -> desk.peek(name, start)
+                () -> hubCaller
+                        .peek(name, start)
                         .filter(_ -> after == null && id.isEmpty())
-                        .orElseGet(() -> found(desk.await((hub, now) -> {
+                        .orElseGet(() -> found(hubCaller.await((hub, now) -> {
                             QueryHandlers.requireId(hub, name, id);
                             return checking(after, () -> hub.answer(name, start, after, now));
                         }))),
@@ -84,14 +85,14 @@ final class AnswerHandlers {
             Thread.startVirtualThread(call::disconnect);
         });
         try {
-            boolean isKnown = desk.ask((hub, now) -> {
+            boolean isKnown = hubCaller.ask((hub, now) -> {
                 QueryHandlers.requireId(hub, name, id);
                 return checking(after, () -> hub.follow(name, from, after, mailbox, now));
             });
             if (!isKnown) {
                 throw QueryHandlers.unknown(name);
             }
-            new EventStream(call, name, limit, pages, mailbox).run(desk::requireRunning);
+            new EventStream(call, name, limit, pages, mailbox).run(hubCaller::requireRunning);
         } finally {
             mailbox.close();
             streams.release();
@@ -109,14 +110,14 @@ final class AnswerHandlers {
         }
         int limit = call.number("limit").isPresent() ? AnswerPages.limit(call) : AnswerPages.MAX_LIMIT;
         OptionalLong id = QueryHandlers.id(call);
-        Definition definition = desk.ask((hub, _) -> {
+        Definition definition = hubCaller.ask((hub, _) -> {
             QueryHandlers.requireId(hub, name, id);
             return QueryHandlers.find(hub, name).definition();
         });
         Series windows = definition.windows();
-        long latestStart = desk.ask(Hub::time) - (which.equals("open") ? 0 : windows.length());
+        long latestStart = hubCaller.ask(Hub::time) - (which.equals("open") ? 0 : windows.length());
         long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
-        Hub.Lookup lookup = desk.await((hub, now) -> {
+        Hub.Lookup lookup = hubCaller.await((hub, now) -> {
             // The labels and the window come from that definition, so the answer must too.
             QueryHandlers.requireId(hub, name, OptionalLong.of(definition.id()));
             return hub.answer(name, start, null, now);
@@ -162,7 +163,7 @@ final class AnswerHandlers {
         try {
             return found(HangUpWatch.await(
                     hasHungUp,
-                    isAbandoned -> desk.await(
+                    isAbandoned -> hubCaller.await(
                             timeout,
                             (hub, now) -> hub.lookBack(request.sql(), request.span(), timeout, isAbandoned, now))));
         } finally {

@@ -13,10 +13,10 @@ final class HubMetrics {
 
     private HubMetrics() {}
 
-    static void report(Desk desk, HubMonitor monitor, Metrics metrics) {
-        boolean isPaused = desk.reserve().shortage().isPresent();
+    static void report(HubCaller hubCaller, HubMonitor monitor, Metrics metrics) {
+        boolean isPaused = hubCaller.reserve().shortage().isPresent();
         metrics.flag("skycube_hub_disk_full", "Whether the hub is paused until its disk has room.", isPaused);
-        Optional<Hub.Status> reading = desk.standstill().isPresent() ? Optional.empty() : monitor.statusIfRead();
+        Optional<Hub.Status> reading = hubCaller.standstill().isPresent() ? Optional.empty() : monitor.statusIfRead();
         if (reading.isEmpty()) {
             metrics.flag("skycube_hub_serving", SERVING, false);
             return;

@@ -40,32 +40,32 @@ final class HubMonitor {
 
         synchronized CompletableFuture<?> renew() {
             if (underWay.isDone()) {
-                underWay = desk.loop().submit(now -> last = source.apply(now));
+                underWay = hubCaller.loop().submit(now -> last = source.apply(now));
             }
             return underWay;
         }
     }
 
-    private final Desk desk;
+    private final HubCaller hubCaller;
     private final Reading<Hub.Status> status;
     private final Reading<List<Hub.Standing>> queries;
 
-    private HubMonitor(Desk desk) {
-        this.desk = desk;
-        Hub hub = desk.hub();
+    private HubMonitor(HubCaller hubCaller) {
+        this.hubCaller = hubCaller;
+        Hub hub = hubCaller.hub();
         status = new Reading<>(hub::status);
         queries = new Reading<>(_ -> hub.waitingFor().isEmpty() ? hub.queries() : List.of());
     }
 
-    static HubMonitor start(Desk desk) {
-        var monitor = new HubMonitor(desk);
+    static HubMonitor start(HubCaller hubCaller) {
+        var monitor = new HubMonitor(hubCaller);
         Thread.ofVirtual().name("hub-monitor").start(monitor::keepReading);
         return monitor;
     }
 
     /** The one question that a hub answers while it is catching up. */
     Hub.Status status() {
-        desk.requireRunning();
+        hubCaller.requireRunning();
         return statusIfRead()
                 .orElseThrow(() -> new Problem(503, "this hub is starting; ask again, or ask the other hub"));
     }

@@ -55,7 +55,7 @@ record HubProcess(HttpServer http) {
                 node.topology().schema(),
                 Runtime.getRuntime().maxMemory() / 4,
                 node.data().path().resolve("cursors"));
-        var http = node.serve(HubRoutes.of(node, new Desk(loop, hub, reserve), pages));
+        var http = node.serve(HubRoutes.of(node, new HubCaller(loop, hub, reserve), pages));
         LOG.info(
                 "Hub {} takes links on {} and serves {}",
                 node.name(),

@@ -10,22 +10,22 @@ import skycube.app.http.Routes;
 final class HubRoutes {
     private HubRoutes() {}
 
-    static Routes of(Node node, Desk desk, AnswerPages pages) {
-        var queries = new QueryHandlers(desk, node.topology().schema());
-        var answers = new AnswerHandlers(desk, node.topology().schema(), pages);
-        var monitor = HubMonitor.start(desk);
-        var sites = new SiteHandlers(desk, monitor, node);
+    static Routes of(Node node, HubCaller hubCaller, AnswerPages pages) {
+        var queries = new QueryHandlers(hubCaller, node.topology().schema());
+        var answers = new AnswerHandlers(hubCaller, node.topology().schema(), pages);
+        var monitor = HubMonitor.start(hubCaller);
+        var sites = new SiteHandlers(hubCaller, monitor, node);
         var routes = new Routes();
         Console.addTo(routes);
 
         return routes.health(() -> {
-                    desk.requireHealthy();
+                    hubCaller.requireHealthy();
                     return "hub";
                 })
                 .metrics(node, metrics -> {
-                    desk.loop().report(metrics);
+                    hubCaller.loop().report(metrics);
                     answers.report(metrics);
-                    HubMetrics.report(desk, monitor, metrics);
+                    HubMetrics.report(hubCaller, monitor, metrics);
                 })
                 .add("GET", "/v1/queries", OPERATOR, queries::list)
                 .add("PUT", "/v1/queries/{name}", OPERATOR, queries::put)

@@ -21,7 +21,7 @@ import skycube.sql.Plan;
 import skycube.wire.Definition;
 
 /** Putting, listing and deleting standing queries. Any operator reads all; only its owner deletes one. */
-record QueryHandlers(Desk desk, Schema schema) {
+record QueryHandlers(HubCaller hubCaller, Schema schema) {
     private static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since"};
     static final String UNCONFIRMED =
             "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
@@ -34,7 +34,7 @@ record QueryHandlers(Desk desk, Schema schema) {
         Hub.Request request =
                 Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
         Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
-        switch (desk.<Hub.Registration>await((hub, now) -> hub.register(request, now))) {
+        switch (hubCaller.<Hub.Registration>await((hub, now) -> hub.register(request, now))) {
             case Hub.Registered(Hub.Standing query, boolean isNew) -> call.reply(isNew ? 201 : 200, json(query));
             case Hub.NameTaken(Hub.Standing holder) ->
                 throw new Problem(409, "another definition has that name; delete it first, or choose another name")
@@ -46,13 +46,13 @@ record QueryHandlers(Desk desk, Schema schema) {
     }
 
     void get(Call call) throws IOException {
-        call.reply(200, json(desk.ask((hub, _) -> find(hub, call.segment("name")))));
+        call.reply(200, json(hubCaller.ask((hub, _) -> find(hub, call.segment("name")))));
     }
 
     void list(Call call) throws IOException {
         ObjectNode reply = Json.object();
         ArrayNode queries = reply.putArray("queries");
-        desk.ask((hub, _) -> hub.queries()).forEach(query -> queries.add(json(query)));
+        hubCaller.ask((hub, _) -> hub.queries()).forEach(query -> queries.add(json(query)));
         call.reply(200, reply);
     }
 
@@ -60,7 +60,7 @@ record QueryHandlers(Desk desk, Schema schema) {
         String name = call.segment("name");
         String bearer = call.bearer();
         OptionalLong id = id(call);
-        Hub.Deletion deletion = desk.await((hub, now) -> {
+        Hub.Deletion deletion = hubCaller.await((hub, now) -> {
             Optional<Hub.Standing> target = id.isEmpty()
                     ? hub.query(name)
                     : hub.queries().stream()
@@ -99,7 +99,7 @@ record QueryHandlers(Desk desk, Schema schema) {
         Setting body = call.json(KEYS);
         Hub.Request request = Problem.ifInvalid(() -> request("", body, call.bearer()));
         Plan plan = Plan.compile(schema, request.sql());
-        call.reply(200, desk.<JsonNode>ask((hub, _) -> {
+        call.reply(200, hubCaller.<JsonNode>ask((hub, _) -> {
             Hub.Explanation explanation = hub.explain(request);
             Long cost = explanation.sharedWith().stream()
                     .findFirst()

@@ -23,7 +23,7 @@ import skycube.hub.fleet.ChangeOutcome;
 import skycube.wire.FleetSite;
 
 /** What the hub knows of the sites, and what an operator can do about a site that has lost data. */
-record SiteHandlers(Desk desk, HubMonitor monitor, Node node) {
+record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node) {
     void status(Call call) throws IOException {
         Hub.Status status = monitor.status();
         Schema schema = node.topology().schema();
@@ -69,16 +69,16 @@ record SiteHandlers(Desk desk, HubMonitor monitor, Node node) {
         String site = siteToChange(call, "writing a site off");
         Setting body = call.json("from");
         long from = Problem.ifInvalid(() -> body.get("from").as(Times::plausibleInstant));
-        requireMade(desk.await((hub, now) -> hub.writeOff(site, from, now)));
+        requireMade(hubCaller.await((hub, now) -> hub.writeOff(site, from, now)));
         FleetSite.WriteOff inForce =
-                desk.hub().fleet().site(site).flatMap(FleetSite::writeOff).orElseThrow();
+                hubCaller.hub().fleet().site(site).flatMap(FleetSite::writeOff).orElseThrow();
         call.reply(200, Json.object().put("site", site).put("from", inForce.from()));
     }
 
     void acceptLoss(Call call) throws IOException {
         String site = siteToChange(call, "accepting a loss of data");
-        requireMade(desk.await((hub, now) -> hub.acceptLoss(site, now)));
-        FleetSite member = desk.hub().fleet().site(site).orElseThrow();
+        requireMade(hubCaller.await((hub, now) -> hub.acceptLoss(site, now)));
+        FleetSite member = hubCaller.hub().fleet().site(site).orElseThrow();
         call.reply(200, Json.object().put("site", site).putPOJO("data_losses", lossesOf(member)));
     }
 
@@ -87,7 +87,7 @@ record SiteHandlers(Desk desk, HubMonitor monitor, Node node) {
             throw new Problem(403, action + " cannot be undone, and needs operator.token");
         }
         String site = call.segment("site");
-        if (desk.ask((hub, _) -> hub.fleet()).site(site).isEmpty()) {
+        if (hubCaller.ask((hub, _) -> hub.fleet()).site(site).isEmpty()) {
             throw new Problem(404, "the cluster has no site named \"" + site + "\"");
         }
         return site;

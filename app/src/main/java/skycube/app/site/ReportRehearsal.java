@@ -16,7 +16,7 @@ import skycube.cube.Schema;
 import skycube.site.ingest.NdjsonReader;
 import skycube.site.ingest.Parsed;
 import skycube.site.log.state.MemoryRecords;
-import skycube.site.uplink.DryRunFeed;
+import skycube.site.uplink.DryRunFrameScheduler;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.MemoryPaneStore;
@@ -41,7 +41,7 @@ final class ReportRehearsal {
     private final NdjsonReader reader;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final SiteCube cube;
-    private final DryRunFeed feed;
+    private final DryRunFrameScheduler feed;
     private long position;
     private long elapsedMillis;
 
@@ -59,7 +59,7 @@ final class ReportRehearsal {
                 schema, uplink.site().place(), () -> noRecords, List::of, new MemoryPaneStore(), tasks::add, settings));
         cube.onReset(position, TIME);
         cube.keepFor(plan.demands());
-        feed = new DryRunFeed(uplink, cube, plan.demands(), now());
+        feed = new DryRunFrameScheduler(uplink, cube, plan.demands(), now());
     }
 
     /** Returns how many bytes the frames had. It asks before each batch and each frame whether it may go on. */

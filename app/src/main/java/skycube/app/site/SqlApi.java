@@ -26,9 +26,9 @@ import skycube.hub.Answer;
 import skycube.site.RecordsBehindException;
 import skycube.site.log.state.FleetNews;
 import skycube.site.views.ExpiredException;
-import skycube.site.views.Look;
 import skycube.site.views.RollUpPendingException;
 import skycube.site.views.SiteCube;
+import skycube.site.views.SpanReader;
 import skycube.site.views.StaleSnapshotException;
 import skycube.site.views.TooCostlyException;
 import skycube.sql.Plan;
@@ -94,7 +94,7 @@ final class SqlApi {
         boolean knowsPlace = !plan.usesRegion() || span.start() <= news.get().regionsKnownThrough();
         FleetSite site = member.get();
         Place place = site.placeAt(span.start());
-        Look look = cube.look(Binding.bind(plan.view(), place), span);
+        SpanReader look = cube.look(Binding.bind(plan.view(), place), span);
         boolean isSettled = look.isComplete() && knowsPlace;
         if (!plan.covers(place)) {
             var nothing = new SiteGroups(plan, place, Partial.empty(plan.view().shape()));

@@ -205,7 +205,8 @@ class RocksStoreTest {
 
     /** Each snapshot is taken at a random point, of one store that is sometimes put back to an earlier snapshot. */
     @Test
-    void anySnapshotCopiedOverAnyOtherIsFoundOutOrIsAStateThatTheStoreOnceHad(@TempDir Path shelf) throws IOException {
+    void anySnapshotCopiedOverAnyOtherIsFoundOutOrIsAStateThatTheStoreOnceHad(@TempDir Path windowCache)
+            throws IOException {
         var random = new SplittableRandom(25);
         var states = new HashSet<List<String>>(List.of(List.of()));
         var snapshots = new ArrayList<Path>();
@@ -218,7 +219,7 @@ class RocksStoreTest {
             try (var store = open(folder)) {
                 for (int round = 0; round < 4; round++) {
                     if (random.nextInt(3) == 0) {
-                        snapshots.add(copy(folder.store(), shelf.resolve(life + "-" + round)));
+                        snapshots.add(copy(folder.store(), windowCache.resolve(life + "-" + round)));
                     }
                     put(store, ++written);
                     states.add(keys(store));
@@ -229,7 +230,7 @@ class RocksStoreTest {
         int foundOut = 0;
         for (Path under : snapshots) {
             for (Path over : snapshots) {
-                var mixed = new StoreFolder(Files.createTempDirectory(shelf, "mixed"));
+                var mixed = new StoreFolder(Files.createTempDirectory(windowCache, "mixed"));
                 copy(over, copy(under, mixed.store()));
                 try (var store = open(mixed)) {
                     assertThat(states).as("%s over %s", over, under).contains(keys(store));
@@ -292,7 +293,8 @@ class RocksStoreTest {
             checksWhileFull.acquire(2);
 
             assertThat(keys(store)).isEmpty();
-            assertThatThrownBy(new Desk(null, null, reserve)::requireHealthy).hasMessageContaining("is full");
+            assertThatThrownBy(new HubCaller(null, null, reserve)::requireHealthy)
+                    .hasMessageContaining("is full");
 
             free.set(150);
             write.join();

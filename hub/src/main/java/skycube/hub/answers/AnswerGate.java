@@ -40,7 +40,7 @@ final class AnswerGate {
     }
 
     /** Call it when the windows that have begun are open. */
-    void review(Stream<Question> open, Now now) {
+    void review(Stream<PendingAnswer> open, Now now) {
         if (isAwaitingNews && !isCatchingUp) {
             isAwaitingNews = now.since(caughtUpAt) < REPORT_MILLIS
                     && open.anyMatch(question -> awaitsReports(question) || mayHaveMissedFinal(question));
@@ -48,7 +48,7 @@ final class AnswerGate {
     }
 
     /** Whether a site that is in reach may have yet to report what it saved to that window while this hub was away. */
-    boolean awaitsReports(Question question) {
+    boolean awaitsReports(PendingAnswer question) {
         return isAwaitingNews
                 && question.mayLackReports()
                 && question.window().start() <= awayUntil
@@ -75,16 +75,16 @@ final class AnswerGate {
     }
 
     /** False while the hub may have missed a change of the fleet, or have lost a different final answer of that window. */
-    boolean allowsFinal(Question question) {
+    boolean allowsFinal(PendingAnswer question) {
         return knowsFleet() && !forgotten.mayInclude(question);
     }
 
     /** Why the question's open answer must not be shown now, if it must not. */
-    Optional<String> objectionTo(Question question) {
+    Optional<String> objectionTo(PendingAnswer question) {
         if (isCatchingUp) {
             return Optional.of("this hub is catching up after a pause");
         }
-        if (certainty == FleetCertainty.UNKNOWN && question.topic().plan().usesRegion()) {
+        if (certainty == FleetCertainty.UNKNOWN && question.sharedPlan().plan().usesRegion()) {
             return Optional.of(
                     "this hub may have missed a change of region. It must first hear the other hub, or every site"
                             + " in service");
@@ -105,28 +105,28 @@ final class AnswerGate {
     }
 
     /** Whether the open answer waits for the other hub to say if the window is final. */
-    boolean awaitsPeer(Question question) {
+    boolean awaitsPeer(PendingAnswer question) {
         return mayHaveMissedFinal(question) || (question.isKeptBack() && mayFallToPeersFinal(question));
     }
 
     /** That final would be copied, and could fall short of an open answer that had counted the site's new log. */
-    private boolean mayFallToPeersFinal(Question question) {
+    private boolean mayFallToPeersFinal(PendingAnswer question) {
         return links.peer().name().isPresent()
                 && !question.wasDeniedByPeer()
-                && question.topic().sitesIn(question.window()).stream()
+                && question.sharedPlan().sitesIn(question.window()).stream()
                         .anyMatch(site -> site.countsIn(question.window())
                                 && links.mayBeFinalFromLostRecords(site.name(), question.window()));
     }
 
     /** Whether the window ended while this hub was away, and the other hub is in reach and has yet to say if it is final. */
-    private boolean mayHaveMissedFinal(Question question) {
+    private boolean mayHaveMissedFinal(PendingAnswer question) {
         return question.window().end() <= awayUntil
                 && !question.wasDeniedByPeer()
                 && links.peer().isUp()
                 && wasAskedWhileAway(question);
     }
 
-    private boolean wasAskedWhileAway(Question question) {
-        return question.topic().wasAskedBefore(question.window(), awayUntil);
+    private boolean wasAskedWhileAway(PendingAnswer question) {
+        return question.sharedPlan().wasAskedBefore(question.window(), awayUntil);
     }
 }

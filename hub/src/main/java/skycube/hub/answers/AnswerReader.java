@@ -13,13 +13,13 @@ import skycube.wire.Definition;
 
 /** Finds one window's answer for a reader: in the stored finals, or in the window's question, which it opens if need be. */
 final class AnswerReader {
-    private final Topics topics;
+    private final SharedPlans sharedPlans;
     private final Finals finals;
     private final WindowExpiry expiry;
     private final Links links;
 
-    AnswerReader(Topics topics, Finals finals, WindowExpiry expiry, Links links) {
-        this.topics = topics;
+    AnswerReader(SharedPlans sharedPlans, Finals finals, WindowExpiry expiry, Links links) {
+        this.sharedPlans = sharedPlans;
         this.finals = finals;
         this.expiry = expiry;
         this.links = links;
@@ -27,7 +27,7 @@ final class AnswerReader {
 
     CompletableFuture<Hub.Lookup> read(
             Definition definition, long start, @Nullable Revision revision, long time, Now now) {
-        Query query = topics.query(definition).orElse(null);
+        Query query = sharedPlans.query(definition).orElse(null);
         Span window = definition.windows().window(start);
         if (query == null || !definition.windows().has(window)) {
             return CompletableFuture.completedFuture(new Hub.NotFound(
@@ -37,7 +37,7 @@ final class AnswerReader {
         if (expiry.verdictOn(query, window).orElse(null) instanceof Hub.Expired verdict) {
             return CompletableFuture.completedFuture(verdict);
         }
-        Question question = query.topic().questions().get(window);
+        PendingAnswer question = query.sharedPlan().questions().get(window);
         Optional<Hub.Lookup> known = question != null ? Optional.empty() : lookUp(query, window, revision, time, now);
         return known.map(CompletableFuture::completedFuture)
                 .orElseGet(() -> requireNonNull(query.open(window)).read(revision, now));
@@ -46,7 +46,7 @@ final class AnswerReader {
     /** For a window that has not expired and is no question: empty if it should be one. */
     private Optional<Hub.Lookup> lookUp(Query query, Span window, @Nullable Revision after, long time, Now now) {
         query.holdFinal(window);
-        return query.topic()
+        return query.sharedPlan()
                 .finalAnswer(window, finals)
                 .map(answer -> Shown.ofFinal(answer).asFinalAfter(after))
                 .or(() -> {

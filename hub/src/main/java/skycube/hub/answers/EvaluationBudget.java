@@ -10,8 +10,8 @@ import skycube.cube.Keys;
 import skycube.cube.Now;
 import skycube.hub.Hub;
 import skycube.hub.asks.Focus;
-import skycube.hub.ledger.Board;
-import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.ledger.WindowTotals;
 
 /**
  * Bounds the heap that evaluations take. Each makes arrays as long as its board, which unlike the board cannot spill to
@@ -36,7 +36,7 @@ final class EvaluationBudget {
     private final int mergesAtOnce;
     private final long workBytes;
     private final long keptBytes;
-    private final Map<Question, Long> inWork = new HashMap<>();
+    private final Map<PendingAnswer, Long> inWork = new HashMap<>();
     private long bytesInWork;
 
     EvaluationBudget(Hub.Capacity capacity) {
@@ -50,16 +50,16 @@ final class EvaluationBudget {
     }
 
     /** About the most that an evaluation of that question holds. */
-    static long bytesOf(Question question, Board board) {
-        Topic topic = question.topic();
-        long slotBytes =
-                SLOT_BYTES * (topic.shape().width() + topic.plan().percentiles().size());
+    static long bytesOf(PendingAnswer question, WindowTotals board) {
+        SharedPlan sharedPlan = question.sharedPlan();
+        long slotBytes = SLOT_BYTES
+                * (sharedPlan.shape().width() + sharedPlan.plan().percentiles().size());
         long keys = board.keys().size();
         long finalBytes = board.isOpen() ? 0 : Math.min(board.keys().keyBytes(), Evaluation.MAX_KEY_BYTES_AT_ONCE);
-        if (!topic.groupsByLocation()) {
+        if (!sharedPlan.groupsByLocation()) {
             return finalBytes + keys * (slotBytes + ROW_BYTES);
         }
-        long panelKeys = keys * topic.panelsIn(question.window());
+        long panelKeys = keys * sharedPlan.panelsIn(question.window());
         return finalBytes
                 + panelKeys * slotBytes
                 + Math.min(panelKeys, board.groupsOfAllSites()) * (slotBytes + ROW_BYTES);
@@ -81,7 +81,7 @@ final class EvaluationBudget {
     }
 
     /** Takes the room for an evaluation, if it may begin now. A large one need not wait until all others have ended. */
-    boolean reserve(Question question, @Nullable Board board) {
+    boolean reserve(PendingAnswer question, @Nullable WindowTotals board) {
         long bytes = board == null ? 0 : bytesOf(question, board) + nameBytesOf(board.keys());
         boolean hasRoom = bytes <= workBytes / SMALL_DIVISOR || bytesInWork <= workBytes / 2;
         if (hasRoom) {
@@ -98,11 +98,12 @@ final class EvaluationBudget {
     }
 
     /** Has the questions that keep the most forget it until the rest fit. A reader then has an answer made again. */
-    void trim(Collection<Topic> topics, Ledger ledger, Now now) {
-        record Kept(Question question, long bytes) {}
-        List<Kept> all = topics.stream()
-                .flatMap(topic -> topic.questions().values().stream())
-                .map(question -> new Kept(question, question.keptBytes(shown -> ownKeyBytes(shown, question, ledger))))
+    void trim(Collection<SharedPlan> sharedPlans, WindowStore windowStore, Now now) {
+        record Kept(PendingAnswer question, long bytes) {}
+        List<Kept> all = sharedPlans.stream()
+                .flatMap(sharedPlan -> sharedPlan.questions().values().stream())
+                .map(question ->
+                        new Kept(question, question.keptBytes(shown -> ownKeyBytes(shown, question, windowStore))))
                 .toList();
         long excess = all.stream().mapToLong(Kept::bytes).sum() - keptBytes;
         if (excess > 0) {
@@ -118,9 +119,9 @@ final class EvaluationBudget {
     }
 
     /** An answer's keys cost nothing while its board has them too. */
-    private static long ownKeyBytes(Shown shown, Question question, Ledger ledger) {
+    private static long ownKeyBytes(Shown shown, PendingAnswer question, WindowStore windowStore) {
         return shown.keys()
-                .filter(keys -> keys.keyBytes() > FEW_KEY_BYTES && !ledger.sharesKeys(question.board(), keys))
+                .filter(keys -> keys.keyBytes() > FEW_KEY_BYTES && !windowStore.sharesKeys(question.board(), keys))
                 .map(Keys::heapBytes)
                 .orElse(0L);
     }

@@ -3,7 +3,7 @@ package skycube.hub.answers;
 import java.util.Optional;
 import skycube.sql.Rows;
 
-/** Where the {@link Assembler} gets the rows of a final answer from, a little at a time. One thread at a time calls it. */
+/** Where the {@link LargeFinalBuilder} gets the rows of a final answer from, a little at a time. One thread at a time calls it. */
 interface FinalRows {
     /** Does some of what must come before the first row. The hub's thread must run the result. Empty once all is done. */
     default Optional<Runnable> prepareSome() {

@@ -140,7 +140,7 @@ final class Finals {
         encoded.forEach(part -> expiry.write(hourOf(window), part));
     }
 
-    /** Call it before an answer is shown. After a crash the fleet may change before the ledger has given it again. */
+    /** Call it before an answer is shown. After a crash the fleet may change before the window store has given it again. */
     void sync() {
         store.sync();
     }

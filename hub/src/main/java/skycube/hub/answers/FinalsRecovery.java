@@ -19,7 +19,7 @@ import skycube.wire.Session;
 
 /**
  * Copies the final answers that only the other hub has. Whenever the hubs meet, this one goes through each query's windows that
- * it does not know to be final, newest first, and has the {@link Copier} ask for them. It opens no question, so it needs no site,
+ * it does not know to be final, newest first, and has the {@link FinalsCopier} ask for them. It opens no question, so it needs no site,
  * and little memory. It also copies the finals in the hours that the {@link HeldHoursExchange} names.
  *
  * <p>A hub that has a reason to suspect such finals goes on without the other, until it has made or copied them all.
@@ -35,7 +35,7 @@ final class FinalsRecovery {
     /** Each is one read of the store, so they take some milliseconds of a turn together. */
     private static final int WINDOWS_AT_ONCE = 2_048;
 
-    private record Wanted(Topic topic, Span window) {}
+    private record Wanted(SharedPlan sharedPlan, Span window) {}
 
     /** The windows of one query that have yet to be looked at: from the first of the series, up to {@code newest}. */
     private static final class Walk {
@@ -50,13 +50,13 @@ final class FinalsRecovery {
         }
 
         boolean isOver() {
-            return newest < windows.first() || !query.topic().queries().contains(query);
+            return newest < windows.first() || !query.sharedPlan().queries().contains(query);
         }
     }
 
     private final Store store;
     private final Finals finals;
-    private final Copier copier;
+    private final FinalsCopier copier;
     private final Links links;
     private final Deque<Walk> walks = new ArrayDeque<>();
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
@@ -72,7 +72,7 @@ final class FinalsRecovery {
     /** The meeting that the present or last walks are for; null if they began without the other hub. */
     private @Nullable Session begunOn;
 
-    FinalsRecovery(Store store, Finals finals, Copier copier, Links links) {
+    FinalsRecovery(Store store, Finals finals, FinalsCopier copier, Links links) {
         this.store = store;
         this.finals = finals;
         this.copier = copier;
@@ -103,8 +103,8 @@ final class FinalsRecovery {
         return hasReason || isUnfinished || links.missedReports().wasLongAbsent();
     }
 
-    void onCopyEnded(Copier.Outcome outcome) {
-        boolean wasWanted = unanswered.remove(new Wanted(outcome.topic(), outcome.window()));
+    void onCopyEnded(FinalsCopier.Outcome outcome) {
+        boolean wasWanted = unanswered.remove(new Wanted(outcome.sharedPlan(), outcome.window()));
         if (wasWanted && outcome.isCopied() && isUnfinished && !hasReason) {
             noteReason();
         }
@@ -194,19 +194,20 @@ final class FinalsRecovery {
 
     private long pastRetentionBy(Query query) {
         return Math.max(sealedFor(query), query.definition().createdAt())
-                - query.topic().finalsMillis();
+                - query.sharedPlan().finalsMillis();
     }
 
     /** A hub that hears no site has no seal, but the other hub tells it how far finals have expired. */
     private long sealedFor(Query query) {
         return Math.max(
-                links.time().sealed(), links.time().expiredBy() + query.topic().finalsMillis());
+                links.time().sealed(),
+                links.time().expiredBy() + query.sharedPlan().finalsMillis());
     }
 
     private void askAgain(Now now) {
-        unanswered.removeIf(wanted -> !copier.isCopying(wanted.topic, wanted.window)
-                && (wanted.topic.queries().isEmpty() || isFinal(wanted)));
-        unanswered.forEach(wanted -> copier.begin(wanted.topic, wanted.window, Copier.Urgency.BULK, now));
+        unanswered.removeIf(wanted -> !copier.isCopying(wanted.sharedPlan, wanted.window)
+                && (wanted.sharedPlan.queries().isEmpty() || isFinal(wanted)));
+        unanswered.forEach(wanted -> copier.begin(wanted.sharedPlan, wanted.window, FinalsCopier.Urgency.BULK, now));
     }
 
     private void walk(Now now) {
@@ -216,13 +217,13 @@ final class FinalsRecovery {
                 walks.remove();
                 continue;
             }
-            var wanted = new Wanted(walk.query.topic(), walk.windows.window(walk.newest));
+            var wanted = new Wanted(walk.query.sharedPlan(), walk.windows.window(walk.newest));
             if (!isFinal(wanted)) {
-                if (!copier.hasRoom(Copier.Urgency.BULK)) {
+                if (!copier.hasRoom(FinalsCopier.Urgency.BULK)) {
                     return;
                 }
                 walk.query.holdFinal(wanted.window);
-                copier.begin(wanted.topic, wanted.window, Copier.Urgency.BULK, now);
+                copier.begin(wanted.sharedPlan, wanted.window, FinalsCopier.Urgency.BULK, now);
                 unanswered.add(wanted);
             }
             walk.newest -= walk.windows.slide();
@@ -230,7 +231,7 @@ final class FinalsRecovery {
     }
 
     private boolean isFinal(Wanted wanted) {
-        return finals.has(wanted.topic.plan().fingerprint(), wanted.window);
+        return finals.has(wanted.sharedPlan.plan().fingerprint(), wanted.window);
     }
 
     private void noteReason() {

@@ -82,22 +82,22 @@ final class ForgottenFinals {
     }
 
     /** Whether the window may have had another final than it would get now, for all that this hub has heard. */
-    boolean mayInclude(Question question) {
+    boolean mayInclude(PendingAnswer question) {
         if (!question.needsPeersWord()) {
             return false;
         }
-        if (question.topic().mayHaveLostFinal(question.window(), missed::lostUpTo)
-                || question.topic().mayHaveLostHiddenFinal(question.window(), missed::lostWhileHiddenUpTo)) {
+        if (question.sharedPlan().mayHaveLostFinal(question.window(), missed::lostUpTo)
+                || question.sharedPlan().mayHaveLostHiddenFinal(question.window(), missed::lostWhileHiddenUpTo)) {
             return true;
         }
         long bothUpTo = Math.min(upTo, peersUpTo().orElse(Long.MAX_VALUE));
         return question.window().end() <= bothUpTo
-                && question.topic().wasAskedBefore(question.window(), bothUpTo)
-                && question.topic().mayHaveHadOtherFinal(question.window());
+                && question.sharedPlan().wasAskedBefore(question.window(), bothUpTo)
+                && question.sharedPlan().mayHaveHadOtherFinal(question.window());
     }
 
     /** Whether that is so, and the other hub has said that it neither has that final nor would know of it. */
-    boolean includes(Question question) {
+    boolean includes(PendingAnswer question) {
         return mayInclude(question)
                 && (peer.name().isEmpty() || (peersUpTo().isPresent() && !question.isUnsettledAtPeer()));
     }

@@ -24,16 +24,16 @@ final class LossGate {
      *
      * @param mayPeerHaveFinal false once the other hub has said that it has none, or if there is no other hub
      */
-    List<FleetSite> closedTo(Question question, boolean mayPeerHaveFinal) {
+    List<FleetSite> closedTo(PendingAnswer question, boolean mayPeerHaveFinal) {
         List<FleetSite> sites = !question.needsPeersWord()
                 ? List.of()
-                : question.topic().sitesIn(question.window()).stream()
+                : question.sharedPlan().sitesIn(question.window()).stream()
                         .filter(site -> site.lostDataAfter(question.window()))
                         .toList();
         if (sites.isEmpty()) {
             return sites;
         }
-        long plan = question.topic().plan().fingerprint();
+        long plan = question.sharedPlan().plan().fingerprint();
         byte[] note = finals.note(plan, question.window());
         if (mayPeerHaveFinal) {
             List<Long> passed = note == null ? List.of() : epochsIn(note);

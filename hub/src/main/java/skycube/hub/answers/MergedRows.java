@@ -12,12 +12,12 @@ import skycube.cube.Cells;
 import skycube.cube.Fold;
 import skycube.cube.Place;
 import skycube.cube.aggregate.ExactValues;
-import skycube.hub.evidence.Evidence;
-import skycube.hub.ledger.Board;
+import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.ledger.ExternalSort;
 import skycube.hub.ledger.GroupReader;
-import skycube.hub.ledger.Ledger;
-import skycube.hub.ledger.Witness;
+import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.ledger.WindowTotals;
 import skycube.sql.Groups;
 import skycube.sql.LargeSums;
 import skycube.sql.ListedRows;
@@ -47,15 +47,21 @@ final class MergedRows implements FinalRows {
      * @param board for a plan with percentiles, that of the {@link ExactValues}
      * @param sortSpace a number that no other merge under way has
      */
-    MergedRows(Topic topic, Ledger ledger, Board board, List<Witness> witnesses, int sortSpace) {
-        plan = topic.plan();
-        groupsByLocation = topic.groupsByLocation();
+    MergedRows(
+            SharedPlan sharedPlan,
+            WindowStore windowStore,
+            WindowTotals board,
+            List<SiteContribution> witnesses,
+            int sortSpace) {
+        plan = sharedPlan.plan();
+        groupsByLocation = sharedPlan.groupsByLocation();
         slots = PercentileReader.slotsOf(plan);
-        sort = ledger.sortOf(board, sortSpace, slots);
-        for (List<Witness> panel : Evidence.panels(plan, witnesses)) {
-            GroupReader groups = ledger.sorted(board, panel);
+        sort = windowStore.sortOf(board, sortSpace, slots);
+        for (List<SiteContribution> panel : BoundsMerger.panels(plan, witnesses)) {
+            GroupReader groups = windowStore.sorted(board, panel);
             unsorted.add(new Panel(
-                    panel.getFirst().place(), topic.hasPercentiles() ? new PercentileReader(plan, groups) : groups));
+                    panel.getFirst().place(),
+                    sharedPlan.hasPercentiles() ? new PercentileReader(plan, groups) : groups));
         }
         if (plan.listsAll() && !plan.hasOrderBy() && !groupsByLocation) {
             sorted = unsorted.remove().groups;
@@ -68,7 +74,7 @@ final class MergedRows implements FinalRows {
             Panel panel = unsorted.element();
             Cells lot = panel.groups.next();
             if (lot.size() > 0) {
-                Cells groups = groupsByLocation ? rekeyed(lot, key -> Evidence.keyOf(plan, key, panel.place)) : lot;
+                Cells groups = groupsByLocation ? rekeyed(lot, key -> BoundsMerger.keyOf(plan, key, panel.place)) : lot;
                 return Optional.of(sort.add(underSortKeys(groups)));
             }
         }

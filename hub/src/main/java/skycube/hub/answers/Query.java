@@ -79,10 +79,10 @@ final class Query {
     }
 
     private final Definition definition;
-    private final Topic topic;
+    private final SharedPlan sharedPlan;
     private final Finals finals;
     private final List<Subscription> subscriptions = new ArrayList<>();
-    private final Showcase showcase = new Showcase();
+    private final AnswerCache answerCache = new AnswerCache();
     /** The windows not yet opened: old ones, up to where the recent ones began, and those that have not begun. */
     private Series old;
 
@@ -97,9 +97,9 @@ final class Query {
     private long expiredBy;
 
     /** @param finalBefore all windows that start before this are final */
-    Query(Definition definition, Topic topic, Finals finals, long finalBefore) {
+    Query(Definition definition, SharedPlan sharedPlan, Finals finals, long finalBefore) {
         this.definition = definition;
-        this.topic = topic;
+        this.sharedPlan = sharedPlan;
         this.finals = finals;
         old = definition.windows().startingFrom(finalBefore);
     }
@@ -108,8 +108,8 @@ final class Query {
         return definition;
     }
 
-    Topic topic() {
-        return topic;
+    SharedPlan sharedPlan() {
+        return sharedPlan;
     }
 
     Series windows() {
@@ -120,8 +120,8 @@ final class Query {
         return windows().window(windows().first());
     }
 
-    Showcase showcase() {
-        return showcase;
+    AnswerCache answerCache() {
+        return answerCache;
     }
 
     boolean hasFollowers() {
@@ -140,13 +140,13 @@ final class Query {
 
     /** Present while any of its windows is suspended. */
     Optional<Hub.Suspension> suspension() {
-        List<Question> suspended = questions()
+        List<PendingAnswer> suspended = questions()
                 .filter(question -> question.suspension().isPresent())
                 .limit(Hub.Suspension.MOST_WINDOWS)
                 .toList();
         return suspended.stream()
                 .findFirst()
-                .flatMap(Question::suspension)
+                .flatMap(PendingAnswer::suspension)
                 .map(cause -> new Hub.Suspension(
                         "this hub fails to evaluate it, which is a bug: " + cause,
                         suspended.stream()
@@ -154,11 +154,12 @@ final class Query {
                                 .toList()));
     }
 
-    private Stream<Question> questions() {
-        return topic.questions().values().stream().filter(question -> windows().has(question.window()));
+    private Stream<PendingAnswer> questions() {
+        return sharedPlan.questions().values().stream()
+                .filter(question -> windows().has(question.window()));
     }
 
-    private long oldestUnfinished(Predicate<Question> counts) {
+    private long oldestUnfinished(Predicate<PendingAnswer> counts) {
         long unopened = coming == null || old.first() < recentFrom ? old.first() : coming.first();
         return questions()
                 .filter(counts)
@@ -169,12 +170,12 @@ final class Query {
 
     /** The windows that a hub opens without being asked, and whose answers have not expired at that time. */
     Series keptWindows(long time) {
-        return windows().endingAfter((keepsAllAt(time) ? definition.createdAt() : time) - topic.finalsMillis());
+        return windows().endingAfter((keepsAllAt(time) ? definition.createdAt() : time) - sharedPlan.finalsMillis());
     }
 
     /** Whether none of its answers has expired at that time, however old its window is. */
     boolean keepsAllAt(long time) {
-        return definition.createdAt() + topic.finalsMillis() > time;
+        return definition.createdAt() + sharedPlan.finalsMillis() > time;
     }
 
     boolean hasUnopened(Span window) {
@@ -183,8 +184,8 @@ final class Query {
 
     /** An answer is kept from its window's end on, or from when it was asked for if that is later. */
     long expiresAt(Span window) {
-        long afterAsking = definition.isLookBack() ? LOOK_BACK_KEPT_MILLIS : topic.finalsMillis();
-        return Math.max(window.end() + topic.finalsMillis(), definition.createdAt() + afterAsking);
+        long afterAsking = definition.isLookBack() ? LOOK_BACK_KEPT_MILLIS : sharedPlan.finalsMillis();
+        return Math.max(window.end() + sharedPlan.finalsMillis(), definition.createdAt() + afterAsking);
     }
 
     /** Whether the window ended before this process knew the query, and has expired, so that a new start would not open it. */
@@ -194,8 +195,8 @@ final class Query {
 
     /** Keeps the window's final answer from being deleted before {@link #expiresAt}. */
     void holdFinal(Span window) {
-        if (expiresAt(window) > window.end() + topic.finalsMillis()) {
-            finals.hold(topic.plan().fingerprint(), window, expiresAt(window));
+        if (expiresAt(window) > window.end() + sharedPlan.finalsMillis()) {
+            finals.hold(sharedPlan.plan().fingerprint(), window, expiresAt(window));
         }
     }
 
@@ -233,11 +234,11 @@ final class Query {
     /** The verdict is stored, and lasts until the window expires. The caller syncs it before anybody hears of it. */
     void giveUp(Span window) {
         holdFinal(window);
-        finals.putGivenUp(topic.plan().fingerprint(), window, definition.id());
+        finals.putGivenUp(sharedPlan.plan().fingerprint(), window, definition.id());
     }
 
     boolean hasGivenUp(Span window) {
-        return finals.isGivenUp(topic.plan().fingerprint(), window, definition.id());
+        return finals.isGivenUp(sharedPlan.plan().fingerprint(), window, definition.id());
     }
 
     /** Finals of windows that ended by that time may have been deleted. A query that was added later has shown none. */
@@ -259,9 +260,11 @@ final class Query {
 
     /** Null if the window is final or given up. */
     @Nullable
-    Question open(Span window) {
+    PendingAnswer open(Span window) {
         holdFinal(window);
-        return topic.questions().computeIfAbsent(window, _ -> isOver(window) ? null : new Question(topic, window));
+        return sharedPlan
+                .questions()
+                .computeIfAbsent(window, _ -> isOver(window) ? null : new PendingAnswer(sharedPlan, window));
     }
 
     void follow(Hub.Follower follower, OptionalLong from, @Nullable Revision after, long time) {
@@ -282,23 +285,24 @@ final class Query {
     /** Forgets the followers that have gone, and shows the others some more of what they are owed. */
     void serveFollowers(Now now) {
         subscriptions.removeIf(subscription -> !subscription.follower.isOpen());
-        showcase.poll(hasFollowers(), now);
+        answerCache.poll(hasFollowers(), now);
         for (Subscription subscription : subscriptions) {
             for (int shown = 0;
                     subscription.owed.first() <= subscription.owedUpTo && shown < REPLAYED_AT_ONCE;
                     shown++) {
                 Span window = subscription.owed.window(subscription.owed.first());
                 subscription.owed = pastEmptyHours(next(subscription.owed), subscription.owedUpTo);
-                Optional.ofNullable(topic.questions().get(window))
+                Optional.ofNullable(sharedPlan.questions().get(window))
                         .ifPresentOrElse(
                                 question -> greet(subscription, question),
-                                () -> topic.finalAnswer(window, finals)
+                                () -> sharedPlan
+                                        .finalAnswer(window, finals)
                                         .map(Shown::ofFinal)
                                         .ifPresent(subscription::show));
             }
-            Question awaited = subscription.after == null
+            PendingAnswer awaited = subscription.after == null
                     ? null
-                    : topic.questions().get(windows().window(subscription.after.start()));
+                    : sharedPlan.questions().get(windows().window(subscription.after.start()));
             if (awaited != null) {
                 awaited.await(requireNonNull(subscription.after), now);
             }
@@ -326,16 +330,16 @@ final class Query {
      */
     private Series pastEmptyHours(Series owed, long upTo) {
         Span first = owed.window(owed.first());
-        Span open = topic.questions().ceilingKey(first);
+        Span open = sharedPlan.questions().ceilingKey(first);
         long stored = finals.firstEndFrom(first.end()).orElse(Long.MAX_VALUE) - owed.length();
         return owed.startingFrom(Math.min(Math.min(stored, upTo + 1), open == null ? Long.MAX_VALUE : open.start()));
     }
 
     private boolean isOver(Span window) {
-        return finals.has(topic.plan().fingerprint(), window) || hasGivenUp(window);
+        return finals.has(sharedPlan.plan().fingerprint(), window) || hasGivenUp(window);
     }
 
-    private void greet(Subscription subscription, Question question) {
+    private void greet(Subscription subscription, PendingAnswer question) {
         question.current().ifPresentOrElse(subscription::show, question::touch);
     }
 
@@ -347,21 +351,23 @@ final class Query {
                         start -> start - windows().slide())
                 .limit(LOOK_BACK_WINDOWS)
                 .mapToObj(windows()::window)
-                .filter(window -> !topic.questions().containsKey(window))
-                .flatMap(window -> topic.finalAnswer(window, finals).stream())
+                .filter(window -> !sharedPlan.questions().containsKey(window))
+                .flatMap(window -> sharedPlan.finalAnswer(window, finals).stream())
                 .findFirst();
     }
 
     private boolean hasRoom() {
-        return topic.questions().size() < MAX_UNCONFIRMED * topic.queries().size();
+        return sharedPlan.questions().size()
+                < MAX_UNCONFIRMED * sharedPlan.queries().size();
     }
 
     private long roomForOld() {
-        Collection<Question> opened = topic.questions()
+        Collection<PendingAnswer> opened = sharedPlan
+                .questions()
                 .subMap(windows().window(recentFrom), windows().window(oldBefore))
                 .values();
         boolean isCrowded =
-                topic.questions().size() >= MAX_OPEN * topic.queries().size();
+                sharedPlan.questions().size() >= MAX_OPEN * sharedPlan.queries().size();
         return OLD_AT_ONCE
                 - opened.stream()
                         .filter(question -> isCrowded || !question.isInArrears())

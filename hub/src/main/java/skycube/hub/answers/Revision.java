@@ -11,9 +11,9 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Span;
-import skycube.hub.ledger.Sheet;
+import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.Source;
-import skycube.hub.ledger.Witness;
 
 /**
  * What an answer was made of, so that any hub can tell whether its own answer is at least as good.
@@ -37,10 +37,10 @@ record Revision(long start, boolean isFinal, SortedMap<String, Knowledge> sites)
         }
     }
 
-    static Revision of(Span window, List<Witness> witnesses, ToLongFunction<String> lossAt) {
+    static Revision of(Span window, List<SiteContribution> witnesses, ToLongFunction<String> lossAt) {
         var sites = new TreeMap<String, Knowledge>();
-        for (Witness witness : witnesses) {
-            Sheet sheet = witness.sheet();
+        for (SiteContribution witness : witnesses) {
+            SiteTotals sheet = witness.sheet();
             sites.put(
                     witness.site(),
                     new Knowledge(

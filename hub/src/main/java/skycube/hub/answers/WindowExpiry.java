@@ -22,22 +22,22 @@ final class WindowExpiry {
     private static final Hub.Expired DELETED =
             new Hub.Expired("that window has expired, and a longer retention does not bring it back");
 
-    private final Topics topics;
+    private final SharedPlans sharedPlans;
     private final Finals finals;
     private final Links links;
     private final ForgottenFinals forgotten;
 
-    WindowExpiry(Topics topics, Finals finals, Links links, ForgottenFinals forgotten) {
+    WindowExpiry(SharedPlans sharedPlans, Finals finals, Links links, ForgottenFinals forgotten) {
         this.forgotten = forgotten;
-        this.topics = topics;
+        this.sharedPlans = sharedPlans;
         this.finals = finals;
         this.links = links;
     }
 
     /** Empty if the query has that window, or still owes it. */
     Optional<Hub.Expired> verdictOn(Query query, Span window) {
-        if (!query.topic().questions().containsKey(window) && query.expiresAt(window) <= sealed()) {
-            return Optional.of(tooOld(query.topic()));
+        if (!query.sharedPlan().questions().containsKey(window) && query.expiresAt(window) <= sealed()) {
+            return Optional.of(tooOld(query.sharedPlan()));
         }
         if (window.end() <= query.expiredBy()) {
             return Optional.of(DELETED);
@@ -47,15 +47,15 @@ final class WindowExpiry {
 
     /** The query's windows that ended by this time are past the retention of finals, or past an earlier one. */
     long keptFrom(Query query) {
-        return Math.max(sealed() - query.topic().finalsMillis(), query.expiredBy());
+        return Math.max(sealed() - query.sharedPlan().finalsMillis(), query.expiredBy());
     }
 
     /** Gives up the windows that a site no longer has. The other hub may have one's final and lack the next, so it is asked for each. */
     void giveUpLost() {
         boolean isOnlyHub = links.peer().name().isEmpty();
         giveUp(
-                topics.all().stream()
-                        .flatMap(topic -> topic.questions().values().stream())
+                sharedPlans.all().stream()
+                        .flatMap(sharedPlan -> sharedPlan.questions().values().stream())
                         .filter(question -> (forgotten.includes(question) && isOwedByStandingQuery(question))
                                 || (question.isExpiredAtSite() && (isOnlyHub || question.isLostAtPeer())))
                         .toList(),
@@ -79,7 +79,7 @@ final class WindowExpiry {
 
     /** Deletes some of the finals that have outlived that retention. */
     void tidy(long finalsMillis, long time, Now now) {
-        topics.all().forEach(topic -> giveUp(unrecoverable(topic, time, now), tooOld(topic)));
+        sharedPlans.all().forEach(sharedPlan -> giveUp(unrecoverable(sharedPlan, time, now), tooOld(sharedPlan)));
         // A window that is still owed has had no final to delete, and a longer retention may yet save it.
         links.time().noteExpiry(Math.min(sealed() - finalsMillis, firstOwedEnd() - 1));
         // Only what is noted as expired may go, or a longer retention would have it made again.
@@ -90,21 +90,24 @@ final class WindowExpiry {
      * The other hub has supplied a final answer after all. It takes the place of a verdict only if it has all the window's
      * records, since it may otherwise be a later query's, and differ from one that was shown.
      */
-    void onCopied(Topic topic, Span window) {
-        for (Query query : topic.queries()) {
+    void onCopied(SharedPlan sharedPlan, Span window) {
+        for (Query query : sharedPlan.queries()) {
             if (query.hasGivenUp(window)
-                    && topic.finalAnswer(window, finals)
+                    && sharedPlan
+                            .finalAnswer(window, finals)
                             .filter(WindowExpiry::hasAllRecords)
                             .isPresent()) {
                 finals.deleteGivenUp(
-                        topic.plan().fingerprint(), window, query.definition().id());
+                        sharedPlan.plan().fingerprint(),
+                        window,
+                        query.definition().id());
             }
         }
     }
 
     /** A one-time question is given the open answer instead. A final one could be copied, and pass for the one that was lost. */
-    private static boolean isOwedByStandingQuery(Question question) {
-        return question.topic().queries().stream()
+    private static boolean isOwedByStandingQuery(PendingAnswer question) {
+        return question.sharedPlan().queries().stream()
                 .anyMatch(query -> !query.definition().isLookBack()
                         && query.windows().has(question.window())
                         && !query.hasGivenUp(question.window()));
@@ -116,8 +119,8 @@ final class WindowExpiry {
 
     /** When the last of that plan's queries with a window that ends before that time lets its first window expire. */
     private long neededUntil(long endedBefore, long plan) {
-        return topics.ofPlan(plan).stream()
-                .flatMap(topic -> topic.queries().stream())
+        return sharedPlans.ofPlan(plan).stream()
+                .flatMap(sharedPlan -> sharedPlan.queries().stream())
                 .filter(query -> query.firstWindow().end() < endedBefore)
                 .mapToLong(query -> query.expiresAt(query.firstWindow()))
                 .max()
@@ -128,32 +131,33 @@ final class WindowExpiry {
      * A hub that lost its disk can get a stopped site's windows only from the other hub. One that expires there first would
      * stay open for ever, and keep every other site from deleting its records. Suspended windows would pile up too.
      */
-    private List<Question> unrecoverable(Topic topic, long time, Now now) {
-        return topic.questions().values().stream()
-                .takeWhile(question -> question.window().end() <= sealed() - topic.finalsMillis())
+    private List<PendingAnswer> unrecoverable(SharedPlan sharedPlan, long time, Now now) {
+        return sharedPlan.questions().values().stream()
+                .takeWhile(question -> question.window().end() <= sealed() - sharedPlan.finalsMillis())
                 .filter(question -> question.suspension().isPresent()
-                        ? topic.hasExpired(question.window(), sealed())
-                        : hasStoppedSite(question, time, now) && topic.isTooOldToRecover(question.window(), sealed()))
+                        ? sharedPlan.hasExpired(question.window(), sealed())
+                        : hasStoppedSite(question, time, now)
+                                && sharedPlan.isTooOldToRecover(question.window(), sealed()))
                 .toList();
     }
 
     private long firstOwedEnd() {
-        return topics.queries().stream()
+        return sharedPlans.queries().stream()
                 .filter(query -> !query.definition().isLookBack())
                 .mapToLong(query -> query.windows().window(query.neededFrom()).end())
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
 
-    private boolean hasStoppedSite(Question question, long time, Now now) {
-        return question.topic().sitesIn(question.window()).stream()
+    private boolean hasStoppedSite(PendingAnswer question, long time, Now now) {
+        return question.sharedPlan().sitesIn(question.window()).stream()
                 .filter(site -> site.countsIn(question.window()) && !site.isInServiceAt(time))
                 .anyMatch(site -> !links.line(site.name()).isReachable(now));
     }
 
-    private void giveUp(List<Question> questions, Hub.Expired verdict) {
+    private void giveUp(List<PendingAnswer> questions, Hub.Expired verdict) {
         if (!questions.isEmpty()) {
-            questions.forEach(question -> question.topic().giveUp(question.window()));
+            questions.forEach(question -> question.sharedPlan().giveUp(question.window()));
             finals.sync();
             questions.forEach(question -> question.close(verdict));
         }
@@ -163,7 +167,7 @@ final class WindowExpiry {
         return links.time().sealed();
     }
 
-    private static Hub.Expired tooOld(Topic topic) {
-        return new Hub.Expired("final answers are kept for " + topic.finalsMillis() + " ms");
+    private static Hub.Expired tooOld(SharedPlan sharedPlan) {
+        return new Hub.Expired("final answers are kept for " + sharedPlan.finalsMillis() + " ms");
     }
 }

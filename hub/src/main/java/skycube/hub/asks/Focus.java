@@ -9,7 +9,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import skycube.cube.Fold;
 import skycube.cube.View;
-import skycube.hub.evidence.Evidence;
+import skycube.hub.evidence.BoundsMerger;
 import skycube.sql.Groups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
@@ -167,7 +167,7 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
                 .toArray();
         LongPredicate excludes = cap -> {
             caps[measure] = cap;
-            return result.excludes(Evidence.within(plan, caps));
+            return result.excludes(BoundsMerger.within(plan, caps));
         };
         long most = measure == 0 ? 1 : 0;
         if (folds.get(measure) == Fold.MIN || !excludes.test(most)) {

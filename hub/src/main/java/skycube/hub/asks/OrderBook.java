@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import skycube.cube.Now;
-import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.WindowId;
 import skycube.wire.Chain;
 import skycube.wire.Message.Ask;
 import skycube.wire.Message.Orders;
@@ -28,7 +28,7 @@ public final class OrderBook {
 
     private final Map<Rhythm, StandingOrders> standing = new LinkedHashMap<>();
     private final Set<StandingOrders> touched = new LinkedHashSet<>();
-    private final Map<BoardId, Asked> asked = new HashMap<>();
+    private final Map<WindowId, Asked> asked = new HashMap<>();
     private final List<Ask> asks = new ArrayList<>();
     /** At least what the names in {@link #asked} take. */
     private long askedBytes;
@@ -42,7 +42,7 @@ public final class OrderBook {
 
     public void ask(Ask ask, Now now) {
         Set<Object> items = asked.compute(
-                        new BoardId(ask.view(), ask.window()),
+                        new WindowId(ask.view(), ask.window()),
                         (_, old) -> old == null || now.since(old.at) > MEMORY_MILLIS
                                 ? new Asked(now.elapsed(), new HashSet<>())
                                 : old)

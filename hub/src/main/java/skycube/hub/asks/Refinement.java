@@ -12,15 +12,15 @@ import skycube.cube.Buckets;
 import skycube.cube.Name;
 import skycube.cube.Range;
 import skycube.cube.Split.Piece;
-import skycube.hub.evidence.Evidence;
+import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.evidence.Percentiles;
-import skycube.hub.ledger.BoardId;
-import skycube.hub.ledger.Witness;
+import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.WindowId;
 import skycube.sql.Groups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
 import skycube.wire.Message.Ask;
-import skycube.wire.Sieve;
+import skycube.wire.SendThreshold;
 
 /**
  * The next round of asks for a sealed window. In order: lower the caps until no unnamed group can be in the answer;
@@ -34,21 +34,21 @@ public final class Refinement {
     private static final int MOST_RANGES = 20_000;
 
     private final Plan plan;
-    private final Evidence evidence;
+    private final BoundsMerger evidence;
     private final Focus focus;
     private final Map<String, Draft> drafts = new TreeMap<>();
     private long nameBytes;
 
-    private record Draft(List<Sieve> sieves, Set<Name> groups, Set<Range> ranges) {}
+    private record Draft(List<SendThreshold> sieves, Set<Name> groups, Set<Range> ranges) {}
 
-    private Refinement(Plan plan, Evidence evidence, Focus focus) {
+    private Refinement(Plan plan, BoundsMerger evidence, Focus focus) {
         this.plan = plan;
         this.evidence = evidence;
         this.focus = focus;
     }
 
     /** By site. It reads the sheets as they are now, so that what has come meanwhile is not asked for again. */
-    public static Map<String, Ask> of(BoardId id, Plan plan, Evidence evidence, Result result, Focus focus) {
+    public static Map<String, Ask> of(WindowId id, Plan plan, BoundsMerger evidence, Result result, Focus focus) {
         var refinement = new Refinement(plan, evidence, focus);
         Groups.Bounds unseen = evidence.groups().unseen();
         boolean few =
@@ -69,7 +69,7 @@ public final class Refinement {
     /**
      * While some sites have yet to seal. Steering no longer reaches those that have, so their candidates are asked for.
      */
-    public static Map<String, Ask> namesOnly(BoardId id, Plan plan, Evidence evidence, Focus focus) {
+    public static Map<String, Ask> namesOnly(WindowId id, Plan plan, BoundsMerger evidence, Focus focus) {
         var refinement = new Refinement(plan, evidence, focus);
         if (focus.candidates().length <= focus.watch().length) {
             refinement.name(focus.candidates(), false);
@@ -78,13 +78,13 @@ public final class Refinement {
     }
 
     /** For a listing: its large groups, from the sites that have sealed the window and not yet made them exact. */
-    public static Map<String, Ask> largeGroups(BoardId id, Plan plan, Evidence evidence, Focus focus) {
+    public static Map<String, Ask> largeGroups(WindowId id, Plan plan, BoundsMerger evidence, Focus focus) {
         var refinement = new Refinement(plan, evidence, focus);
         refinement.name(focus.watch(), false);
         return refinement.asks(id);
     }
 
-    private Map<String, Ask> asks(BoardId id) {
+    private Map<String, Ask> asks(WindowId id) {
         var asks = new TreeMap<String, Ask>();
         drafts.forEach((site, draft) -> asks.put(
                 site,
@@ -98,13 +98,13 @@ public final class Refinement {
         return asks;
     }
 
-    private void lowerCaps(List<Witness> panel, int rows, boolean tooManyCandidates) {
-        for (Witness witness : panel) {
+    private void lowerCaps(List<SiteContribution> panel, int rows, boolean tooManyCandidates) {
+        for (SiteContribution witness : panel) {
             long[] caps = witness.caps();
             if (caps == null || !witness.isComplete()) {
                 continue;
             }
-            Sieve sieve = Sieve.OPEN;
+            SendThreshold sendThreshold = SendThreshold.OPEN;
             if (!plan.listsAll() && focus.limit().isPresent()) {
                 Focus.Limit limit = focus.limit().get();
                 long cap = caps[limit.measure()];
@@ -112,16 +112,16 @@ public final class Refinement {
                 if (floor == cap && !(tooManyCandidates && isSpent(panel, limit))) {
                     continue;
                 }
-                sieve = floor < cap ? new Sieve(limit.measure(), floor, 0) : sieve;
+                sendThreshold = floor < cap ? new SendThreshold(limit.measure(), floor, 0) : sendThreshold;
             } else if (rows < plan.limit().orElse(0) && !plan.hasHaving()) {
-                sieve = new Sieve(0, caps[0] / 4, 0);
+                sendThreshold = new SendThreshold(0, caps[0] / 4, 0);
             }
-            draft(witness).sieves.add(sieve);
+            draft(witness).sieves.add(sendThreshold);
         }
     }
 
     /** A site's part of the limit follows its part of the total. */
-    private long shareOf(Witness witness, List<Witness> panel, Focus.Limit limit) {
+    private long shareOf(SiteContribution witness, List<SiteContribution> panel, Focus.Limit limit) {
         if (!plan.view().measures().get(limit.measure()).fold().isAdditive()) {
             return limit.total();
         }
@@ -131,10 +131,10 @@ public final class Refinement {
         return (long) ((double) limit.total() * Steering.totalOf(witness, limit.measure()) / Math.max(1, all));
     }
 
-    private static boolean isSpent(List<Witness> panel, Focus.Limit limit) {
+    private static boolean isSpent(List<SiteContribution> panel, Focus.Limit limit) {
         return panel.stream()
-                .filter(Witness::isComplete)
-                .map(Witness::caps)
+                .filter(SiteContribution::isComplete)
+                .map(SiteContribution::caps)
                 .allMatch(caps -> caps == null || caps[limit.measure()] <= 0);
     }
 
@@ -144,7 +144,7 @@ public final class Refinement {
     private void name(int[] rows, boolean ifPressed) {
         for (int i = 0; i < rows.length && hasRoomForNames(); i++) {
             int row = rows[i];
-            List<Witness> lacking = evidence.witnesses(row).stream()
+            List<SiteContribution> lacking = evidence.witnesses(row).stream()
                     .filter(witness -> witness.isComplete()
                             && (!ifPressed || witness.isPressed())
                             && !requireNonNull(witness.sheet()).isExact(evidence.boardRow(row)))
@@ -185,16 +185,16 @@ public final class Refinement {
     }
 
     private int split(int row, int distribution, long low, long high) {
-        List<Witness> witnesses = evidence.witnesses(row).stream()
+        List<SiteContribution> witnesses = evidence.witnesses(row).stream()
                 .filter(witness -> witness.sheet() != null)
                 .toList();
         // One site's unsplit bucket would keep the bounds as wide as they are.
-        if (!witnesses.stream().allMatch(Witness::isComplete)) {
+        if (!witnesses.stream().allMatch(SiteContribution::isComplete)) {
             return 0;
         }
         Name name = nameOf(row);
         int bucket = Buckets.of(low);
-        for (Witness witness : witnesses) {
+        for (SiteContribution witness : witnesses) {
             for (Piece piece : Percentiles.pieces(
                     requireNonNull(witness.sheet()), distribution, evidence.boardRow(row), name, bucket)) {
                 if (piece.low() < piece.high() && piece.low() <= high && piece.high() >= low) {
@@ -205,7 +205,7 @@ public final class Refinement {
         return 1;
     }
 
-    private Draft draft(Witness witness) {
+    private Draft draft(SiteContribution witness) {
         return drafts.computeIfAbsent(
                 witness.site(), _ -> new Draft(new ArrayList<>(), new LinkedHashSet<>(), new LinkedHashSet<>()));
     }

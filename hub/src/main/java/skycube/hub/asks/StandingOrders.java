@@ -15,7 +15,7 @@ import skycube.cube.Name;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.wire.Message.Steer;
-import skycube.wire.Sieve;
+import skycube.wire.SendThreshold;
 
 /** The wishes of all plans that share one view and window length at one site, and what that site has been told. */
 final class StandingOrders {
@@ -33,7 +33,7 @@ final class StandingOrders {
     /** Going through a whole watch for each site and evaluation took two fifths of the hub's thread at 300 sites. */
     private static final long WHOLE_MILLIS = 5_000;
 
-    private record Basis(List<Sieve> sieves, long records, long at) {}
+    private record Basis(List<SendThreshold> sieves, long records, long at) {}
 
     /** @param wholeAt all those names have been noted as wanted since then */
     private record Watched(List<Name> names, long wholeAt) {}
@@ -48,7 +48,7 @@ final class StandingOrders {
     private final List<Name> untold = new ArrayList<>();
     private final Map<Waiter, Long> waitingAt = new HashMap<>();
     private final Map<Waiter, Basis> ahead = new HashMap<>();
-    private List<Sieve> toldSieves = List.of();
+    private List<SendThreshold> toldSieves = List.of();
     private long nameBytes;
     private boolean toldAwaited;
     private long renewedAt = Now.LONG_AGO;
@@ -69,8 +69,8 @@ final class StandingOrders {
         // A site that withholds nothing needs no orders, unless that is only because this plan once wanted everything.
         if (!wish.withholds()
                 && (basis == null
-                        || !basis.sieves.contains(Sieve.OPEN)
-                        || wish.sieves().contains(Sieve.OPEN))) {
+                        || !basis.sieves.contains(SendThreshold.OPEN)
+                        || wish.sieves().contains(SendThreshold.OPEN))) {
             return;
         }
         // The first moments of a window say little about the rest of it.
@@ -107,7 +107,7 @@ final class StandingOrders {
         byPlan.values().removeIf(basis -> now.since(basis.at) > SIEVE_MILLIS);
         ahead.values().removeIf(basis -> now.since(basis.at) > Steer.AWAITED_MILLIS);
         watched.keySet().retainAll(byPlan.keySet());
-        List<Sieve> sieves = finestSieves();
+        List<SendThreshold> sieves = finestSieves();
         boolean anew = now.since(renewedAt) > RENEW_MILLIS;
         boolean sievesHold = isCloseTo(sieves, toldSieves);
         waitingAt.values().removeIf(at -> now.since(at) > Steer.AWAITED_MILLIS);
@@ -144,18 +144,18 @@ final class StandingOrders {
     }
 
     /** For each measure, the lowest floor and the lowest share that any plan wants. */
-    private List<Sieve> finestSieves() {
-        var finest = new TreeMap<Integer, Sieve>();
+    private List<SendThreshold> finestSieves() {
+        var finest = new TreeMap<Integer, SendThreshold>();
         Stream.concat(byPlan.values().stream(), ahead.values().stream())
                 .flatMap(basis -> basis.sieves.stream())
-                .forEach(sieve -> finest.merge(
-                        2 * sieve.measure() + (sieve.share() > 0 ? 1 : 0),
-                        sieve,
+                .forEach(sendThreshold -> finest.merge(
+                        2 * sendThreshold.measure() + (sendThreshold.share() > 0 ? 1 : 0),
+                        sendThreshold,
                         (a, b) -> fineness(a) <= fineness(b) ? a : b));
         return List.copyOf(finest.values());
     }
 
-    private static boolean isCloseTo(List<Sieve> wanted, List<Sieve> told) {
+    private static boolean isCloseTo(List<SendThreshold> wanted, List<SendThreshold> told) {
         return wanted.size() == told.size()
                 && IntStream.range(0, wanted.size())
                         .allMatch(i -> wanted.get(i).measure() == told.get(i).measure()
@@ -163,7 +163,7 @@ final class StandingOrders {
                                 && fineness(wanted.get(i)) <= 1.5 * fineness(told.get(i)));
     }
 
-    private static double fineness(Sieve sieve) {
-        return sieve.floor() + (double) sieve.share();
+    private static double fineness(SendThreshold sendThreshold) {
+        return sendThreshold.floor() + (double) sendThreshold.share();
     }
 }

@@ -8,14 +8,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import skycube.cube.Fold;
 import skycube.cube.Name;
-import skycube.hub.evidence.Evidence;
-import skycube.hub.ledger.BoardId;
-import skycube.hub.ledger.Sheet;
-import skycube.hub.ledger.Witness;
+import skycube.hub.evidence.BoundsMerger;
+import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.SiteTotals;
+import skycube.hub.ledger.WindowId;
 import skycube.sql.Groups;
 import skycube.sql.Plan;
 import skycube.sql.Result;
-import skycube.wire.Sieve;
+import skycube.wire.SendThreshold;
 
 /** Turns one plan's focus in an open window into what it wishes of each site's coming reports. */
 public final class Steering {
@@ -26,28 +26,28 @@ public final class Steering {
         MAKE_WAY,
         /** They may not all have a leader at once to reply, so they withhold too little for a reply to be needed. */
         SEND_AHEAD,
-        /** Their sieves are too coarse for this window, so that it may lack groups that none of them has named. */
+        /** Their send thresholds are too coarse for this window, so that it may lack groups that none of them has named. */
         LOWER_CAPS
     }
 
     /**
      * @param sieves empty leaves it to the site
-     * @param records how many the wish was drawn from, which says how far to trust its sieves
+     * @param records how many the wish was drawn from, which says how far to trust its send thresholds
      * @param inexact those of the watched groups that the site has not kept current
      * @param withholds whether the site withholds anything now
      * @param awaited whether the answer is running out of time for the replies
-     * @param ahead finer sieves that lapse unless they are wished again
+     * @param ahead finer send thresholds that lapse unless they are wished again
      */
     public record Wish(
             long plan,
-            BoardId board,
-            List<Sieve> sieves,
+            WindowId board,
+            List<SendThreshold> sieves,
             long records,
             Watch watch,
             List<Name> inexact,
             boolean withholds,
             boolean awaited,
-            List<Sieve> ahead) {}
+            List<SendThreshold> ahead) {}
 
     private static final int MOST_REMINDERS = 100;
 
@@ -55,7 +55,7 @@ public final class Steering {
 
     /** By site, for those that have an open window. */
     public static Map<String, Wish> of(
-            BoardId id, Plan plan, Evidence evidence, Result result, Focus focus, Haste haste) {
+            WindowId id, Plan plan, BoundsMerger evidence, Result result, Focus focus, Haste haste) {
         var wishes = new TreeMap<String, Wish>();
         var names = new HashMap<String, List<Name>>();
         for (int row : focus.watch()) {
@@ -63,15 +63,15 @@ public final class Steering {
                     .add(evidence.name(row));
         }
         Map<String, List<Name>> inexact = inexactOf(evidence, focus);
-        for (List<Witness> panel : evidence.panels()) {
-            List<Sieve> sieves = sievesFor(plan, panel, result, focus);
-            List<Sieve> ahead = switch (haste) {
+        for (List<SiteContribution> panel : evidence.panels()) {
+            List<SendThreshold> sieves = sievesFor(plan, panel, result, focus);
+            List<SendThreshold> ahead = switch (haste) {
                 case NONE, MAKE_WAY -> List.of();
                 case SEND_AHEAD ->
                     focus.limit().stream()
                             .map(limit -> shareOf(plan, panel, limit.measure(), limit.narrow()))
                             .toList();
-                case LOWER_CAPS -> sieves.isEmpty() ? List.of(Sieve.OPEN) : sieves;
+                case LOWER_CAPS -> sieves.isEmpty() ? List.of(SendThreshold.OPEN) : sieves;
             };
             long records =
                     panel.stream().mapToLong(witness -> totalOf(witness, 0)).sum();
@@ -94,21 +94,21 @@ public final class Steering {
         return wishes;
     }
 
-    public static long totalOf(Witness witness, int measure) {
+    public static long totalOf(SiteContribution witness, int measure) {
         return witness.sheet() == null ? 0 : Math.max(0, witness.sheet().total(measure));
     }
 
     /** A site that is pressed is left out: it has its orders, and no room for them. */
-    private static Map<String, List<Name>> inexactOf(Evidence evidence, Focus focus) {
+    private static Map<String, List<Name>> inexactOf(BoundsMerger evidence, Focus focus) {
         var bySite = new HashMap<String, List<Name>>();
         Groups groups = evidence.groups();
         Arrays.stream(focus.watch())
                 .filter(row -> groups.low()[0][row] < groups.high()[0][row])
                 .limit(MOST_REMINDERS)
                 .forEach(row -> {
-                    for (Witness witness : evidence.witnesses(row)) {
+                    for (SiteContribution witness : evidence.witnesses(row)) {
                         if (!witness.isPressed()
-                                && witness.sheet() instanceof Sheet sheet
+                                && witness.sheet() instanceof SiteTotals sheet
                                 && !sheet.isExact(evidence.boardRow(row))) {
                             bySite.computeIfAbsent(witness.site(), _ -> new ArrayList<>())
                                     .add(evidence.name(row));
@@ -118,28 +118,31 @@ public final class Steering {
         return bySite;
     }
 
-    private static List<Sieve> sievesFor(Plan plan, List<Witness> panel, Result result, Focus focus) {
+    private static List<SendThreshold> sievesFor(Plan plan, List<SiteContribution> panel, Result result, Focus focus) {
         if (focus.limit().isEmpty()) {
-            return result.count() < plan.limit().orElse(0) && !plan.hasHaving() ? List.of() : List.of(Sieve.OPEN);
+            return result.count() < plan.limit().orElse(0) && !plan.hasHaving()
+                    ? List.of()
+                    : List.of(SendThreshold.OPEN);
         }
         Focus.Limit limit = focus.limit().get();
         Fold fold = plan.view().measures().get(limit.measure()).fold();
         if (plan.hasHaving() && plan.limit().isEmpty()) {
-            return List.of(new Sieve(limit.measure(), limit.total() / (fold.isAdditive() ? panel.size() : 1), 0));
+            return List.of(
+                    new SendThreshold(limit.measure(), limit.total() / (fold.isAdditive() ? panel.size() : 1), 0));
         }
         if (plan.listsAll()) {
-            return List.of(new Sieve(0, 0, Focus.WITHHELD_SHARE));
+            return List.of(new SendThreshold(0, 0, Focus.WITHHELD_SHARE));
         }
         return List.of(shareOf(plan, panel, limit.measure(), limit.total()));
     }
 
-    /** The sieve with which the sites' caps on that measure add up to that much. */
-    private static Sieve shareOf(Plan plan, List<Witness> panel, int measure, long caps) {
+    /** The send threshold with which the sites' caps on that measure add up to that much. */
+    private static SendThreshold shareOf(Plan plan, List<SiteContribution> panel, int measure, long caps) {
         Fold fold = plan.view().measures().get(measure).fold();
         // In doubles, since the sites' totals together may pass the greatest long.
         double total = panel.stream()
                 .mapToDouble(witness -> totalOf(witness, measure))
                 .reduce(0, fold.isAdditive() ? Double::sum : Math::max);
-        return new Sieve(measure, 0, Math.min(1, (float) caps / (float) Math.max(1, total)));
+        return new SendThreshold(measure, 0, Math.min(1, (float) caps / (float) Math.max(1, total)));
     }
 }

@@ -13,7 +13,7 @@ import skycube.cube.Name;
 import skycube.cube.Range;
 import skycube.cube.Split;
 import skycube.cube.Split.Piece;
-import skycube.hub.ledger.Sheet;
+import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.Tally;
 import skycube.sql.Plan;
 
@@ -24,7 +24,7 @@ import skycube.sql.Plan;
  */
 public final class Percentiles {
     private final int distribution;
-    private final List<Sheet> sheets;
+    private final List<SiteTotals> sheets;
     private final Keys keys;
     /** All sheets' buckets, by group: those of group {@code g} lie from {@code starts[g]} to {@code starts[g + 1]}. */
     private final int[] starts;
@@ -39,30 +39,30 @@ public final class Percentiles {
     private int firstBucket;
     private int lastBucket = -1;
 
-    private Percentiles(int distribution, List<Sheet> sheets, Keys keys) {
+    private Percentiles(int distribution, List<SiteTotals> sheets, Keys keys) {
         this.distribution = distribution;
         this.sheets = sheets;
         this.keys = keys;
         starts = new int[keys.size() + 1];
-        for (Sheet sheet : sheets) {
+        for (SiteTotals sheet : sheets) {
             Tally tally = sheet.histogram(distribution);
-            IntStream.range(0, tally.size()).forEach(row -> starts[Sheet.groupOf(tally.number(row))]++);
+            IntStream.range(0, tally.size()).forEach(row -> starts[SiteTotals.groupOf(tally.number(row))]++);
         }
         Arrays.setAll(starts, group -> starts[group] + (group == 0 ? 0 : starts[group - 1]));
         buckets = new short[starts[keys.size()]];
         counts = new long[buckets.length];
-        for (Sheet sheet : sheets) {
+        for (SiteTotals sheet : sheets) {
             Tally tally = sheet.histogram(distribution);
             for (int row = 0; row < tally.size(); row++) {
-                int at = --starts[Sheet.groupOf(tally.number(row))];
-                buckets[at] = (short) Sheet.bucketOf(tally.number(row));
+                int at = --starts[SiteTotals.groupOf(tally.number(row))];
+                buckets[at] = (short) SiteTotals.bucketOf(tally.number(row));
                 counts[at] = tally.known(row, 0);
             }
         }
     }
 
     /** Fills the percentiles' slots, given the measures'. */
-    static void bound(Plan plan, List<Sheet> sheets, Keys keys, Intervals intervals) {
+    static void bound(Plan plan, List<SiteTotals> sheets, Keys keys, Intervals intervals) {
         int firstSlot = plan.view().measures().size();
         for (int slot = firstSlot; slot < intervals.high().length; slot++) {
             intervals.high()[slot] = new long[keys.size()];
@@ -86,9 +86,9 @@ public final class Percentiles {
     }
 
     /** The finest pieces in which a sheet has one bucket of one group. */
-    public static List<Piece> pieces(Sheet sheet, int distribution, int group, Name name, int bucket) {
+    public static List<Piece> pieces(SiteTotals sheet, int distribution, int group, Name name, int bucket) {
         Tally tally = sheet.histogram(distribution);
-        int row = tally.find(Sheet.cellOf(group, bucket));
+        int row = tally.find(SiteTotals.cellOf(group, bucket));
         var pieces = new ArrayList<Piece>();
         if (row != Keys.ABSENT) {
             expand(
@@ -100,7 +100,7 @@ public final class Percentiles {
         return pieces;
     }
 
-    private static void expand(Sheet sheet, Range range, long count, List<Piece> pieces) {
+    private static void expand(SiteTotals sheet, Range range, long count, List<Piece> pieces) {
         Split split = range.low() == range.high() ? null : sheet.split(range);
         if (split == null || split.pieces().stream().mapToLong(Piece::count).sum() != count) {
             pieces.add(new Piece(range.low(), range.high(), count));
@@ -138,12 +138,12 @@ public final class Percentiles {
         for (; histogram[bucket] < left; bucket++) {
             left -= histogram[bucket];
         }
-        if (sheets.stream().noneMatch(Sheet::isComplete)) {
+        if (sheets.stream().noneMatch(SiteTotals::isComplete)) {
             return end.applyAsLong(new Piece(Buckets.low(bucket), Buckets.high(bucket), 0));
         }
         var name = new Name(keys.get(group));
         var pieces = new ArrayList<Piece>();
-        for (Sheet sheet : sheets) {
+        for (SiteTotals sheet : sheets) {
             pieces.addAll(pieces(sheet, distribution, group, name, bucket));
         }
         pieces.sort(Comparator.comparingLong(end));

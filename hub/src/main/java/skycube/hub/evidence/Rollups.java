@@ -12,9 +12,9 @@ import skycube.cube.Keys;
 import skycube.cube.Schema;
 import skycube.cube.Shape;
 import skycube.cube.Totals;
-import skycube.hub.ledger.Sheet;
+import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.Tally;
-import skycube.hub.ledger.Witness;
 import skycube.sql.Groups;
 import skycube.sql.LargeSums;
 import skycube.sql.Plan;
@@ -43,7 +43,7 @@ public final class Rollups {
 
     /** The groups of {@code rolledUp}, or empty if no site has sent coarse totals. */
     public static Optional<Groups> of(
-            Schema schema, Plan plan, Plan rolledUp, Keys boardKeys, List<Witness> witnesses) {
+            Schema schema, Plan plan, Plan rolledUp, Keys boardKeys, List<SiteContribution> witnesses) {
         List<Coarse> named = witnesses.stream()
                 .filter(witness -> witness.caps() != null)
                 .flatMap(witness -> coarseOf(witness).stream())
@@ -53,24 +53,29 @@ public final class Rollups {
         }
         var coarsener = new Coarsener(schema, plan.view().keys());
         var rollups = new Rollups(plan.view().shape(), coarsener, boardKeys, named);
-        List<Intervals> panels = Evidence.panels(plan, witnesses).stream()
+        List<Intervals> panels = BoundsMerger.panels(plan, witnesses).stream()
                 .map(panel -> rollups.merge(panel, plan.percentiles().size()))
                 .toList();
         return Optional.of(Joined.of(rolledUp.groupBy(), coarsener.columns(), rollups.parents, panels, null)
                 .groups());
     }
 
-    public static Optional<Coarse> coarseOf(Witness witness) {
-        return Optional.ofNullable(witness.sheet()).map(Sheet::withheld).map(Withheld::coarse);
+    public static Optional<Coarse> coarseOf(SiteContribution witness) {
+        return Optional.ofNullable(witness.sheet()).map(SiteTotals::withheld).map(Withheld::coarse);
     }
 
-    private Intervals merge(List<Witness> panel, int percentiles) {
-        List<Sheet> sheets =
-                panel.stream().map(Witness::sheet).filter(Objects::nonNull).toList();
+    private Intervals merge(List<SiteContribution> panel, int percentiles) {
+        List<SiteTotals> sheets = panel.stream()
+                .map(SiteContribution::sheet)
+                .filter(Objects::nonNull)
+                .toList();
         Totals known = totalsOf(sheets);
         var furthest = new Totals(shape.folds());
         IntStream.range(0, known.size()).forEach(parent -> furthest.merge(furthest.ensure(parent), known, parent));
-        sheets.stream().map(Sheet::withheld).filter(Objects::nonNull).forEach(withheld -> widen(furthest, withheld));
+        sheets.stream()
+                .map(SiteTotals::withheld)
+                .filter(Objects::nonNull)
+                .forEach(withheld -> widen(furthest, withheld));
         long[][] high = columns(furthest, percentiles);
         Arrays.stream(high, shape.width(), high.length).forEach(slot -> Arrays.fill(slot, Fold.UNBOUNDED));
         return Intervals.between(
@@ -78,10 +83,10 @@ public final class Rollups {
     }
 
     /** By parent, what the sites have delivered and what they say that they withhold. */
-    private Totals totalsOf(List<Sheet> sheets) {
+    private Totals totalsOf(List<SiteTotals> sheets) {
         var totals = new Totals(shape.folds());
         IntStream.range(0, parents.size()).forEach(totals::ensure);
-        for (Sheet sheet : sheets) {
+        for (SiteTotals sheet : sheets) {
             Tally delivered = sheet.groups();
             for (int row = 0; row < delivered.size(); row++) {
                 add(totals, parentOfGroup[(int) delivered.number(row)], delivered.own(), row);

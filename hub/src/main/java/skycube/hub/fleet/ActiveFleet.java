@@ -9,7 +9,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.Store;
 import skycube.hub.answers.Answers;
-import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.Links;
 import skycube.wire.Fleet;
 import skycube.wire.SchemaFormat;
@@ -26,7 +26,7 @@ public final class ActiveFleet {
     private final String self;
     private final Fleet file;
     private final Store store;
-    private final Ledger ledger;
+    private final WindowStore windowStore;
     private final Links links;
     private final Answers answers;
     /** Any thread may read it. */
@@ -38,11 +38,12 @@ public final class ActiveFleet {
      * @param file the topology file, as a draft
      * @throws TopologyRefusedException if the file's schema is not the cluster's
      */
-    public ActiveFleet(String self, Fleet file, Store store, Ledger ledger, Links links, Answers answers, Now now) {
+    public ActiveFleet(
+            String self, Fleet file, Store store, WindowStore windowStore, Links links, Answers answers, Now now) {
         this.self = self;
         this.file = file;
         this.store = store;
-        this.ledger = ledger;
+        this.windowStore = windowStore;
         this.links = links;
         this.answers = answers;
         fleet = read(store, KEY).orElse(file);
@@ -141,7 +142,7 @@ public final class ActiveFleet {
         whyNotMember.ifPresent(why -> LOG.error("This hub gives no answers. It waits for {}", why));
         links.onFleet(fleet, now);
         fleet.sites().stream()
-                .filter(ledger::applyLosses)
+                .filter(windowStore::applyLosses)
                 .forEach(site -> links.line(site.name()).dropChain());
         answers.onFleet(fleet);
     }

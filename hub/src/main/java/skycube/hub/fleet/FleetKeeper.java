@@ -17,7 +17,7 @@ import skycube.hub.answers.Answers;
 import skycube.hub.answers.FleetCertainty;
 import skycube.hub.ledger.KnownLog;
 import skycube.hub.links.Links;
-import skycube.hub.links.SiteLine;
+import skycube.hub.links.SiteReceiver;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.Message;
@@ -359,7 +359,7 @@ public final class FleetKeeper {
 
     /** An operator who accepted a loss at the site need not accept it again here. */
     private void acceptDeclaredLosses(Now now) {
-        for (SiteLine line : links.activeLines()) {
+        for (SiteReceiver line : links.activeLines()) {
             String site = line.site().name();
             if (line.fork().filter(KnownLog.Fork::isDeclared).isPresent()
                     && !hasManyRecentLosses(line.site(), now)
@@ -393,7 +393,7 @@ public final class FleetKeeper {
     }
 
     private boolean hasHeardSites(boolean isPatient, Now now) {
-        List<SiteLine> inService = links.linesInService(now);
+        List<SiteReceiver> inService = links.linesInService(now);
         return inService.stream()
                         .allMatch(line -> links.hasCatalogOf(line.site().name()))
                 || (!isPatient && links.hasAnySitesCatalog());

@@ -10,7 +10,7 @@ import skycube.cube.Keys;
 import skycube.hub.Store;
 
 /**
- * A {@link Board} on disk.
+ * A {@link WindowTotals} on disk.
  *
  * <pre>
  * key    'b', the board, a serial number
@@ -28,13 +28,13 @@ final class Entries {
     private static final int MAX_KEY_BYTES = 1 << 20;
     private static final Entry ONLY_KEYS = new Entry("", new byte[0]);
 
-    private final BoardId id;
+    private final WindowId id;
     private final Keys keys;
     private int writtenKeys;
     private long values;
     private long bytes;
 
-    Entries(BoardId id, Keys keys) {
+    Entries(WindowId id, Keys keys) {
         this.id = id;
         this.keys = keys;
     }

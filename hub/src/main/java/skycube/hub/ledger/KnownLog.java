@@ -11,12 +11,12 @@ import skycube.wire.LogHistory.Epoch;
 import skycube.wire.Message.Origin;
 
 /**
- * The prefix of a site's log that the ledger's facts come from. Facts of two histories must never be merged, so a new
+ * The prefix of a site's log that the window store's facts come from. Facts of two histories must never be merged, so a new
  * chain is followed only if its log holds this prefix.
  *
  * @param history empty until the site has been heard
  * @param position the furthest that the site has reported, in the newest epoch of that history
- * @param lossEpoch names the newest {@link FleetSite.DataLoss} that the ledger has acted on, or is 0
+ * @param lossEpoch names the newest {@link FleetSite.DataLoss} that the window store has acted on, or is 0
  */
 public record KnownLog(LogHistory history, long position, long lossEpoch) {
     public static final KnownLog NONE = new KnownLog(LogHistory.EMPTY, 0, 0);

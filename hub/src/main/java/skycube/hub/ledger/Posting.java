@@ -47,7 +47,7 @@ final class Posting {
         }
     }
 
-    static void replay(ByteReader in, Sheet sheet, Shape shape, Keys keys) {
+    static void replay(ByteReader in, SiteTotals sheet, Shape shape, Keys keys) {
         sheet.begin(Chain.read(in), in.varint(), in.flag(), in.flag() ? Plain.readStatus(shape, in) : null);
         for (int blocks = in.count(); blocks > 0; blocks--) {
             for (int left = in.count(); left > 0; left--) {
@@ -80,7 +80,7 @@ final class Posting {
     }
 
     /** @param sheet with the earlier pieces, and nothing else of this update */
-    void writeNextPiece(Sheet sheet, ByteWriter out) {
+    void writeNextPiece(SiteTotals sheet, ByteWriter out) {
         Status status = pieces == 0 ? update.status() : null;
         update.chain().write(out);
         out.varint(update.frame()).flag(pieces == 0 && voidsCaps(sheet)).flag(status != null);
@@ -101,7 +101,8 @@ final class Posting {
     private void write(Table table, int fromCell, int toCell, ByteWriter out) {
         out.varint(toCell - fromCell);
         for (int cell = fromCell; cell < toCell; cell++) {
-            out.varint(table.isHistogram ? Sheet.cellOf(table.rows[cell], bucketOf(table, cell)) : table.rows[cell]);
+            out.varint(
+                    table.isHistogram ? SiteTotals.cellOf(table.rows[cell], bucketOf(table, cell)) : table.rows[cell]);
             for (int measure = 0; measure < table.cells.width(); measure++) {
                 table.cells.write(cell, measure, out);
             }
@@ -112,7 +113,7 @@ final class Posting {
      * A report about the very same records voids nothing, wherever in the log it is. Going by the position alone, two
      * hubs with the same frames would differ if only one had heard that nothing was new, or had learned from a copy.
      */
-    private boolean voidsCaps(Sheet sheet) {
+    private boolean voidsCaps(SiteTotals sheet) {
         boolean isRepeat = update.status() instanceof Status status
                 && recordsIn(update.blocks(), status)
                         == (status.fresh() ? sheet.total(0) : withheldRecords(sheet.withheld()));

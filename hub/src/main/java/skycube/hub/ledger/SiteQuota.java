@@ -8,7 +8,7 @@ import skycube.hub.Store;
 
 /**
  * Counts what each site's facts take, and says when one site has so much that the hub would soon stop. A site that heeds the
- * {@link BoardBudget} comes near that only on a hub that is far too small. Safe for any thread.
+ * {@link WindowTotalsBudget} comes near that only on a hub that is far too small. Safe for any thread.
  */
 final class SiteQuota {
     /** The disk is nearly full once only this fraction is left of the most room that it has had since the hub started. */

@@ -16,11 +16,11 @@ import java.util.function.Consumer;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
-import skycube.hub.Crew;
 import skycube.hub.Store;
-import skycube.hub.ledger.Ledger.Arrival;
-import skycube.hub.ledger.Ledger.News;
+import skycube.hub.WorkerPool;
 import skycube.hub.ledger.SiteQuota.Usage;
+import skycube.hub.ledger.WindowStore.Arrival;
+import skycube.hub.ledger.WindowStore.News;
 import skycube.wire.Report;
 import skycube.wire.Report.Block;
 import skycube.wire.Report.Status;
@@ -35,10 +35,10 @@ final class ViewReportApplier {
 
     /** What all views' parts of one commit share. */
     record Shared(
-            Shelf shelf,
-            BoardBudget budget,
+            WindowCache windowCache,
+            WindowTotalsBudget budget,
             SiteQuota quota,
-            Crew crew,
+            WorkerPool workerPool,
             long heapBytes,
             Consumer<Store.Change> changes) {}
 
@@ -48,18 +48,18 @@ final class ViewReportApplier {
     private record Pending(Update update, Shape shape, Set<Span> changed) {}
 
     private final long view;
-    private final SortedMap<String, Bookmarks> bookmarks;
+    private final SortedMap<String, CoverageTracker> coverageTracker;
     private final Shared shared;
     private final List<Filed> reports = new ArrayList<>();
     private final Map<Span, List<Pending>> byWindow = new LinkedHashMap<>();
     private final Set<String> movedSites = new TreeSet<>();
     private final Set<Span> pressed = new HashSet<>();
-    private final List<BoardId> grown = new ArrayList<>();
+    private final List<WindowId> grown = new ArrayList<>();
 
     /** @param bookmarks the view's, by site */
-    ViewReportApplier(long view, SortedMap<String, Bookmarks> bookmarks, Shared shared) {
+    ViewReportApplier(long view, SortedMap<String, CoverageTracker> coverageTracker, Shared shared) {
         this.view = view;
-        this.bookmarks = bookmarks;
+        this.coverageTracker = coverageTracker;
         this.shared = shared;
     }
 
@@ -70,24 +70,24 @@ final class ViewReportApplier {
     List<News> apply() {
         List<News> news =
                 reports.stream().map(filed -> sort(filed.arrival, filed.report)).toList();
-        bookmarks.forEach((site, marks) -> {
+        coverageTracker.forEach((site, marks) -> {
             if (movedSites.contains(site)) {
                 shared.changes.accept(marks.save(view, site));
             }
         });
-        byWindow.forEach((window, pending) -> apply(new BoardId(view, window), pending));
+        byWindow.forEach((window, pending) -> apply(new WindowId(view, window), pending));
         return news.stream().map(this::inLightOfPressure).toList();
     }
 
-    /** The boards that it has changed, and that are {@linkplain BoardBudget#isWorthLimiting worth limiting}. */
-    List<BoardId> grown() {
+    /** The boards that it has changed, and that are {@linkplain WindowTotalsBudget#isWorthLimiting worth limiting}. */
+    List<WindowId> grown() {
         return grown;
     }
 
     /** Sorts a report's contents by window, and moves the site's bookmarks. Its news names windows only once those are applied. */
     private News sort(Arrival arrival, Report report) {
-        long marksBytes = bookmarks.get(arrival.site()) instanceof Bookmarks old ? old.heapBytes() : 0;
-        Bookmarks marks = bookmarks.computeIfAbsent(arrival.site(), _ -> new Bookmarks());
+        long marksBytes = coverageTracker.get(arrival.site()) instanceof CoverageTracker old ? old.heapBytes() : 0;
+        CoverageTracker marks = coverageTracker.computeIfAbsent(arrival.site(), _ -> new CoverageTracker());
         var statuses = new TreeMap<Span, Status>();
         report.statuses().forEach(status -> statuses.put(status.window(), status));
         SortedMap<Span, List<Partial>> blocks = blocksByWindow(report);
@@ -128,14 +128,14 @@ final class ViewReportApplier {
      * Two shapes can meet only if a site has lied about a view before the hub knew it. The board then starts over, and its
      * sites are asked again, since none must count as empty because its totals were dropped.
      */
-    private void apply(BoardId id, List<Pending> pending) {
-        Board board = shared.shelf.findOrAdd(id, pending.getFirst().shape, shared.changes);
+    private void apply(WindowId id, List<Pending> pending) {
+        WindowTotals board = shared.windowCache.findOrAdd(id, pending.getFirst().shape, shared.changes);
         var updates = new ArrayList<Update>();
         for (Pending next : pending) {
             if (!board.shape().equals(next.shape)) {
                 updates.clear();
-                shared.shelf.discardAsLost(id, shared.changes);
-                board = shared.shelf.findOrAdd(id, next.shape, shared.changes);
+                shared.windowCache.discardAsLost(id, shared.changes);
+                board = shared.windowCache.findOrAdd(id, next.shape, shared.changes);
             }
             if (!board.onlyLengthensTail(next.update)) {
                 next.changed.add(id.window());
@@ -149,20 +149,21 @@ final class ViewReportApplier {
         if (shared.budget.isWorthLimiting(board)) {
             grown.add(id);
         }
-        shared.shelf.onChanged(board);
+        shared.windowCache.onChanged(board);
     }
 
     /**
      * A failure leaves the board half changed, so its sites must send the window again. A failing disk stops the hub
      * instead: nothing of these frames has taken effect there, so the next start finds the board as it was shown.
      */
-    private void applyAndCharge(Board board, List<Update> updates) {
+    private void applyAndCharge(WindowTotals board, List<Update> updates) {
         long bytesBefore = board.diskBytes();
-        Optional<Long> tailBytes = shared.crew.attempt(board.id().window(), () -> applyAndRewrite(board, updates));
+        Optional<Long> tailBytes =
+                shared.workerPool.attempt(board.id().window(), () -> applyAndRewrite(board, updates));
         if (tailBytes.isEmpty()) {
-            shared.shelf.discardAsLost(board.id(), shared.changes);
+            shared.windowCache.discardAsLost(board.id(), shared.changes);
         }
-        BoardCharge charge = shared.shelf.chargeOf(board.id());
+        WindowTotalsCharge charge = shared.windowCache.chargeOf(board.id());
         shared.quota.add(charge.site(), Usage.NONE.minus(charge.usage()));
         charge.onApplied(
                 Collections.max(updates, Comparator.comparingLong(Update::bytes))
@@ -174,8 +175,9 @@ final class ViewReportApplier {
         shared.quota.add(charge.site(), charge.usage());
     }
 
-    private long applyAndRewrite(Board board, List<Update> updates) {
-        long tailBytes = board.apply(updates, shared.budget.full().contains(board.id()), shared.crew, shared.changes);
+    private long applyAndRewrite(WindowTotals board, List<Update> updates) {
+        long tailBytes =
+                board.apply(updates, shared.budget.full().contains(board.id()), shared.workerPool, shared.changes);
         board.rewriteIfLong(SMALL_SHEET_BYTES, shared.changes);
         if (board.isLong()) {
             synchronized (shared) {

@@ -78,14 +78,14 @@ final class Absences {
         stop.filter(Stop::isLong).ifPresent(_ -> missed.onLongAbsence());
     }
 
-    void onCaughtUp(Collection<SiteLine> lines, long time, Now now) {
+    void onCaughtUp(Collection<SiteReceiver> lines, long time, Now now) {
         noteStop(lines, time, now);
         stop = Optional.empty();
         isCatchingUp = false;
     }
 
     /** Notes the stop that the hub is catching up from, if there is one, as if it ended at that time. */
-    void noteStop(Collection<SiteLine> lines, long time, Now now) {
+    void noteStop(Collection<SiteReceiver> lines, long time, Now now) {
         stop.ifPresent(last -> note(lines, last.departure, last.isLong, time, now));
     }
 
@@ -107,7 +107,7 @@ final class Absences {
     }
 
     /** That absence is noted only when a site is heard again, since until then all the others may simply be dead. */
-    void onInTouchAgain(Collection<SiteLine> lines, long time, Now now) {
+    void onInTouchAgain(Collection<SiteReceiver> lines, long time, Now now) {
         Departure left = cutOff.orElseThrow();
         if (now.wall() - left.at >= BRIEF_MILLIS) {
             note(lines, left, true, time, now);
@@ -128,10 +128,10 @@ final class Absences {
 
     /** @param isPeerUp as for {@link #poll} */
     void findHiddenSites(
-            Collection<SiteLine> lines, Set<String> inReach, boolean isPeerUp, LongSupplier time, Now now) {
+            Collection<SiteReceiver> lines, Set<String> inReach, boolean isPeerUp, LongSupplier time, Now now) {
         peerUpAt = isPeerUp ? now.elapsed() : peerUpAt;
         HiddenSites hidden = missed.hiddenSites();
-        for (SiteLine line : lines) {
+        for (SiteReceiver line : lines) {
             String site = line.site().name();
             if (hidden.isHidden(site)) {
                 if (inReach.contains(site)) {
@@ -144,7 +144,7 @@ final class Absences {
         leftWithPeer.clear();
     }
 
-    private boolean hasLeftWithPeer(SiteLine line, Now now) {
+    private boolean hasLeftWithPeer(SiteReceiver line, Now now) {
         String site = line.site().name();
         boolean wasThere = inTouchAt.containsKey(site) || line.silentMillis(now) <= TOGETHER_MILLIS;
         return leftWithPeer.contains(site) || (wasThere && now.since(peerUpAt) <= TOGETHER_MILLIS);
@@ -155,10 +155,10 @@ final class Absences {
         return List.copyOf(inTouchAt.keySet());
     }
 
-    private void note(Collection<SiteLine> lines, Departure left, boolean isLong, long time, Now now) {
+    private void note(Collection<SiteReceiver> lines, Departure left, boolean isLong, long time, Now now) {
         long awayMillis = now.wall() - left.at;
         long from = Math.min(left.at, time - awayMillis);
-        for (SiteLine line : lines) {
+        for (SiteReceiver line : lines) {
             String site = line.site().name();
             boolean wasThere = left.sitesInTouch.contains(site) || line.silentMillis(now) <= awayMillis + GONE_MILLIS;
             if (isLong && wasThere) {

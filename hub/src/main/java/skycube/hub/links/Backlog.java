@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import skycube.cube.Now;
-import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.WindowId;
 import skycube.wire.Message;
 import skycube.wire.Report;
 
@@ -28,7 +28,7 @@ public final class Backlog {
      * @param unsent those of which it has yet to say anything complete
      * @param mergeMillis what the hub needs to merge the site's largest windows on disk, once all has come
      */
-    public record Debt(int windows, Set<BoardId> unsent, long mergeMillis) {}
+    public record Debt(int windows, Set<WindowId> unsent, long mergeMillis) {}
 
     /** The windows of one view that were sealed already when they were first reported. */
     private static final class Past {

@@ -38,7 +38,7 @@ public final class ClusterTime {
     }
 
     private final Store store;
-    private final Collection<SiteLine> lines;
+    private final Collection<SiteReceiver> lines;
     private long sealed;
     private long sealedAt;
     private long expiredBy;
@@ -47,7 +47,7 @@ public final class ClusterTime {
     private long toldAt;
 
     /** @param lines a live view of those of the sites that may be running */
-    ClusterTime(Store store, Collection<SiteLine> lines, Now start) {
+    ClusterTime(Store store, Collection<SiteReceiver> lines, Now start) {
         this.store = store;
         this.lines = lines;
         if (store.get(KEY) instanceof byte[] stored) {

@@ -18,14 +18,14 @@ final class DecodeQueue {
     private static final int BYTES_IN_HAND = 3 * BYTES_IN_TURN;
 
     private final Executor decoders;
-    private final Deque<SiteLine> waiting = new ArrayDeque<>();
-    private final List<SiteLine> inHand = new ArrayList<>();
+    private final Deque<SiteReceiver> waiting = new ArrayDeque<>();
+    private final List<SiteReceiver> inHand = new ArrayList<>();
 
     DecodeQueue(Executor decoders) {
         this.decoders = decoders;
     }
 
-    void addIfItHasFrames(SiteLine line) {
+    void addIfItHasFrames(SiteReceiver line) {
         if (line.hasFrames() && !waiting.contains(line) && !inHand.contains(line)) {
             waiting.add(line);
         }
@@ -44,9 +44,9 @@ final class DecodeQueue {
     }
 
     /** Takes out the lines whose next batch is decoded. The caller adds them again once it has taken those frames. */
-    List<SiteLine> takeDecoded() {
+    List<SiteReceiver> takeDecoded() {
         beginSome();
-        List<SiteLine> decoded =
+        List<SiteReceiver> decoded =
                 inHand.stream().filter(line -> line.decoding(decoders).isDone()).toList();
         inHand.removeAll(decoded);
         return decoded;
@@ -58,7 +58,7 @@ final class DecodeQueue {
         long room = room();
         long begunBytes = 0;
         for (var lines = waiting.iterator(); lines.hasNext() && begunBytes < BYTES_IN_TURN; ) {
-            SiteLine line = lines.next();
+            SiteReceiver line = lines.next();
             if (begunBytes < room || hasSmallBatch(line)) {
                 lines.remove();
                 inHand.add(line);
@@ -68,15 +68,15 @@ final class DecodeQueue {
     }
 
     /** It does not wait for large ones to leave room. Each site has only one in hand. */
-    private static boolean hasSmallBatch(SiteLine line) {
+    private static boolean hasSmallBatch(SiteReceiver line) {
         return line.hasFrames() && line.nextBatchBytes() <= FrameInbox.SMALL_BYTES;
     }
 
     private long room() {
         return BYTES_IN_HAND
                 - inHand.stream()
-                        .filter(SiteLine::hasFrames)
-                        .mapToLong(SiteLine::nextBatchBytes)
+                        .filter(SiteReceiver::hasFrames)
+                        .mapToLong(SiteReceiver::nextBatchBytes)
                         .sum();
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.wire.Frame;
 import skycube.wire.FrameCodec;
-import skycube.wire.Message.Facts;
+import skycube.wire.Message.EncodedFrame;
 
 /**
  * One site's frames that have come and are not yet applied. They are decoded and taken in <em>batches</em>: one large frame, or
@@ -33,7 +33,7 @@ final class FrameInbox {
     /** A site leaves far less unacknowledged. Each frame counts for a kilobyte more than its length. */
     private static final long MAX_BYTES = 32 << 20;
 
-    record Waiting(Facts facts, long since) {
+    record Waiting(EncodedFrame facts, long since) {
         long bytes() {
             return facts.frame().length + 1_000L;
         }

@@ -10,13 +10,13 @@ import skycube.cube.CorruptException;
 import skycube.cube.Fold;
 import skycube.cube.Partial;
 import skycube.cube.Series;
-import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.WindowStore;
 import skycube.wire.Frame;
 import skycube.wire.Report;
 
 /**
  * Bounds the time and the disk that applying one frame takes, counted in bytes copied. The codec bounds only what a frame decodes to, but a block
- * is copied into each window that it names, and each window may need a new board. The ledger holds only a part of that at a time.
+ * is copied into each window that it names, and each window may need a new board. The window store holds only a part of that at a time.
  * The limit is as much as the whole heap, if the disk has room for that. It is far above a sound site's frames.
  */
 final class FrameLimit {
@@ -47,18 +47,18 @@ final class FrameLimit {
     /** Totals of this much are taken however full the disk is, since the hub has room in reserve. */
     private static final long LEAST_TOTALS_BYTES = 4 << 20;
 
-    private final Ledger ledger;
+    private final WindowStore windowStore;
     private final long heapBytes;
 
-    FrameLimit(long heapBytes, Ledger ledger) {
-        this.ledger = ledger;
+    FrameLimit(long heapBytes, WindowStore windowStore) {
+        this.windowStore = windowStore;
         this.heapBytes = heapBytes;
     }
 
     /** @throws CorruptException if the frame is over the limit.  */
     void check(String site, Frame frame) {
         long bytes = Fold.add(bytesOf(frame), COMPARISON_BYTES * comparisonsOf(site, frame));
-        if (bytes > LEAST_LIMIT_BYTES && bytes > Math.min(heapBytes, ledger.freeDiskBytes() / DISK_DIVISOR)) {
+        if (bytes > LEAST_LIMIT_BYTES && bytes > Math.min(heapBytes, windowStore.freeDiskBytes() / DISK_DIVISOR)) {
             throw new CorruptException("the frame would take " + bytes
                     + " bytes to apply, which is more than the heap, or too much for the disk");
         }
@@ -71,7 +71,7 @@ final class FrameLimit {
     }
 
     private long roomForTotals() {
-        long freeBytes = ledger.freeDiskBytes();
+        long freeBytes = windowStore.freeDiskBytes();
         return (freeBytes - Math.min(freeBytes / 2, MERGE_BYTES)) / DISK_DIVISOR;
     }
 
@@ -84,13 +84,13 @@ final class FrameLimit {
             boolean isSame = report.series().equals(lastSeries.put(report.view(), report.series()));
             long added = addedSeries.merge(
                     report.view(), isSame ? 0L : report.series().size(), Long::sum);
-            comparisons += (ledger.bookmarkedSeries(site, report.view()) + added)
+            comparisons += (windowStore.bookmarkedSeries(site, report.view()) + added)
                     * (Math.min(report.series().size(), MAX_COUNTED_SERIES) + 1);
         }
         return comparisons;
     }
 
-    /** The part that does not depend on the ledger. Any thread may ask. */
+    /** The part that does not depend on the window store. Any thread may ask. */
     static long bytesOf(Frame frame) {
         long views = frame.reports().stream().mapToLong(Report::view).distinct().count();
         return frame.reports().stream().mapToLong(FrameLimit::bytesOf).reduce(VIEW_BYTES * views, Fold::add);

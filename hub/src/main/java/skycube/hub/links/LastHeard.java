@@ -35,7 +35,7 @@ final class LastHeard {
     }
 
     /** It does not sync, because the next frame's commit does. */
-    void save(Collection<SiteLine> lines, Now now) {
+    void save(Collection<SiteReceiver> lines, Now now) {
         if (now.since(savedAt) < SAVE_MILLIS) {
             return;
         }

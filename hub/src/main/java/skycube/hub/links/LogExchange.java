@@ -16,7 +16,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.Store;
 import skycube.hub.ledger.KnownLog;
-import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.WindowStore;
 import skycube.wire.Message.LogHeard;
 import skycube.wire.Message.LogsHeard;
 import skycube.wire.Message.PositionHeard;
@@ -41,7 +41,7 @@ final class LogExchange {
     private static final int LOGS_PER_MESSAGE = 100;
 
     private final Store store;
-    private final Ledger ledger;
+    private final WindowStore windowStore;
     /** The maps are by site, and hold only sites of either hub's fleet. */
     private final Map<String, KnownLog> told = new HashMap<>();
 
@@ -49,9 +49,9 @@ final class LogExchange {
     private final Set<String> changed = new TreeSet<>();
     private @Nullable Session toldOn;
 
-    LogExchange(Store store, Ledger ledger) {
+    LogExchange(Store store, WindowStore windowStore) {
         this.store = store;
-        this.ledger = ledger;
+        this.windowStore = windowStore;
     }
 
     PeerLog stored(String site) {
@@ -64,7 +64,7 @@ final class LogExchange {
     }
 
     /** Sends every log when a session begins, and afterwards only what has changed. */
-    void tell(Session session, Collection<SiteLine> all, Collection<SiteLine> active, Now now) {
+    void tell(Session session, Collection<SiteReceiver> all, Collection<SiteReceiver> active, Now now) {
         boolean isNewSession = session != toldOn;
         if (isNewSession) {
             toldOn = session;
@@ -72,9 +72,9 @@ final class LogExchange {
         }
         var logs = new ArrayList<LogHeard>();
         var positions = new ArrayList<PositionHeard>();
-        for (SiteLine line : isNewSession ? all : active) {
+        for (SiteReceiver line : isNewSession ? all : active) {
             String site = line.site().name();
-            KnownLog known = ledger.knownLog(site);
+            KnownLog known = windowStore.knownLog(site);
             KnownLog last = told.put(site, known);
             if (last == null || !last.at(known.position()).equals(known)) {
                 logs.add(new LogHeard(site, known.history(), known.position(), known.lossEpoch()));
@@ -117,10 +117,10 @@ final class LogExchange {
     }
 
     /** Brings the lines up to date with what has been heard. Returns whether it wrote anything, which the caller syncs. */
-    boolean apply(Map<String, SiteLine> lines) {
+    boolean apply(Map<String, SiteReceiver> lines) {
         var changes = new ArrayList<Store.Change>();
         for (String site : changed) {
-            if (lines.get(site) instanceof SiteLine line) {
+            if (lines.get(site) instanceof SiteReceiver line) {
                 apply(line, changes);
             }
         }
@@ -131,9 +131,9 @@ final class LogExchange {
         return !changes.isEmpty();
     }
 
-    private void apply(SiteLine line, List<Store.Change> changes) {
+    private void apply(SiteReceiver line, List<Store.Change> changes) {
         String site = line.site().name();
-        KnownLog own = ledger.knownLog(site);
+        KnownLog own = windowStore.knownLog(site);
         PeerLog before = line.peerLog();
         PeerLog next = before.updated(said.getOrDefault(site, KnownLog.NONE), own, line.site());
         line.onPeerLog(next, own);

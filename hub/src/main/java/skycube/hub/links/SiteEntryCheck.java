@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.CatalogKeys;
-import skycube.hub.Crew;
 import skycube.hub.Store;
+import skycube.hub.WorkerPool;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.DeletedIds;
@@ -63,7 +63,7 @@ public final class SiteEntryCheck {
 
     private final CatalogKeys keys;
     private final Store store;
-    private final Crew crew;
+    private final WorkerPool workerPool;
     private final byte[] authority;
     private final LogThrottle complaints = new LogThrottle();
     private final Set<String> vetted = new HashSet<>();
@@ -72,10 +72,10 @@ public final class SiteEntryCheck {
     /** For each site that is not vetted and has sent an unproved entry, what to tell an operator. */
     private final SortedMap<String, String> doubts = new TreeMap<>();
 
-    SiteEntryCheck(CatalogKeys keys, Store store, Crew crew) {
+    SiteEntryCheck(CatalogKeys keys, Store store, WorkerPool workerPool) {
         this.keys = keys;
         this.store = store;
-        this.crew = crew;
+        this.workerPool = workerPool;
         authority = new ByteWriter().fixed(keys.authority()).toArray();
         store.scan(new byte[] {VETTED}, (key, value) -> {
             if (Arrays.equals(value, authority)) {
@@ -157,8 +157,8 @@ public final class SiteEntryCheck {
         if (!isVetted && trusted.contains(site)) {
             return SignedEntry.unsigned(news.stream().map(SignedEntry::entry).toList());
         }
-        List<Boolean> verdicts =
-                crew.map(news, one -> (!isVetted || one.proof().authority() == keys.authority()) && keys.verifies(one));
+        List<Boolean> verdicts = workerPool.map(
+                news, one -> (!isVetted || one.proof().authority() == keys.authority()) && keys.verifies(one));
         var passed = new ArrayList<SignedEntry>();
         var failed = new ArrayList<SignedEntry>();
         for (int i = 0; i < news.size(); i++) {

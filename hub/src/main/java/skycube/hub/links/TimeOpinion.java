@@ -21,7 +21,7 @@ record TimeOpinion(long sealed, long clock, long earlier, long doubt) {
     private static final long USUAL_SEAL_LAG_MILLIS = 10_000;
 
     /** The site must have reported. */
-    static TimeOpinion of(SiteLine line, Now now) {
+    static TimeOpinion of(SiteReceiver line, Now now) {
         return new TimeOpinion(
                 line.progress().sealedBefore() + line.progressAge(now),
                 line.progress().clock() + line.progressAge(now),

@@ -12,13 +12,13 @@ import skycube.cube.Now;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
+import skycube.hub.WorkerPool;
 import skycube.hub.asks.Focus.Blur;
 import skycube.hub.asks.Steering.Haste;
-import skycube.hub.ledger.Board;
-import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.ledger.WindowTotals;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.Layout;
@@ -33,12 +33,13 @@ final class EvaluationBudgetTest {
     private static final int NAMES = 15;
     private static final int NAME_BYTES = 16_000;
 
-    private final Topic topic = new Topic(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
-    private final Ledger ledger = new Ledger(new MemoryStore(), Crew.NONE, CAPACITY, NOW);
+    private final SharedPlan sharedPlan =
+            new SharedPlan(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
+    private final WindowStore windowStore = new WindowStore(new MemoryStore(), WorkerPool.NONE, CAPACITY, NOW);
     private final EvaluationBudget budget = new EvaluationBudget(CAPACITY);
-    private final List<Question> questions = IntStream.range(0, 80)
+    private final List<PendingAnswer> questions = IntStream.range(0, 80)
             .mapToObj(n -> new Span(5_000L * n, 5_000L * (n + 1)))
-            .map(window -> topic.questions().computeIfAbsent(window, _ -> new Question(topic, window)))
+            .map(window -> sharedPlan.questions().computeIfAbsent(window, _ -> new PendingAnswer(sharedPlan, window)))
             .toList();
 
     @Test
@@ -53,11 +54,11 @@ final class EvaluationBudgetTest {
     @Test
     void answersDoNotKeepTheNamesOfBoardsThatHaveLeftMemory() {
         questions.forEach(this::show);
-        budget.trim(List.of(topic), ledger, NOW);
+        budget.trim(List.of(sharedPlan), windowStore, NOW);
         assertThat(shown()).as("while their boards have the same names").isEqualTo(questions.size());
 
-        ledger.tidy(_ -> true, _ -> List.of(), (_, _) -> false, 0, new Now(15_000, 0));
-        budget.trim(List.of(topic), ledger, NOW);
+        windowStore.tidy(_ -> true, _ -> List.of(), (_, _) -> false, 0, new Now(15_000, 0));
+        budget.trim(List.of(sharedPlan), windowStore, NOW);
 
         assertThat(shown() * NAMES * NAME_BYTES).isBetween(1L, CAPACITY.heapBytes() / 4);
     }
@@ -65,13 +66,13 @@ final class EvaluationBudgetTest {
     @Test
     void asksThatThereIsNoRoomForAreMadeAgainLater() {
         List<Name> names = Collections.nCopies(NAMES, new Name(new byte[NAME_BYTES]));
-        for (Question question : questions) {
+        for (PendingAnswer question : questions) {
             show(question);
             var ask = new Ask(1, question.window(), false, List.of(), names, List.of());
             question.want(Map.of("fra", ask), Haste.NONE, NOW);
         }
 
-        budget.trim(List.of(topic), ledger, NOW);
+        budget.trim(List.of(sharedPlan), windowStore, NOW);
 
         long asking = questions.stream().filter(one -> !one.wants().isEmpty()).count();
         assertThat(asking * NAMES * NAME_BYTES).isBetween(1L, CAPACITY.heapBytes() / 4);
@@ -82,14 +83,15 @@ final class EvaluationBudgetTest {
         return questions.stream().filter(one -> one.current().isPresent()).count();
     }
 
-    private Board report(Question question) {
-        ledger.commit(List.of(SealedWindows.of(topic, question.window(), NAMES, "x".repeat(NAME_BYTES))), _ -> 1);
-        return ledger.board(question.board());
+    private WindowTotals report(PendingAnswer question) {
+        windowStore.commit(
+                List.of(SealedWindows.of(sharedPlan, question.window(), NAMES, "x".repeat(NAME_BYTES))), _ -> 1);
+        return windowStore.board(question.board());
     }
 
-    private void show(Question question) {
-        Board board = report(question);
-        var witness = ledger.witness(new Place("fra", "europe"), question.board(), board);
+    private void show(PendingAnswer question) {
+        WindowTotals board = report(question);
+        var witness = windowStore.witness(new Place("fra", "europe"), question.board(), board);
         var roll =
                 new Evaluation.Roll(1, witness.stream().toList(), List.of(), List.of(), List.of(), Map.of(), Map.of());
         question.onEvaluating();

@@ -12,7 +12,7 @@ import skycube.cube.Span;
 import skycube.hub.Answer.Coverage;
 import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
-import skycube.hub.ledger.Witness;
+import skycube.hub.ledger.SiteContribution;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
@@ -24,18 +24,19 @@ final class OtherFleetTest {
     private static final Span BEFORE_WRITE_OFF = new Span(60_000, 70_000);
     private static final Span AFTER_WRITE_OFF = new Span(120_000, 130_000);
 
-    private final Topic topic = new Topic(PLAN, fleet());
+    private final SharedPlan sharedPlan = new SharedPlan(PLAN, fleet());
 
     @Test
     void aFinalIsCopiedOnlyIfTheFleetAllowsItsSites() {
-        assertThat(topic.mayBeFinalWith(List.of("fra"), BEFORE_WRITE_OFF)).isTrue();
-        assertThat(topic.mayBeFinalWith(List.of("fra", "syd"), BEFORE_WRITE_OFF))
+        assertThat(sharedPlan.mayBeFinalWith(List.of("fra"), BEFORE_WRITE_OFF)).isTrue();
+        assertThat(sharedPlan.mayBeFinalWith(List.of("fra", "syd"), BEFORE_WRITE_OFF))
                 .isTrue();
 
-        assertThat(topic.mayBeFinalWith(List.of("syd"), BEFORE_WRITE_OFF)).isFalse();
-        assertThat(topic.mayBeFinalWith(List.of("ams", "fra"), BEFORE_WRITE_OFF))
+        assertThat(sharedPlan.mayBeFinalWith(List.of("syd"), BEFORE_WRITE_OFF)).isFalse();
+        assertThat(sharedPlan.mayBeFinalWith(List.of("ams", "fra"), BEFORE_WRITE_OFF))
                 .isFalse();
-        assertThat(topic.mayBeFinalWith(List.of("fra", "syd"), AFTER_WRITE_OFF)).isFalse();
+        assertThat(sharedPlan.mayBeFinalWith(List.of("fra", "syd"), AFTER_WRITE_OFF))
+                .isFalse();
     }
 
     @Test
@@ -46,7 +47,8 @@ final class OtherFleetTest {
                 AFTER_WRITE_OFF,
                 FinalParts.beginHeading(0, 1, List.of(new Coverage("fra", 9, true, 0, Set.of(), false)))
                         .toArray());
-        Shown answer = Shown.ofFinal(topic.finalAnswer(AFTER_WRITE_OFF, finals).orElseThrow());
+        Shown answer =
+                Shown.ofFinal(sharedPlan.finalAnswer(AFTER_WRITE_OFF, finals).orElseThrow());
 
         assertThat(answer.asFinalAfter(revision("fra", 9))).isInstanceOf(Hub.Found.class);
         assertThat(answer.asFinalAfter(revision("syd", 9))).isInstanceOf(Hub.Found.class);
@@ -57,7 +59,9 @@ final class OtherFleetTest {
 
     private static Revision revision(String site, long through) {
         return Revision.of(
-                AFTER_WRITE_OFF, List.of(new Witness(new Place(site, "world"), through, 0, false, null)), _ -> 0);
+                AFTER_WRITE_OFF,
+                List.of(new SiteContribution(new Place(site, "world"), through, 0, false, null)),
+                _ -> 0);
     }
 
     private static Fleet fleet() {

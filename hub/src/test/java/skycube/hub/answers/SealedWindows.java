@@ -5,7 +5,7 @@ import java.util.Optional;
 import skycube.cube.Key;
 import skycube.cube.Partial;
 import skycube.cube.Span;
-import skycube.hub.ledger.Ledger;
+import skycube.hub.ledger.WindowStore;
 import skycube.wire.Chain;
 import skycube.wire.Frame;
 import skycube.wire.Message.Progress;
@@ -16,21 +16,21 @@ final class SealedWindows {
     private SealedWindows() {}
 
     /** Each group has one record, and a name of that prefix and its number. */
-    static Ledger.Arrival of(Topic topic, Span window, int groups, String prefix) {
-        Partial totals = Partial.empty(topic.shape());
+    static WindowStore.Arrival of(SharedPlan sharedPlan, Span window, int groups, String prefix) {
+        Partial totals = Partial.empty(sharedPlan.shape());
         for (int group = 0; group < groups; group++) {
             totals.groups().merge(totals.groups().row(new Key().text(prefix + group)), 0, 1);
         }
         var report = new Report(
-                topic.view(window),
-                topic.shape(),
+                sharedPlan.view(window),
+                sharedPlan.shape(),
                 1,
                 List.of(),
                 false,
                 List.of(new Report.Block(List.of(window), totals)),
                 List.of(new Report.Status(window, true, 1, 0, null, List.of())));
         var progress = new Progress(1, 0, window.end(), 0, 0, 0);
-        return new Ledger.Arrival(
+        return new WindowStore.Arrival(
                 "fra", new Chain(1, 0), 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)));
     }
 }

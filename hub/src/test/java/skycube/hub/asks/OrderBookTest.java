@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Name;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.WindowId;
 import skycube.wire.Chain;
 import skycube.wire.Message.Ask;
 import skycube.wire.Message.Orders;
@@ -47,7 +47,7 @@ final class OrderBookTest {
         List<Boolean> anew = IntStream.range(0, 6)
                 .mapToObj(round -> {
                     var watch = new Watch(List.of(new Name((round + "x".repeat(999)).getBytes(UTF_8))));
-                    var board = new BoardId(1, new Span(0, 5_000));
+                    var board = new WindowId(1, new Span(0, 5_000));
                     var now = new Now(round, 0);
                     book.steer(
                             new Steering.Wish(1, board, List.of(), 1, watch, List.of(), true, false, List.of()), now);

@@ -10,13 +10,13 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Name;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.ledger.BoardId;
+import skycube.hub.ledger.WindowId;
 import skycube.wire.Message.Steer;
-import skycube.wire.Sieve;
+import skycube.wire.SendThreshold;
 
 final class StandingOrdersTest {
-    private static final Sieve USUAL = new Sieve(0, 0, 0.01f);
-    private static final Sieve FINE = new Sieve(0, 0, 0.001f);
+    private static final SendThreshold USUAL = new SendThreshold(0, 0, 0.01f);
+    private static final SendThreshold FINE = new SendThreshold(0, 0, 0.001f);
 
     private final StandingOrders orders = new StandingOrders(1, 60_000);
 
@@ -58,9 +58,9 @@ final class StandingOrdersTest {
         assertThat(sift(5, 5_000, List.of()).map(Steer::sieves)).contains(List.of(USUAL));
     }
 
-    private Optional<Steer> sift(int second, long start, List<Sieve> ahead) {
+    private Optional<Steer> sift(int second, long start, List<SendThreshold> ahead) {
         var now = new Now(1_000L * second, 0);
-        var board = new BoardId(1, new Span(start, start + 60_000));
+        var board = new WindowId(1, new Span(start, start + 60_000));
         orders.add(
                 new Steering.Wish(7, board, List.of(USUAL), 1, new Watch(List.of()), List.of(), true, false, ahead),
                 now);
@@ -69,7 +69,7 @@ final class StandingOrdersTest {
 
     private Optional<Steer> await(int second, long start, boolean awaited) {
         var now = new Now(1_000L * second, 0);
-        var board = new BoardId(1, new Span(start, start + 60_000));
+        var board = new WindowId(1, new Span(start, start + 60_000));
         orders.add(
                 new Steering.Wish(7, board, List.of(), 1, new Watch(List.of()), List.of(), true, awaited, List.of()),
                 now);
@@ -81,7 +81,15 @@ final class StandingOrdersTest {
         var watch = new Watch(Stream.of(names).map(StandingOrdersTest::name).toList());
         orders.add(
                 new Steering.Wish(
-                        7, new BoardId(1, new Span(0, 60_000)), List.of(), 1, watch, List.of(), true, false, List.of()),
+                        7,
+                        new WindowId(1, new Span(0, 60_000)),
+                        List.of(),
+                        1,
+                        watch,
+                        List.of(),
+                        true,
+                        false,
+                        List.of()),
                 now);
         return orders.news(now).orElseThrow();
     }

@@ -15,26 +15,26 @@ import skycube.cube.Now;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
-import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
 import skycube.hub.Store;
+import skycube.hub.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.Frame;
 import skycube.wire.Message;
 import skycube.wire.Report;
 
-/** A frame that makes a ledger store and load about as much as its whole heap. */
+/** A frame that makes a window store store and load about as much as its whole heap. */
 final class LargeFrameTest {
     private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
     private static final int HEAP_BYTES = 64 << 20;
     private static final int LONG_NAMES = 12;
-    /** It is so much later than any window that a ledger loads none when it starts. */
+    /** It is so much later than any window that a window store loads none when it starts. */
     private static final Now START = new Now(0, 1_000_000_000);
 
     private final MemoryStore disk = new MemoryStore();
     private final List<List<Store.Change>> writes = new ArrayList<>();
-    private final Ledger ledger = ledgerOn(new Store() {
+    private final WindowStore windowStore = ledgerOn(new Store() {
         @Override
         public byte[] get(byte[] key) {
             return disk.get(key);
@@ -57,7 +57,7 @@ final class LargeFrameTest {
 
     @Test
     void namesThatAreCopiedIntoManyWindowsReachTheStoreInSmallWrites() {
-        commit(ledger, 300, names(LONG_NAMES, 16_000), true);
+        commit(windowStore, 300, names(LONG_NAMES, 16_000), true);
 
         assertThat(largestWriteBytes()).isLessThan(HEAP_BYTES / 16);
         assertThat(records(ledgerOn(disk), 300)).containsOnly((long) LONG_NAMES);
@@ -65,8 +65,8 @@ final class LargeFrameTest {
 
     @Test
     void boardsThatOneFrameLoadsFromTheDiskDoNotAllStayInMemory() {
-        commit(ledger, 300, names(LONG_NAMES, 16_000), true);
-        Ledger restarted = ledgerOn(disk);
+        commit(windowStore, 300, names(LONG_NAMES, 16_000), true);
+        WindowStore restarted = ledgerOn(disk);
 
         commit(restarted, 300, names(1, 0), false);
 
@@ -79,10 +79,10 @@ final class LargeFrameTest {
 
     @Test
     void oneWindowsManyNamesAndTotalsAreStoredInPiecesAndReadBackWhole() {
-        commit(ledger, 1, names(450_000, 20), true);
+        commit(windowStore, 1, names(450_000, 20), true);
 
         assertThat(largestWriteBytes()).isLessThan(HEAP_BYTES / 16);
-        Sheet sheet = ledgerOn(disk).board(board(0)).sheet("fra");
+        SiteTotals sheet = ledgerOn(disk).board(board(0)).sheet("fra");
         assertThat(sheet.groups().size()).isEqualTo(450_000);
         assertThat(sheet.total(0)).isEqualTo(450_000);
         assertThat(sheet.sources()).hasSize(1);
@@ -90,9 +90,9 @@ final class LargeFrameTest {
 
     @Test
     void aCrashAfterAnyWriteLeavesAllOfTheFrameOrNothing() {
-        commit(ledger, 30, names(1, 0), true);
+        commit(windowStore, 30, names(1, 0), true);
         int before = writes.size();
-        commit(ledger, 30, names(LONG_NAMES, 16_000), false);
+        commit(windowStore, 30, names(LONG_NAMES, 16_000), false);
 
         var outcomes = new ArrayList<List<Long>>();
         for (int done = before; done <= writes.size(); done++) {
@@ -105,8 +105,8 @@ final class LargeFrameTest {
         assertThat(outcomes).hasSizeGreaterThan(10).containsOnly(List.of(1L), List.of(LONG_NAMES + 1L));
     }
 
-    private static Ledger ledgerOn(Store store) {
-        return new Ledger(store, Crew.NONE, Hub.Capacity.USUAL.within(HEAP_BYTES), START);
+    private static WindowStore ledgerOn(Store store) {
+        return new WindowStore(store, WorkerPool.NONE, Hub.Capacity.USUAL.within(HEAP_BYTES), START);
     }
 
     private long largestWriteBytes() {
@@ -118,21 +118,21 @@ final class LargeFrameTest {
                 .orElseThrow();
     }
 
-    private static long heapBytesOfBoards(Ledger ledger, int windows) {
+    private static long heapBytesOfBoards(WindowStore windowStore, int windows) {
         return IntStream.range(0, windows)
-                .filter(n -> ledger.isInMemory(board(n)))
-                .mapToLong(n -> ledger.board(board(n)).memoryBytes())
+                .filter(n -> windowStore.isInMemory(board(n)))
+                .mapToLong(n -> windowStore.board(board(n)).memoryBytes())
                 .sum();
     }
 
-    private static List<Long> records(Ledger ledger, int windows) {
+    private static List<Long> records(WindowStore windowStore, int windows) {
         return IntStream.range(0, windows)
-                .mapToObj(n -> ledger.board(board(n)).sheet("fra").total(0))
+                .mapToObj(n -> windowStore.board(board(n)).sheet("fra").total(0))
                 .toList();
     }
 
-    private static BoardId board(int window) {
-        return new BoardId(1, new Span(5_000L * window, 5_000L * (window + 1)));
+    private static WindowId board(int window) {
+        return new WindowId(1, new Span(5_000L * window, 5_000L * (window + 1)));
     }
 
     private static Partial names(int count, int length) {
@@ -143,7 +143,7 @@ final class LargeFrameTest {
         return totals;
     }
 
-    private static void commit(Ledger ledger, int windowCount, Partial totals, boolean isFirst) {
+    private static void commit(WindowStore windowStore, int windowCount, Partial totals, boolean isFirst) {
         List<Span> windows =
                 IntStream.range(0, windowCount).mapToObj(n -> board(n).window()).toList();
         List<Report.Status> statuses = windows.stream()
@@ -152,8 +152,8 @@ final class LargeFrameTest {
         var report = new Report(1, SHAPE, 1, List.of(), false, List.of(new Report.Block(windows, totals)), statuses);
         var progress = new Message.Progress(1, 0, 0, 0, 0, 0);
         var frame = new Frame(List.of(report));
-        ledger.commit(
-                List.of(new Ledger.Arrival(
+        windowStore.commit(
+                List.of(new WindowStore.Arrival(
                         "fra", new Chain(1, 0), isFirst ? 0 : 1, progress, Optional.empty(), _ -> 0, frame)),
                 _ -> 1);
     }

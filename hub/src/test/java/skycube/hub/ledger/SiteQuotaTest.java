@@ -20,9 +20,9 @@ import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.Split;
-import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
+import skycube.hub.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
@@ -39,27 +39,27 @@ class SiteQuotaTest {
     private static final Hub.Capacity CAPACITY = new Hub.Capacity(6_000_000, 0, 16 << 20);
 
     private final MemoryStore store = new MemoryStore();
-    private final Ledger ledger = new Ledger(store, Crew.NONE, CAPACITY, START);
+    private final WindowStore windowStore = new WindowStore(store, WorkerPool.NONE, CAPACITY, START);
     private long frames;
 
     @Test
     void endlessNamesAreChargedToTheSiteThatSendsThemAndNotToOthersInThatWindow() {
         commit("honest", names(0, 1));
-        assertThat(ledger.excessOf("honest")).isEmpty();
+        assertThat(windowStore.excessOf("honest")).isEmpty();
         store.setFreeBytes(1 << 20);
         sendUntilRefused(round -> names(round, 500));
         commit("honest", names(-1, 1));
 
-        assertThat(ledger.excessOf("honest")).isEmpty();
+        assertThat(windowStore.excessOf("honest")).isEmpty();
         store.setFreeBytes(1 << 30);
-        assertThat(ledger.excessOf("thief")).isEmpty();
+        assertThat(windowStore.excessOf("thief")).isEmpty();
     }
 
     @Test
     void aSiteIsRefusedWhileASmallDiskStillHasRoomToMergeItsFacts() {
         long room = 200 << 20;
         store.setFreeBytes(room);
-        for (int round = 1; ledger.excessOf("thief").isEmpty(); round++) {
+        for (int round = 1; windowStore.excessOf("thief").isEmpty(); round++) {
             commit("thief", names(round, 500));
             room -= 500 * 16_000;
             store.setFreeBytes(room);
@@ -73,7 +73,7 @@ class SiteQuotaTest {
         store.setFreeBytes(10 << 20);
         IntStream.range(0, 12).forEach(round -> commit("honest", names(round, 500)));
 
-        assertThat(ledger.excessOf("honest")).isEmpty();
+        assertThat(windowStore.excessOf("honest")).isEmpty();
     }
 
     @Test
@@ -86,14 +86,14 @@ class SiteQuotaTest {
                         .mapToObj(n -> status(5_000 * round + n, List.of()))
                         .toList()));
 
-        assertThat(boardsInMemory(ledger)).isLessThan(20_000);
-        assertThat(boardsInMemory(new Ledger(store, Crew.NONE, CAPACITY, START)))
+        assertThat(boardsInMemory(windowStore)).isLessThan(20_000);
+        assertThat(boardsInMemory(new WindowStore(store, WorkerPool.NONE, CAPACITY, START)))
                 .isLessThan(20_000);
 
         var loss = new FleetSite.DataLoss(0, 0, LogHistory.EMPTY.with(new LogHistory.Epoch(7, 0, 0, 0, true)));
-        ledger.applyLosses(
+        windowStore.applyLosses(
                 FleetSite.of(new Layout.Site(new Place("thief", "r"), "east")).with(loss));
-        assertThat(ledger.excessOf("thief")).isEmpty();
+        assertThat(windowStore.excessOf("thief")).isEmpty();
     }
 
     @Test
@@ -101,7 +101,7 @@ class SiteQuotaTest {
         List<Report.Status> statuses =
                 IntStream.range(0, 30_000).mapToObj(n -> status(n, List.of())).toList();
         commit("thief", report(0, List.of(), List.of(), statuses));
-        Runnable tidy = () -> ledger.tidy(_ -> false, _ -> List.of(), (_, _) -> false, 0, new Now(60_000, 0));
+        Runnable tidy = () -> windowStore.tidy(_ -> false, _ -> List.of(), (_, _) -> false, 0, new Now(60_000, 0));
 
         tidy.run();
         assertThat(store.size()).isGreaterThan(10_000);
@@ -127,15 +127,15 @@ class SiteQuotaTest {
     }
 
     private void sendUntilRefused(IntFunction<Report> reportOfRound) {
-        for (int round = 1; ledger.excessOf("thief").isEmpty(); round++) {
+        for (int round = 1; windowStore.excessOf("thief").isEmpty(); round++) {
             assertThat(round).isLessThan(2_000);
             commit("thief", reportOfRound.apply(round));
         }
     }
 
-    private static long boardsInMemory(Ledger ledger) {
+    private static long boardsInMemory(WindowStore windowStore) {
         return IntStream.range(0, 100_000)
-                .filter(n -> ledger.isInMemory(new BoardId(0, window(n))))
+                .filter(n -> windowStore.isInMemory(new WindowId(0, window(n))))
                 .count();
     }
 
@@ -163,8 +163,8 @@ class SiteQuotaTest {
 
     private void commit(String site, Report report) {
         var progress = new Message.Progress(1, 0, 0, 0, 0, 0);
-        ledger.commit(
-                List.of(new Ledger.Arrival(
+        windowStore.commit(
+                List.of(new WindowStore.Arrival(
                         site,
                         new Chain(1, 0),
                         frames++,

@@ -13,7 +13,7 @@ import skycube.wire.Chain;
 import skycube.wire.Fleet;
 import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
-import skycube.wire.Message.Facts;
+import skycube.wire.Message.EncodedFrame;
 import skycube.wire.Message.Progress;
 import skycube.wire.Message.Role;
 
@@ -26,8 +26,8 @@ final class DecodeQueueTest {
 
     @Test
     void aFrameThatIsSlowToDecodeHoldsUpNeitherTheHubNorAnotherSitesFrame() {
-        SiteLine slow = lineWithFrame("fra");
-        SiteLine quick = lineWithFrame("gru");
+        SiteReceiver slow = lineWithFrame("fra");
+        SiteReceiver quick = lineWithFrame("gru");
         assertThat(queue.takeDecoded()).isEmpty();
 
         assertThat(queue.hasWork()).isFalse();
@@ -46,7 +46,7 @@ final class DecodeQueueTest {
         lineWithFrame("fra", new byte[3_000_000]);
         assertThat(queue.takeDecoded()).isEmpty();
         lineWithFrame("lis", new byte[500_000]);
-        SiteLine small = lineWithFrame("gru");
+        SiteReceiver small = lineWithFrame("gru");
 
         assertThat(queue.hasWork()).isTrue();
         assertThat(queue.takeDecoded()).isEmpty();
@@ -58,7 +58,7 @@ final class DecodeQueueTest {
 
     @Test
     void aFrameOfAChainThatHasEndedMeanwhileDoesNotPassForTheNewChainsFirst() {
-        SiteLine line = lineWithFrame("fra");
+        SiteReceiver line = lineWithFrame("fra");
         assertThat(queue.takeDecoded()).isEmpty();
         sendFirstFrame(line, new Chain(2, 0), EMPTY_FRAME);
 
@@ -69,22 +69,22 @@ final class DecodeQueueTest {
         assertThat(queue.takeDecoded()).containsExactly(line);
     }
 
-    private SiteLine lineWithFrame(String site) {
+    private SiteReceiver lineWithFrame(String site) {
         return lineWithFrame(site, EMPTY_FRAME);
     }
 
-    private SiteLine lineWithFrame(String site, byte[] frame) {
+    private SiteReceiver lineWithFrame(String site, byte[] frame) {
         var layout =
                 new Layout(Schema.CDN, List.of("east"), List.of(new Layout.Site(new Place(site, "europe"), "east")));
-        var line = new SiteLine(
+        var line = new SiteReceiver(
                 Fleet.draft(layout, 1).site(site).orElseThrow(), PeerLog.NONE, FrameCodec.STANDARD, 0, NOW);
         sendFirstFrame(line, new Chain(1, 0), frame);
         return line;
     }
 
-    private void sendFirstFrame(SiteLine line, Chain chain, byte[] frame) {
+    private void sendFirstFrame(SiteReceiver line, Chain chain, byte[] frame) {
         line.onFacts(
-                new Facts(chain, 0, Role.LEAD, new Progress(0, 0, 0, 0, 0, 0), Optional.empty(), frame),
+                new EncodedFrame(chain, 0, Role.LEAD, new Progress(0, 0, 0, 0, 0, 0), Optional.empty(), frame),
                 false,
                 0,
                 0,

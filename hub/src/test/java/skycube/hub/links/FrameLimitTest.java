@@ -13,10 +13,10 @@ import skycube.cube.Now;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
-import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
-import skycube.hub.ledger.Ledger;
+import skycube.hub.WorkerPool;
+import skycube.hub.ledger.WindowStore;
 import skycube.wire.Frame;
 import skycube.wire.Report;
 
@@ -24,22 +24,22 @@ class FrameLimitTest {
     private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
 
     private final MemoryStore store = new MemoryStore();
-    private final Ledger ledger = new Ledger(store, Crew.NONE, Hub.Capacity.USUAL, new Now(0, 0));
+    private final WindowStore windowStore = new WindowStore(store, WorkerPool.NONE, Hub.Capacity.USUAL, new Now(0, 0));
 
     @Test
     void aSoundSitesLongNamesInManyWindowsAreTaken() {
-        new FrameLimit(512 << 20, ledger).check("sound", longNames(32, 360));
+        new FrameLimit(512 << 20, windowStore).check("sound", longNames(32, 360));
     }
 
     @Test
     void namesThatAreCopiedMoreThanTheHeapIsLargeAreRefused() {
-        assertThatThrownBy(() -> new FrameLimit(512 << 20, ledger).check("thief", longNames(100, 600)))
+        assertThatThrownBy(() -> new FrameLimit(512 << 20, windowStore).check("thief", longNames(100, 600)))
                 .isInstanceOf(CorruptException.class);
     }
 
     @Test
     void aFrameThatCouldFillTheDiskIsRefusedHoweverLargeTheHeapIs() {
-        var limit = new FrameLimit(8L << 30, ledger);
+        var limit = new FrameLimit(8L << 30, windowStore);
         limit.check("thief", longNames(100, 600));
 
         store.setFreeBytes(1 << 30);
@@ -49,7 +49,7 @@ class FrameLimitTest {
 
     @Test
     void aSmallDiskTakesNoFrameThatCouldFillIt() {
-        var limit = new FrameLimit(8L << 30, ledger);
+        var limit = new FrameLimit(8L << 30, windowStore);
 
         store.setFreeBytes(1 << 30);
         assertThatThrownBy(() -> limit.check("thief", longNames(60, 250))).isInstanceOf(CorruptException.class);
@@ -61,8 +61,8 @@ class FrameLimitTest {
     void aNearlyFullDiskStillTakesFewNamesInManyWindows() {
         store.setFreeBytes(1 << 20);
 
-        new FrameLimit(512 << 20, ledger).check("sound", longNames(0, 20_000));
-        new FrameLimit(512 << 20, ledger).check("sound", longNames(2, 60));
+        new FrameLimit(512 << 20, windowStore).check("sound", longNames(0, 20_000));
+        new FrameLimit(512 << 20, windowStore).check("sound", longNames(2, 60));
     }
 
     @Test
@@ -71,7 +71,7 @@ class FrameLimitTest {
                 .mapToObj(view -> new Report(view, SHAPE, 0, List.of(), false, List.of(), List.of()))
                 .toList());
 
-        assertThatThrownBy(() -> new FrameLimit(512 << 20, ledger).check("thief", frame))
+        assertThatThrownBy(() -> new FrameLimit(512 << 20, windowStore).check("thief", frame))
                 .isInstanceOf(CorruptException.class);
     }
 

@@ -25,7 +25,7 @@ import skycube.lab.traffic.Queries;
 import skycube.lab.traffic.Traffic;
 import skycube.site.Cube;
 import skycube.site.views.CubeSettings;
-import skycube.site.views.Look;
+import skycube.site.views.SpanReader;
 import skycube.sql.Plan;
 
 @Command(
@@ -180,7 +180,7 @@ public final class ViewsCommand implements Subcommand, Callable<Integer> {
         try (var rig = new Rig(tape, withoutRollUp(), true)) {
             rig.cube().keepFor(isKept ? Workload.of(3, List.of()).demands() : List.of());
             rig.play(SLICES_PER_MINUTE + 1, 0);
-            Look look = rig.cube().look(view, new Span(Tape.START, Tape.START + 60_000));
+            SpanReader look = rig.cube().look(view, new Span(Tape.START, Tape.START + 60_000));
             long best = Long.MAX_VALUE;
             for (int round = 0; round < 5; round++) {
                 long began = Tape.threadCpuNanos();

@@ -28,7 +28,7 @@ import skycube.wire.Chain;
 import skycube.wire.Definition;
 import skycube.wire.LogHistory;
 import skycube.wire.Message;
-import skycube.wire.Message.Facts;
+import skycube.wire.Message.EncodedFrame;
 import skycube.wire.Message.Progress;
 import skycube.wire.Messages;
 import skycube.wire.SchemaFormat;
@@ -99,7 +99,7 @@ class FalseClaimsTest {
         var ids = new AtomicLong();
         liar.changeFacts(facts -> {
             var loss = new LogHistory.Epoch(ids.incrementAndGet(), 0, 0, at(0), true);
-            return new Facts(
+            return new EncodedFrame(
                     new Chain(ids.get(), 0),
                     0,
                     Message.Role.LEAD,
@@ -119,7 +119,7 @@ class FalseClaimsTest {
         var hubs = new TwoHubs(liar, 1);
         liar.replaceMessages(message -> switch (message) {
             case Message.Hello hello -> List.of(new Message.Hello(hello.sender(), hello.term(), 1, 1, true));
-            case Facts facts -> List.of(facts);
+            case EncodedFrame facts -> List.of(facts);
             default -> List.of();
         });
         hubs.machine(WEST).kill();

@@ -14,9 +14,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.hub.Answer;
-import skycube.hub.Crew;
 import skycube.hub.Hub;
 import skycube.hub.Store;
+import skycube.hub.WorkerPool;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
@@ -173,7 +173,7 @@ class HubCapacityTest {
 
     private static boolean isInCrew() {
         return StackWalker.getInstance()
-                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(Crew.class.getName())));
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(WorkerPool.class.getName())));
     }
 
     private static long wideLargeGroups(Answer answer) {

@@ -26,7 +26,7 @@ class LeftoversTest {
     private static final String TOP =
             "SELECT domain, count(*) AS n FROM requests GROUP BY domain ORDER BY n DESC LIMIT 1";
     private static final String MARK = "Bookmarks$Mark";
-    private static final String SLOT = "Shelf$Slot";
+    private static final String SLOT = "WindowCache$Slot";
 
     private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
 

@@ -31,8 +31,8 @@ final class LyingSite implements Seams {
         messageLie = lie;
     }
 
-    void changeFacts(UnaryOperator<Message.Facts> lie) {
-        replaceMessages(message -> List.of(message instanceof Message.Facts facts ? lie.apply(facts) : message));
+    void changeFacts(UnaryOperator<Message.EncodedFrame> lie) {
+        replaceMessages(message -> List.of(message instanceof Message.EncodedFrame facts ? lie.apply(facts) : message));
     }
 
     /** It holds for the hubs that start from now on. */

@@ -104,7 +104,7 @@ class MutatedInputTest {
             public Endpoint endpoint(Endpoint real) {
                 return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
                     if (isMutating
-                            && Messages.decode((byte[]) arguments[1]) instanceof Message.Facts facts
+                            && Messages.decode((byte[]) arguments[1]) instanceof Message.EncodedFrame facts
                             && facts.frame().length > 0) {
                         var ahead = new Message.Progress(facts.progress().position(), 0, 0, 1L << 45, 250, 0);
                         arguments[1] = Messages.encode(Tampering.replace(facts, Message.Progress.class, ahead));

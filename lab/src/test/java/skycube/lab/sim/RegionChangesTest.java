@@ -207,8 +207,8 @@ class RegionChangesTest {
             Message message = Messages.decode(bytes);
             if (message instanceof Message.Proposal && !isProposed.getAndSet(true)) {
                 hubs.world().timeline().after(0, hubs.machine(WEST)::kill);
-            } else if (message instanceof Message.Outlook outlook && from.equals("east") && to.equals("s1")) {
-                hasWholeCatalog.set(outlook.knowsAllQueries());
+            } else if (message instanceof Message.FlowControl flowControl && from.equals("east") && to.equals("s1")) {
+                hasWholeCatalog.set(flowControl.knowsAllQueries());
             }
         });
         restart(EAST, moved);

@@ -33,7 +33,8 @@ class SiteFarAheadTest {
                 @Override
                 public Endpoint endpoint(Endpoint real) {
                     return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
-                        if (Messages.decode((byte[]) arguments[1]) instanceof Message.Facts facts && aheadMillis > 0) {
+                        if (Messages.decode((byte[]) arguments[1]) instanceof Message.EncodedFrame facts
+                                && aheadMillis > 0) {
                             Message.Progress was = facts.progress();
                             var ahead = new Message.Progress(
                                     was.position(),

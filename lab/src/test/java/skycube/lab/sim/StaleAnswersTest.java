@@ -148,7 +148,7 @@ class StaleAnswersTest implements Seams {
     @Override
     public Endpoint endpoint(Endpoint real) {
         return Tampering.around(Endpoint.class, real, "onMessage", (arguments, deliver) -> {
-            if (areFramesSlow && Messages.decode((byte[]) arguments[1]) instanceof Message.Facts) {
+            if (areFramesSlow && Messages.decode((byte[]) arguments[1]) instanceof Message.EncodedFrame) {
                 Now now = (Now) arguments[2];
                 arguments[2] = new Now(now.elapsed() + SLOW_MILLIS, now.wall() + SLOW_MILLIS);
                 timeline.after(SLOW_MILLIS, deliver::get);

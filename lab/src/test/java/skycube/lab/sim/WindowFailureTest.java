@@ -23,7 +23,7 @@ import skycube.cube.Span;
 import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.hub.Store;
-import skycube.hub.ledger.Board;
+import skycube.hub.ledger.WindowTotals;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.sql.Row;
@@ -241,7 +241,7 @@ class WindowFailureTest {
             public Cells get(int index) {
                 if (StackWalker.getInstance()
                         .walk(frames ->
-                                frames.anyMatch(frame -> frame.getClassName().equals(Board.class.getName())))) {
+                                frames.anyMatch(frame -> frame.getClassName().equals(WindowTotals.class.getName())))) {
                     throw new UncheckedIOException("cannot spill", new IOException("no inode is free"));
                 }
                 return totals.histograms().get(index);

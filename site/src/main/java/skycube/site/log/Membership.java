@@ -8,9 +8,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import skycube.cube.Now;
-import skycube.site.log.raft.Gate;
 import skycube.site.log.raft.Incarnations;
 import skycube.site.log.raft.Mark;
+import skycube.site.log.raft.RollbackGuard;
 
 /**
  * Decides whether this process may act as its node: a peer must confirm its hint, or both must record a new incarnation.
@@ -22,12 +22,12 @@ final class Membership {
 
     private final String self;
     private final Incarnations incarnations;
-    private final Gate gate;
+    private final RollbackGuard gate;
     private final List<PeerNode> peers;
     private final Supplier<Now> time;
     private final Map<String, Long> calledAt = new ConcurrentHashMap<>();
 
-    Membership(String self, Incarnations incarnations, Gate gate, List<PeerNode> peers, Supplier<Now> time) {
+    Membership(String self, Incarnations incarnations, RollbackGuard gate, List<PeerNode> peers, Supplier<Now> time) {
         this.self = self;
         this.incarnations = incarnations;
         this.gate = gate;

@@ -23,11 +23,11 @@ import skycube.site.log.raft.RecipientCheck;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteClock;
 import skycube.site.log.state.SiteSettings;
-import skycube.site.log.store.Mender;
+import skycube.site.log.store.SegmentRepairer;
 import skycube.wire.LogHistory;
 
 /** One of the other two nodes, as this one sees it. One thread polls; any may make the other calls. */
-final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
+final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource {
     /** How often a node is asked for its status, and how long a silence then makes it unreachable. */
     enum Attention {
         /** While this node is waiting for what it may hear. */
@@ -171,7 +171,7 @@ final class PeerNode implements Mender.Source, PaneSource, RollUpSource {
         do {
             chunk = ask(PeerCall.CHECKPOINT, new ByteWriter().varint(whole.size()));
             whole.writeBytes(chunk);
-        } while (chunk.length == Mender.CHUNK_BYTES);
+        } while (chunk.length == SegmentRepairer.CHUNK_BYTES);
         return whole.toByteArray();
     }
 

@@ -16,15 +16,15 @@ import skycube.cube.Now;
 import skycube.site.SiteLog.Health;
 import skycube.site.SiteLog.Role;
 import skycube.site.log.raft.EntryId;
-import skycube.site.log.raft.Gate;
 import skycube.site.log.raft.Mark;
 import skycube.site.log.raft.Raft;
+import skycube.site.log.raft.RollbackGuard;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.Terms;
 import skycube.site.log.store.Checkpoint;
-import skycube.site.log.store.Mender;
 import skycube.site.log.store.SegmentFolder;
+import skycube.site.log.store.SegmentRepairer;
 
 /**
  * Takes a node from whatever its disk holds to serving, and says at each step what it waits for: room on its disk, its {@link
@@ -51,12 +51,12 @@ final class Recovery {
     private final LogConfig config;
     private final Engine engine;
     private final Replica replica;
-    private final Gate gate;
+    private final RollbackGuard gate;
     private final Membership membership;
     private final HistoryConflicts conflicts;
     private final UnappliedEpochs unapplied;
     private final SegmentFolder segments;
-    private final Mender mender;
+    private final SegmentRepairer segmentRepairer;
     private final List<PeerNode> peers;
     private @Nullable EntryId target;
     private @Nullable Raft lastRun;
@@ -70,10 +70,10 @@ final class Recovery {
             LogConfig config,
             Engine engine,
             Replica replica,
-            Gate gate,
+            RollbackGuard gate,
             Membership membership,
             SegmentFolder segments,
-            Mender mender,
+            SegmentRepairer segmentRepairer,
             List<PeerNode> peers) {
         this.config = config;
         this.engine = engine;
@@ -83,7 +83,7 @@ final class Recovery {
         this.conflicts = new HistoryConflicts(peers, config.folder());
         this.unapplied = new UnappliedEpochs(config.schema(), peers);
         this.segments = segments;
-        this.mender = mender;
+        this.segmentRepairer = segmentRepairer;
         this.peers = peers;
     }
 
@@ -293,7 +293,7 @@ final class Recovery {
             LOG.warn("Ignoring {}: this node waits for nothing", overrideFile());
         } else if (membership.hasJoined() && segments.suspectCount() > 0) {
             LOG.warn("The operator accepts the loss of the segments that no other node has");
-            mender.acceptLoss();
+            segmentRepairer.acceptLoss();
         } else {
             Mark best = peers.stream()
                     .flatMap(peer -> peer.status().stream())

@@ -27,11 +27,11 @@ import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
 import skycube.site.SiteTime;
 import skycube.site.log.PeerNode.Attention;
-import skycube.site.log.raft.Gate;
 import skycube.site.log.raft.Hint;
 import skycube.site.log.raft.Incarnations;
 import skycube.site.log.raft.NodeTls;
 import skycube.site.log.raft.Raft;
+import skycube.site.log.raft.RollbackGuard;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.FleetNews;
@@ -42,8 +42,8 @@ import skycube.site.log.state.SealPolicy;
 import skycube.site.log.state.SiteClock;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.CheckpointFile;
-import skycube.site.log.store.Mender;
 import skycube.site.log.store.SegmentFolder;
+import skycube.site.log.store.SegmentRepairer;
 import skycube.site.log.store.SegmentStore;
 import skycube.wire.Catalog;
 import skycube.wire.LogHistory;
@@ -83,7 +83,7 @@ public final class ReplicatedLog implements SiteLog {
     private final Hint hint;
     private final CopyDetector copies;
     private final MemberNames names;
-    private final Gate gate;
+    private final RollbackGuard gate;
     private final Membership membership;
     private final Admission admission;
     private final Proposer proposer = new Proposer(this::proposeEntry);
@@ -94,7 +94,7 @@ public final class ReplicatedLog implements SiteLog {
     private final Replica replica;
     private final Engine engine;
     private final Recovery recovery;
-    private final Mender mender;
+    private final SegmentRepairer segmentRepairer;
     private final Loops loops;
     private volatile Consumer<Tunnel> tunnelServer = tunnel -> tunnel.close("that node is starting");
     private volatile boolean isDiskFull;
@@ -111,7 +111,7 @@ public final class ReplicatedLog implements SiteLog {
                 .toList();
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
-        mender = new Mender(store, segments, this::sourcesOfRecords, this::keptFromAtPeers);
+        segmentRepairer = new SegmentRepairer(store, segments, this::sourcesOfRecords, this::keptFromAtPeers);
         admission = new Admission(surroundings.maxWaitingBytes(), deadlines);
         pacer = new ReceiptPacer(
                 config.listener()::backlogMillis, () -> surroundings.now().elapsed());
@@ -127,7 +127,7 @@ public final class ReplicatedLog implements SiteLog {
         if (copies.isCopy()) {
             segments.suspectAllAtNextLoad();
         }
-        gate = new Gate(hint, () -> segments.suspectCount() == 0);
+        gate = new RollbackGuard(hint, () -> segments.suspectCount() == 0);
         var incarnations = new Incarnations(config.node(), hint);
         if (incarnations.recalled() == Incarnations.NONE) {
             copies.onStartWithoutHint();
@@ -150,7 +150,7 @@ public final class ReplicatedLog implements SiteLog {
                 new TunnelPort(config.self(), tls, this::serveTunnel),
                 new SpareRoom(config.folder()),
                 config.onFatal());
-        recovery = new Recovery(config, engine, replica, gate, membership, segments, mender, peers);
+        recovery = new Recovery(config, engine, replica, gate, membership, segments, segmentRepairer, peers);
         loops = new Loops(engine::onFailure);
     }
 
@@ -335,7 +335,7 @@ public final class ReplicatedLog implements SiteLog {
                 admission.waitingBytes(),
                 reachablePeers().size(),
                 segments.unverifiedCount(),
-                mender.mended());
+                segmentRepairer.mended());
     }
 
     @Override
@@ -506,7 +506,7 @@ public final class ReplicatedLog implements SiteLog {
         if (gate.isAside()) {
             Thread.sleep(TICK);
         } else {
-            mender.turn();
+            segmentRepairer.turn();
         }
     }
 
@@ -566,10 +566,11 @@ public final class ReplicatedLog implements SiteLog {
                 CompletableFuture.completedFuture(status(StatusRequest.read(in)).encode());
             case FORWARD -> proposeForwarded(request);
             case CHECKPOINT ->
-                CompletableFuture.completedFuture(Disk.read(checkpointFile(), in.varint(), Mender.CHUNK_BYTES));
+                CompletableFuture.completedFuture(
+                        Disk.read(checkpointFile(), in.varint(), SegmentRepairer.CHUNK_BYTES));
             case SEGMENT ->
                 CompletableFuture.completedFuture(
-                        Disk.read(segments.file(in.varint()), in.varint(), Mender.CHUNK_BYTES));
+                        Disk.read(segments.file(in.varint()), in.varint(), SegmentRepairer.CHUNK_BYTES));
             case PANE ->
                 CompletableFuture.completedFuture(
                         config.panes().readPane(in.varint(), in.below(Integer.MAX_VALUE), in.varint()));
@@ -627,10 +628,10 @@ public final class ReplicatedLog implements SiteLog {
     }
 
     /** The reachable first, since a call to any other may take long to fail. */
-    private List<Mender.Source> sourcesOfRecords() {
+    private List<SegmentRepairer.Source> sourcesOfRecords() {
         return Stream.concat(reachablePeers().stream(), peers.stream().filter(PeerNode::mayAnswer))
                 .distinct()
-                .map(Mender.Source.class::cast)
+                .map(SegmentRepairer.Source.class::cast)
                 .toList();
     }
 

@@ -39,8 +39,8 @@ final class Channel {
     private final Shape shape;
     private final Windows windows;
     private final Cadence cadence = new Cadence();
-    private final Price refreshPrice = new Price();
-    private final Price topUpPrice = new Price();
+    private final SizeEstimator refreshPrice = new SizeEstimator();
+    private final SizeEstimator topUpPrice = new SizeEstimator();
     /** By slice, the increments of the cuts since the last refresh. */
     private final SortedMap<Long, List<Partial>> pending = new TreeMap<>();
 
@@ -193,7 +193,7 @@ final class Channel {
     /** Returns about how many bytes it took. */
     long topUp(List<Outbox> chosen, long maxBytes, Draft draft, Now now) {
         // A flood's names are cheap where another window has sent them, and nothing tells where that ends.
-        int maxCells = Math.min(topUpPrice.cellsWithin(maxBytes), Price.newCellsWithin(draft.riskedBytes()));
+        int maxCells = Math.min(topUpPrice.cellsWithin(maxBytes), SizeEstimator.newCellsWithin(draft.riskedBytes()));
         return report(new ArrayList<>(), chosen, maxCells, () -> true, topUpPrice, draft, now);
     }
 
@@ -212,7 +212,7 @@ final class Channel {
             List<Outbox> chosen,
             int maxCells,
             BooleanSupplier hasTime,
-            Price price,
+            SizeEstimator price,
             Draft draft,
             Now now) {
         // A report speaks for every window of its series, so it cannot leave out one that has changed.
@@ -231,20 +231,21 @@ final class Channel {
         for (Outbox outbox : named.stream()
                 .sorted(Comparator.comparingInt(Outbox::withheldGroups))
                 .toList()) {
-            long left = Math.min(maxCells - Price.cellsIn(blocks), draft.timer().cellsInFrame());
+            long left = Math.min(
+                    maxCells - SizeEstimator.cellsIn(blocks), draft.timer().cellsInFrame());
             int share = (int) Math.max(Outbox.FEW_GROUPS, left / (named.size() - statuses.size()));
             statuses.add(outbox.drain(share, hasTime.getAsBoolean(), draft.number(), blocks, now));
         }
         statuses.sort(Comparator.comparing(Status::window));
         int bytes = draft.add(new Report(idOnLink, shape, position, series, cadence.isSlowed(), blocks, statuses));
-        price.learn(Price.cellsIn(blocks), bytes);
+        price.learn(SizeEstimator.cellsIn(blocks), bytes);
         return bytes;
     }
 
     /** Increments that several windows want whole cross once, in shared blocks. The rest go into outboxes. */
     private List<Block> handOutIncrements(int maxCells, BooleanSupplier hasTime) {
         List<Partial> all = pendingIncrements().toList();
-        boolean fits = all.stream().mapToLong(Price::cellsOf).sum() <= maxCells && !hasTooLongKeysToShare(all);
+        boolean fits = all.stream().mapToLong(SizeEstimator::cellsOf).sum() <= maxCells && !hasTooLongKeysToShare(all);
         int groups = all.stream()
                 .mapToInt(increment -> increment.groups().size())
                 .max()

@@ -10,7 +10,7 @@ import skycube.cube.Now;
 import skycube.wire.Chain;
 import skycube.wire.LinkControl;
 import skycube.wire.Message.Ack;
-import skycube.wire.Message.Facts;
+import skycube.wire.Message.EncodedFrame;
 import skycube.wire.Message.Origin;
 import skycube.wire.Message.Role;
 import skycube.wire.Session;
@@ -46,7 +46,7 @@ final class Delivery {
     private static final long SLOW_WAY_BYTES_PER_SECOND = 125_000;
 
     private static final class Reader {
-        final HubLine line;
+        final HubConnection line;
         /** It tests the other reader's way while this one's is stalled. */
         final SpeedTest otherWay = new SpeedTest();
 
@@ -63,7 +63,7 @@ final class Delivery {
         /** How long its last frame waited at the hub. */
         long waitedMillis;
 
-        Reader(HubLine line) {
+        Reader(HubConnection line) {
             this.line = line;
         }
     }
@@ -71,7 +71,7 @@ final class Delivery {
     /** @param sent the frames before this had been sent to it directly */
     private record PassedOver(Reader reader, long sent, long since) {}
 
-    private record Kept(Feed.Built built, long builtAt) {}
+    private record Kept(FrameScheduler.Built built, long builtAt) {}
 
     private final Chain chain;
     private final Origin origin;
@@ -88,7 +88,7 @@ final class Delivery {
     private long heardAt;
     private boolean broken;
 
-    Delivery(Chain chain, Origin origin, List<HubLine> lines, LinkControl budget, Now now) {
+    Delivery(Chain chain, Origin origin, List<HubConnection> lines, LinkControl budget, Now now) {
         this.chain = chain;
         this.origin = origin;
         this.budget = budget;
@@ -110,7 +110,7 @@ final class Delivery {
     }
 
     /** Whether that hub has taken the chain's first frame, and so has found nothing missing in the site's log. */
-    boolean isFollowedBy(HubLine hub) {
+    boolean isFollowedBy(HubConnection hub) {
         return readers.stream().anyMatch(reader -> reader.line == hub && reader.acknowledged > 0);
     }
 
@@ -132,13 +132,13 @@ final class Delivery {
                 / Math.max(1, readers.stream().filter(this::isDirect).count());
     }
 
-    void add(Feed.Built frame, Now now) {
+    void add(FrameScheduler.Built frame, Now now) {
         kept.put(next++, new Kept(frame, now.elapsed()));
         keptBytes += frame.frame().length;
         readers.stream().filter(reader -> reader.sent == next - 1).forEach(reader -> send(reader, now));
     }
 
-    void onAck(HubLine from, Ack ack, Now now) {
+    void onAck(HubConnection from, Ack ack, Now now) {
         Reader reader =
                 readers.stream().filter(one -> one.line == from).findFirst().orElseThrow();
         heardAt = now.elapsed();
@@ -270,11 +270,11 @@ final class Delivery {
                 .filter(one -> one.way == reader.way && one.sent == number)
                 .toList();
         Kept frame = requireNonNull(kept.get(number));
-        Feed.Built built = frame.built;
+        FrameScheduler.Built built = frame.built;
         int waitedSeconds = (int) (now.since(frame.builtAt) / 1_000);
-        HubLine line = isDirect(reader) ? reader.line : lead().line;
+        HubConnection line = isDirect(reader) ? reader.line : lead().line;
         line.send(
-                new Facts(
+                new EncodedFrame(
                         chain,
                         number,
                         roleOf(line, served),
@@ -293,10 +293,10 @@ final class Delivery {
             boolean overdue = now.since(Math.max(reader.waitingSince, probedAt)) > PROBE_MILLIS;
             if (canGoOn(reader) && !isDirect(reader) && reader.acknowledged < reader.sent && overdue) {
                 probedAt = now.elapsed();
-                Feed.Built last = kept.lastEntry().getValue().built;
+                FrameScheduler.Built last = kept.lastEntry().getValue().built;
                 lead().line
                         .send(
-                                new Facts(
+                                new EncodedFrame(
                                         chain,
                                         reader.sent,
                                         Role.LEAD_AND_RELAY,
@@ -312,7 +312,7 @@ final class Delivery {
         return number == 0 ? Optional.of(origin) : Optional.empty();
     }
 
-    private Role roleOf(HubLine line, List<Reader> served) {
+    private Role roleOf(HubConnection line, List<Reader> served) {
         if (line != lead().line) {
             return Role.FOLLOW;
         }

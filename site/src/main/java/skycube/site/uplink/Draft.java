@@ -56,7 +56,7 @@ final class Draft {
     int add(Report report) {
         long millisBefore = timer.frameMillis();
         int size = encoder.add(report);
-        timer.onCoded(Price.cellsIn(report.blocks()), timer.frameMillis() - millisBefore);
+        timer.onCoded(SizeEstimator.cellsIn(report.blocks()), timer.frameMillis() - millisBefore);
         isOutOfTime = !timer.hasFrameTime();
         bytes += size;
         cells += report.blocks().stream()

@@ -17,12 +17,12 @@ import skycube.wire.Definition;
 public record HubNeeds(long from, SortedMap<String, Long> byHub) {
     static final HubNeeds UNKNOWN = new HubNeeds(0, Collections.emptySortedMap());
 
-    static HubNeeds of(List<HubLine> hubs, Catalog catalog) {
+    static HubNeeds of(List<HubConnection> hubs, Catalog catalog) {
         List<Definition> queries =
                 catalog.live().stream().filter(query -> !query.isLookBack()).toList();
         var byHub = new TreeMap<String, Long>();
-        for (HubLine hub : hubs) {
-            long said = Math.max(0, hub.outlook().neededFrom());
+        for (HubConnection hub : hubs) {
+            long said = Math.max(0, hub.flowControl().neededFrom());
             byHub.put(hub.hub(), hub.isUp() ? said : widenedForQueriesSince(said, said, queries));
         }
         return new HubNeeds(

@@ -33,10 +33,10 @@ import skycube.wire.LogHistory;
 import skycube.wire.LogThrottle;
 import skycube.wire.Message;
 import skycube.wire.Message.Ack;
+import skycube.wire.Message.FlowControl;
 import skycube.wire.Message.Lost;
 import skycube.wire.Message.Orders;
 import skycube.wire.Message.Origin;
-import skycube.wire.Message.Outlook;
 import skycube.wire.Message.Relayed;
 import skycube.wire.Messages;
 import skycube.wire.SchemaFormat;
@@ -130,11 +130,11 @@ public final class Uplink implements Endpoint {
     /** For metrics. Rates are in bytes a second. */
     public record Stats(long bytesSent, long framesSent, long chainsBegun, long linkRate, long backlogBytes) {}
 
-    private record Broadcast(Feed feed, Delivery delivery, long beganAt) {}
+    private record Broadcast(FrameScheduler feed, Delivery delivery, long beganAt) {}
 
     private final Parts parts;
     private final LinkControl budget;
-    private final List<HubLine> lines;
+    private final List<HubConnection> lines;
     private final LogThrottle hangUps = new LogThrottle();
 
     private OptionalLong term = OptionalLong.empty();
@@ -170,13 +170,13 @@ public final class Uplink implements Endpoint {
 
         lines = parts.layout().hubs().stream()
                 .sorted(Comparator.comparing(hub -> !hub.equals(parts.site().home())))
-                .map(hub -> new HubLine(parts.site().name(), hub, parts.dialer(), parts.tunnels(), budget))
+                .map(hub -> new HubConnection(parts.site().name(), hub, parts.dialer(), parts.tunnels(), budget))
                 .toList();
     }
 
     @Override
     public void onMessage(Connection from, byte[] bytes, Now now) {
-        for (HubLine line : lines) {
+        for (HubConnection line : lines) {
             Session session = line.dialing().sessionOn(from);
             try {
                 Message message = session == null ? null : Messages.decode(bytes);
@@ -229,7 +229,7 @@ public final class Uplink implements Endpoint {
             forgetting = List.of();
             lines.forEach(line -> line.dialing().restart(0, now));
         }
-        for (HubLine line : lines) {
+        for (HubConnection line : lines) {
             // That hub's last orders may be lost, and only a frame tells the other that it must give its own.
             if (line.poll(leading.getAsLong(), catalog, reachesAnother(line), now) && broadcast != null) {
                 broadcast.feed().breakSilence();
@@ -238,9 +238,9 @@ public final class Uplink implements Endpoint {
                 lines.stream().filter(other -> other != line).forEach(other -> other.onOtherLineFailedOver(now));
             }
         }
-        knowsAllQueries = lines.stream().anyMatch(HubLine::knowsAllQueries);
+        knowsAllQueries = lines.stream().anyMatch(HubConnection::knowsAllQueries);
         shareCatalog(catalog, now);
-        for (HubLine line : lines) {
+        for (HubConnection line : lines) {
             regionsKnownThrough = Math.max(regionsKnownThrough, line.confirmCatalog(sealedBefore, now));
         }
         noteCheckedEpoch(catalog);
@@ -325,8 +325,10 @@ public final class Uplink implements Endpoint {
 
     /** It goes by the fleet, since this node's topology may lack a hub. */
     private boolean isFollowedByEveryHub(Delivery delivery, Catalog catalog) {
-        List<String> followers =
-                lines.stream().filter(delivery::isFollowedBy).map(HubLine::hub).toList();
+        List<String> followers = lines.stream()
+                .filter(delivery::isFollowedBy)
+                .map(HubConnection::hub)
+                .toList();
         return catalog.fleet()
                 .filter(fleet -> followers.containsAll(fleet.hubNames()))
                 .isPresent();
@@ -341,10 +343,10 @@ public final class Uplink implements Endpoint {
         }
     }
 
-    private void handle(HubLine line, Session session, Message message, Now now) {
+    private void handle(HubConnection line, Session session, Message message, Now now) {
         switch (message) {
-            case Outlook outlook -> {
-                line.onOutlook(session, outlook);
+            case FlowControl flowControl -> {
+                line.onOutlook(session, flowControl);
                 Catalog catalog = parts.catalog().catalog();
                 needs = HubNeeds.of(
                         lines.stream().filter(each -> each.isIn(catalog)).toList(), catalog);
@@ -363,11 +365,11 @@ public final class Uplink implements Endpoint {
         }
     }
 
-    private boolean reachesAnother(HubLine line) {
+    private boolean reachesAnother(HubConnection line) {
         return lines.stream().anyMatch(other -> other != line && other.isUp());
     }
 
-    private void onReply(HubLine hub, Message.ToSite reply, Now now) {
+    private void onReply(HubConnection hub, Message.ToSite reply, Now now) {
         switch (reply) {
             case Ack ack -> {
                 hub.onDelivered(ack.chain(), ack.next(), ack.waitedMillis(), now);
@@ -402,7 +404,7 @@ public final class Uplink implements Endpoint {
             }
         }
         var unstored = new ArrayList<SignedEntry>();
-        for (HubLine line : lines) {
+        for (HubConnection line : lines) {
             Session session = line.dialing().session();
             if (session != null) {
                 session.confirm(catalog, now);
@@ -434,15 +436,15 @@ public final class Uplink implements Endpoint {
                 endChain();
             }
         }
-        if (broadcast == null && lines.stream().anyMatch(HubLine::isUp)) {
+        if (broadcast == null && lines.stream().anyMatch(HubConnection::isUp)) {
             var chain = new Chain(leadingTerm, chainsBegun++);
             LOG.info("Beginning {}", chain);
             var origin = new Origin(
                     SchemaFormat.digest(parts.layout().schema(), parts.site().name()),
                     history.abridged(Origin.EPOCHS),
                     storedCheckedEpoch);
-            broadcast =
-                    new Broadcast(new Feed(parts, now), new Delivery(chain, origin, lines, budget, now), now.elapsed());
+            broadcast = new Broadcast(
+                    new FrameScheduler(parts, now), new Delivery(chain, origin, lines, budget, now), now.elapsed());
             broadcast.feed().demand(byView(parts.demands().get()), now);
         }
     }
@@ -459,7 +461,7 @@ public final class Uplink implements Endpoint {
         }
     }
 
-    private void send(Feed feed, Delivery delivery, Now now) {
+    private void send(FrameScheduler feed, Delivery delivery, Now now) {
         delivery.poll(now);
         // Looking over every view takes a while, and what gathers meanwhile shares a frame.
         if (now.since(turnAt) < TURN_MILLIS) {
@@ -467,7 +469,12 @@ public final class Uplink implements Endpoint {
         }
         turnAt = now.elapsed();
         feed.poll(gone -> lines.forEach(line -> line.send(gone, now)), now);
-        feed.heed(lines.stream().filter(HubLine::isUp).map(HubLine::outlook).toList(), now);
+        feed.heed(
+                lines.stream()
+                        .filter(HubConnection::isUp)
+                        .map(HubConnection::flowControl)
+                        .toList(),
+                now);
         if (delivery.hasRoom()) {
             feed.build(delivery.nextNumber(), delivery.bytesPerSecond(), budget.boldestBytes(), now)
                     // A deposed leader's cube may have moved on into the next epoch. The next poll ends the chain.

@@ -66,7 +66,7 @@ final class Windows {
     private final Shape shape;
     private final Coarsener coarsener;
     private final List<FollowedSeries> followed = new ArrayList<>();
-    private final Map<Long, Wish> wishes = new TreeMap<>();
+    private final Map<Long, SendPolicy> wishes = new TreeMap<>();
     private final SortedMap<Span, Outbox> outboxes = new TreeMap<>();
     private final SortedMap<Span, WindowLoad> loads = new TreeMap<>();
     private final WaitingAsks waiting = new WaitingAsks();
@@ -298,7 +298,7 @@ final class Windows {
     }
 
     void onSteer(Steer steer) {
-        Wish wish = wishes.get(steer.length());
+        SendPolicy wish = wishes.get(steer.length());
         if (wish != null) {
             boolean finer = !wish.sieves(false).equals(steer.sieves());
             wish.steer(steer);
@@ -465,8 +465,8 @@ final class Windows {
         }
     }
 
-    private Wish wish(long length) {
-        return wishes.computeIfAbsent(length, _ -> new Wish());
+    private SendPolicy wish(long length) {
+        return wishes.computeIfAbsent(length, _ -> new SendPolicy());
     }
 
     private boolean isFollowed(Span window) {

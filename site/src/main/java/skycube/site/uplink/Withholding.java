@@ -28,7 +28,7 @@ final class Withholding {
     private final Coarsener coarsener;
     private IndexedPartial unsent;
     private DeferredGroups deferred;
-    private @Nullable Survey survey;
+    private @Nullable WithheldBounds survey;
     /** The rows that have been added to since the last {@link #bounds}. */
     private final BitSet grown = new BitSet();
 
@@ -65,12 +65,12 @@ final class Withholding {
 
     /** How many cells a group brings along, with its histograms and a long name. */
     double cellsPerGroup() {
-        return Math.max(1, (double) Price.cellsOf(unsent.partial()) / Math.max(1, cells().size()));
+        return Math.max(1, (double) SizeEstimator.cellsOf(unsent.partial()) / Math.max(1, cells().size()));
     }
 
     /** About how many cells that group would bring along. A long name counts only until it has crossed. */
     double cellsOf(Name group) {
-        long nameCells = Price.cellsOfNames(1, group.bytes().length);
+        long nameCells = SizeEstimator.cellsOfNames(1, group.bytes().length);
         return Math.max(1, (double) unsent.partial().size() / Math.max(1, cells().size()))
                 + (nameCells == 0 || hasBeenTaken(group) ? 0 : nameCells);
     }
@@ -187,10 +187,10 @@ final class Withholding {
         return all.bounds();
     }
 
-    /** Caps that a hub's sieve waits for must be tight; those of a long backlog, or of a reply by name, need only be true. */
-    private Survey survey(boolean mayBeLoose) {
+    /** Caps that a hub's send threshold waits for must be tight; those of a long backlog, or of a reply by name, need only be true. */
+    private WithheldBounds survey(boolean mayBeLoose) {
         if (survey == null || !mayBeLoose || !survey.serves(groups)) {
-            survey = new Survey(shape, cells(), groups, coarsener);
+            survey = new WithheldBounds(shape, cells(), groups, coarsener);
         } else {
             survey.raiseCapsTo(grown);
         }
@@ -215,7 +215,7 @@ final class Withholding {
         Cells added = more.groups();
         long[] totals = Outbox.totalsOf(added, shape);
         var small = new BitSet();
-        small.set(fromRow, Survey.isSaturated(totals, shape) ? fromRow : added.size());
+        small.set(fromRow, WithheldBounds.isSaturated(totals, shape) ? fromRow : added.size());
         // A small group has no heavy share of any total, or else no more than an average record.
         long divisor = Math.clamp(totals[0], 1, Math.round(1 / Outbox.HEAVY_SHARE));
         for (int measure = 0; measure < totals.length; measure++) {

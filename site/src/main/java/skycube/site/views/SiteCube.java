@@ -96,10 +96,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private final RetainedTotals retained;
     private final RetainedTotalsKeeper retainer;
     private final RollUpKeeper keeper;
-    private final Backstage backstage;
+    private final CubeBackgroundTasks backgroundTasks;
     private final Inbox inbox;
     private final Loads loads;
-    private final Look.Desk desk;
+    private final SpanReader.Desk desk;
     private final AtomicLong feedSerials = new AtomicLong();
     private volatile BooleanSupplier knowsAllQueries = () -> false;
     private volatile long logPosition;
@@ -124,15 +124,16 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         keeper = new RollUpKeeper(standing.files(), parts.records, () -> leader.isPresent());
         retained = new RetainedTotals(parts, scanner);
         retainer = new RetainedTotalsKeeper(retained, parts.records, () -> knowsAllQueries.getAsBoolean());
-        backstage = new Backstage(parts, scanner, panes, keeper, retainer);
-        inbox = backstage.inbox();
+        backgroundTasks = new CubeBackgroundTasks(parts, scanner, panes, keeper, retainer);
+        inbox = backgroundTasks.inbox();
         var reader = new Reader(parts.records, panes, standing, retained, scanner, _ -> 0);
         // A hub's window must not rest on records that are about to go, or the next leader could not load it again.
         var lastingReader = new Reader(parts.records, panes, standing, retained, scanner, retained::replacedBefore);
         loads = new Loads(lastingReader, panes, parts.executor, parts.settings.threads());
-        desk = new Look.Desk(reader, parts.records, new TaskLane(parts.executor, 1), parts.settings.lookBytes());
+        desk = new SpanReader.Desk(reader, parts.records, new TaskLane(parts.executor, 1), parts.settings.lookBytes());
         increments = new Increments(parts.settings.incrementBytes());
-        live = new LiveTotals(Snapshot.NOTHING, parts.settings, backstage, increments, feedSerials::getAndIncrement);
+        live = new LiveTotals(
+                Snapshot.NOTHING, parts.settings, backgroundTasks, increments, feedSerials::getAndIncrement);
     }
 
     @Override
@@ -146,10 +147,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         var start = new Snapshot(position, sealedBefore, Map.of(), open);
         inbox.post(() -> {
             live.abandon();
-            live = new LiveTotals(start, parts.settings, backstage, increments, feedSerials::getAndIncrement);
+            live = new LiveTotals(start, parts.settings, backgroundTasks, increments, feedSerials::getAndIncrement);
             live.follow(leader.isPresent());
             live.keep(kept.distinct());
-            backstage.tendRollUp(start);
+            backgroundTasks.tendRollUp(start);
         });
     }
 
@@ -293,9 +294,9 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     }
 
     /** Any view over any span, as of all that the log has told so far. It works at followers too, after a reset. */
-    public Look look(View view, Span span) {
+    public SpanReader look(View view, Span span) {
         inbox.catchUp();
-        return new Look(bind(view), span, inbox.inTurn(() -> live.outline()), desk);
+        return new SpanReader(bind(view), span, inbox.inTurn(() -> live.outline()), desk);
     }
 
     /** The records before this time are in this node's files of the long-term roll-up. */
@@ -316,7 +317,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     /** Call it about once a second, so that the repair of the roll-up goes on while nothing is sealed. */
     public void retryRollUp() {
         if (keeper.isBehind() || retainer.isBehind() || keeper.hasHorizonMoved()) {
-            backstage.tendRollUpAgain();
+            backgroundTasks.tendRollUpAgain();
         }
     }
 

@@ -21,7 +21,7 @@ import skycube.cube.View;
 import skycube.site.Cube;
 import skycube.wire.FrameCodec;
 import skycube.wire.Message.Ask;
-import skycube.wire.Sieve;
+import skycube.wire.SendThreshold;
 
 final class ChannelTest {
     private static final View VIEW = new View(
@@ -98,7 +98,7 @@ final class ChannelTest {
 
     /** Asks for the whole window. */
     private static Outbox loaded(Channel channel, Span window) {
-        var ask = new Ask(VIEW.id(), window, false, List.of(Sieve.OPEN), List.of(), List.of());
+        var ask = new Ask(VIEW.id(), window, false, List.of(SendThreshold.OPEN), List.of(), List.of());
         channel.windows().onAsk(ask, 0, SECOND.end(), NOW);
         channel.poll(Windows.Room.FOR_ANY, _ -> {}, NOW); // Begins to load it.
         channel.poll(Windows.Room.FOR_ANY, _ -> {}, NOW);

@@ -17,7 +17,7 @@ final class CutAgeTest {
         }
     };
 
-    private final Feed feed = new Feed(
+    private final FrameScheduler feed = new FrameScheduler(
             FeedParts.of(
                     idleCube,
                     FrameCodec.STANDARD,

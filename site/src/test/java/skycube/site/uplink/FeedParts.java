@@ -16,7 +16,7 @@ import skycube.wire.LinkBudget;
 import skycube.wire.LogHistory;
 import skycube.wire.SignedEntry;
 
-/** The parts of an uplink that a {@link Feed} uses. */
+/** The parts of an uplink that a {@link FrameScheduler} uses. */
 final class FeedParts {
     private FeedParts() {}
 

@@ -20,14 +20,14 @@ import skycube.cube.Span;
 import skycube.cube.Split;
 import skycube.wire.Message.Ask;
 import skycube.wire.Report.Status;
-import skycube.wire.Sieve;
+import skycube.wire.SendThreshold;
 
 final class OutboxTest {
     private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
     private static final Span WINDOW = new Span(0, 60_000);
     private static final Now NOW = new Now(0, 0);
 
-    private final Outbox outbox = new Outbox(WINDOW, SHAPE, new Wish(), new Coarsener(Schema.CDN, List.of()));
+    private final Outbox outbox = new Outbox(WINDOW, SHAPE, new SendPolicy(), new Coarsener(Schema.CDN, List.of()));
 
     @Test
     void theLastFewGroupsGoWhenAskedForTogetherWithSplits() {
@@ -40,7 +40,7 @@ final class OutboxTest {
         assertThat(drain().withheld()).isNotNull();
 
         var range = new Range(0, new Name(new Key().text("g0").toArray()), 0, 9);
-        outbox.onAsk(new Ask(1, WINDOW, false, List.of(Sieve.OPEN), List.of(), List.of(range)), NOW);
+        outbox.onAsk(new Ask(1, WINDOW, false, List.of(SendThreshold.OPEN), List.of(), List.of(range)), NOW);
 
         assertThat(drain().withheld()).isNull();
     }

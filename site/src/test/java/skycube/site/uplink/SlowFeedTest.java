@@ -74,14 +74,15 @@ final class SlowFeedTest {
     }
 
     private void report(SortedMap<Long, List<Demand>> demands) {
-        var feed = new Feed(
+        var feed = new FrameScheduler(
                 FeedParts.of(new FloodedCube(), new SlowCodec(), Long.MAX_VALUE, OutboxBudget.UNLIMITED, () -> time),
                 now());
         feed.demand(demands, now());
 
         for (long frame = 0, boldestBytes = 150_000; time < 50_000; time += 40) {
             feed.poll(_ -> {}, now());
-            if (feed.build(frame, BYTES_PER_SECOND, boldestBytes, now()).orElse(null) instanceof Feed.Built built) {
+            if (feed.build(frame, BYTES_PER_SECOND, boldestBytes, now()).orElse(null)
+                    instanceof FrameScheduler.Built built) {
                 decoder.decode(built.frame()).reports().forEach(this::noteCoverage);
                 boldestBytes = Math.max(boldestBytes, 2L * built.frame().length);
                 frame++;
@@ -148,7 +149,7 @@ final class SlowFeedTest {
             return new Encoder() {
                 @Override
                 public int add(Report report) {
-                    time += millisPerReport + Price.cellsIn(report.blocks()) / CELLS_PER_MILLISECOND;
+                    time += millisPerReport + SizeEstimator.cellsIn(report.blocks()) / CELLS_PER_MILLISECOND;
                     return real.add(report);
                 }
 

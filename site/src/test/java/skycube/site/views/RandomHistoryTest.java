@@ -255,7 +255,7 @@ class RandomHistoryTest {
 
         private void look(View view) {
             Span span = span();
-            Look look = rig.cube.look(view, span);
+            SpanReader look = rig.cube.look(view, span);
             assertThat(look.isComplete()).isEqualTo(span.end() <= rig.sealedBefore);
             assertThat(look.through())
                     .isEqualTo(look.isComplete() ? rig.records.sealPosition(span.end()) : rig.position);

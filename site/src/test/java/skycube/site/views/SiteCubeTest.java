@@ -181,7 +181,7 @@ class SiteCubeTest {
     @Test
     void aLookLeavesNoPanesBehind() {
         rig.fillSlices(12, draws);
-        Look look = rig.cube.look(BY_DOMAIN, FIRST_MINUTE);
+        SpanReader look = rig.cube.look(BY_DOMAIN, FIRST_MINUTE);
 
         rig.assertTotals(rig.await(look.load()), BY_DOMAIN, FIRST_MINUTE, look.through());
         assertThat(rig.panes.list()).isEmpty();
@@ -201,7 +201,7 @@ class SiteCubeTest {
     void looksBeyondTheQueueAreRefusedAndDelayNoLoad() {
         rig.cube.keep(Set.of(BY_DOMAIN));
         rig.fillSlices(1, draws);
-        Look look = rig.cube.look(BY_STATUS, FIRST_MINUTE);
+        SpanReader look = rig.cube.look(BY_STATUS, FIRST_MINUTE);
         rig.cube.cut();
         var looks = Stream.generate(look::load).limit(100).toList();
         var load = rig.cube.load(BY_DOMAIN, FIRST_MINUTE);

@@ -167,7 +167,7 @@ final class ThreeCubes {
     }
 
     void assertAnswers(Node node, View view, Span span) {
-        Look look = node.cube.look(view, span);
+        SpanReader look = node.cube.look(view, span);
         var load = look.load();
         runTasks();
         assertThat(Oracle.tables(load.join())).isEqualTo(Oracle.tables(view, oracle.records(span, 0, position)));

@@ -15,9 +15,9 @@ final class Amounts implements Measure {
     private final int own;
     private final boolean isSum;
     /** Of means, the bits of their floats: averaging those gives about the geometric mean. */
-    private final Average usualMean = new Average(Float.floatToIntBits(1000), 64);
+    private final MovingAverage usualMean = new MovingAverage(Float.floatToIntBits(1000), 64);
 
-    private final Average usualVariation = new Average(1, 64);
+    private final MovingAverage usualVariation = new MovingAverage(1, 64);
 
     Amounts(Odds odds, int kind, int own, boolean isSum) {
         this.odds = odds;

@@ -14,7 +14,7 @@ final class Exposure {
 
     private final Odds odds;
     private final int own;
-    private final Average usual = new Average(1, 16);
+    private final MovingAverage usual = new MovingAverage(1, 16);
     private Occasion occasion = new Occasion(false, -1, -1);
     private boolean beginsWindow;
     private boolean isRepeat;

@@ -8,7 +8,7 @@ final class Spread {
     /** A normal distribution's standard deviation over its mean absolute one. */
     private static final float STANDARD = 1.25f;
 
-    private final @Nullable Average[] factors = new Average[CLASSES];
+    private final @Nullable MovingAverage[] factors = new MovingAverage[CLASSES];
     private float latest = 1;
 
     float factor(float mean) {
@@ -17,7 +17,7 @@ final class Spread {
 
     /** @param miss how far a value was from its mean, in Poisson deviations */
     void learn(float mean, float miss) {
-        Average factor = averageFor(mean);
+        MovingAverage factor = averageFor(mean);
         float size = STANDARD * Math.abs(miss);
         float most = 6 * factor.get();
         // Written so that a miss that has overflowed to NaN counts as the most.
@@ -25,11 +25,11 @@ final class Spread {
         latest = mean < 4 ? latest : factor.get();
     }
 
-    private Average averageFor(float mean) {
+    private MovingAverage averageFor(float mean) {
         int size = Math.clamp(Forecast.grade(mean) / 6, 0, CLASSES - 1);
-        Average factor = factors[size];
+        MovingAverage factor = factors[size];
         if (factor == null) {
-            factor = new Average(latest, 512);
+            factor = new MovingAverage(latest, 512);
             factors[size] = factor;
         }
         return factor;

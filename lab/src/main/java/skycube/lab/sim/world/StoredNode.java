@@ -14,8 +14,8 @@ import skycube.site.Horizon;
 import skycube.site.RollUpSource;
 import skycube.site.log.state.LogState;
 import skycube.site.log.store.CheckpointFile;
-import skycube.site.log.store.Mender;
 import skycube.site.log.store.SegmentFolder;
+import skycube.site.log.store.SegmentRepairer;
 import skycube.site.log.store.SegmentStore;
 import skycube.site.views.CubeSettings;
 import skycube.site.views.FolderPaneStore;
@@ -96,10 +96,10 @@ final class StoredNode {
     }
 
     private void copySegments(StoredNode peer) {
-        var mender = new Mender(store, segments, () -> List.of(peer::readSegment), () -> 0);
+        var segmentRepairer = new SegmentRepairer(store, segments, () -> List.of(peer::readSegment), () -> 0);
         try {
             if (segments.suspectCount() > 0) {
-                mender.turn();
+                segmentRepairer.turn();
             }
         } catch (IOException | InterruptedException e) {
             throw new IllegalStateException("cannot copy the segments", e);
@@ -109,7 +109,7 @@ final class StoredNode {
     private byte[] readSegment(long name, long offset) throws IOException {
         try (InputStream in = Files.newInputStream(segments.file(name))) {
             in.skipNBytes(offset);
-            return in.readNBytes(Mender.CHUNK_BYTES);
+            return in.readNBytes(SegmentRepairer.CHUNK_BYTES);
         }
     }
 }

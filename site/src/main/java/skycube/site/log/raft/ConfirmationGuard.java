@@ -44,13 +44,13 @@ final class ConfirmationGuard {
     }
 
     private final RaftServer server;
-    private final Gate gate;
+    private final RollbackGuard gate;
     private final SlowVotes votes;
     private final Runnable storeMark;
     private final Lock step = new ReentrantLock(true);
 
     /** @param storeMark stores the node's term, and records its mark with the gate */
-    ConfirmationGuard(RaftServer server, Gate gate, SlowVotes votes, Runnable storeMark) {
+    ConfirmationGuard(RaftServer server, RollbackGuard gate, SlowVotes votes, Runnable storeMark) {
         this.votes = votes;
         this.server = server;
         this.gate = gate;

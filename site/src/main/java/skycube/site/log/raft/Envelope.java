@@ -6,7 +6,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
  * Names the {@link Incarnations} of sender and receiver in the header of each Raft request, and checks them on arrival.
  * They travel in a list that Ratis uses only in its clients' requests.
  */
-record Envelope(Incarnations incarnations, Gate gate) {
+record Envelope(Incarnations incarnations, RollbackGuard gate) {
     /** A node that has stepped aside names no sender, so its requests are refused and it cannot go on leading. */
     RaftRpcRequestProto address(RaftRpcRequestProto header) {
         long sender = incarnations.claimed();

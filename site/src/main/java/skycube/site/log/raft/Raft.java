@@ -55,7 +55,7 @@ public final class Raft implements Closeable {
             List<Member> members,
             Path folder,
             NodeTls tls,
-            Gate gate,
+            RollbackGuard gate,
             Incarnations incarnations,
             ServerServiceDefinition service,
             MethodDescriptor<?, ?> quickMethod,
@@ -71,7 +71,7 @@ public final class Raft implements Closeable {
     private final ElectionWatch elections = new ElectionWatch();
     private final SlowVotes votes = new SlowVotes();
     private final User user;
-    private final Gate gate;
+    private final RollbackGuard gate;
     private final RaftFolder folder;
     private final Machine machine;
     private final SegmentCache segmentCache = new SegmentCache();
@@ -251,7 +251,7 @@ public final class Raft implements Closeable {
                 (builder, _) -> builder.protocolNegotiator(
                                 new HandshakeLimit(parts.tls().forRatis()))
                         .addService(parts.service())
-                        .intercept(new Doorman(envelope))
+                        .intercept(new RaftInterceptor(envelope))
                         .intercept(new RecipientCheck(parts.self().name()))
                         .directExecutor()
                         .callExecutor(new Threads(parts.quickMethod())));

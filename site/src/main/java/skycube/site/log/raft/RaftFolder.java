@@ -31,7 +31,7 @@ import skycube.cube.Disk;
 
 /**
  * Ratis's own files. Before each start they are cut down to what is sound: an unbroken run of entries that continues
- * the checkpoint. Dropping entries is safe only because the {@link Gate} never relies on the disk.
+ * the checkpoint. Dropping entries is safe only because the {@link RollbackGuard} never relies on the disk.
  *
  * <p>If one copy of the folder was put over another, their files may meet at an index by chance. Ratis closes a file
  * before it opens the next, and stores a term before any entry of it. A file that breaks either rule is of the other copy.

@@ -27,7 +27,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 
 /**
- * Ratis's gRPC transport, with the {@link Gate} applied to this node's own candidacy. Pausing elections will not do for
+ * Ratis's gRPC transport, with the {@link RollbackGuard} applied to this node's own candidacy. Pausing elections will not do for
  * that: a node that times out while they are paused stays a candidate that never asks for a vote.
  */
 final class Transport implements GrpcServices {
@@ -76,7 +76,7 @@ final class Transport implements GrpcServices {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         guard.elections().onAsking();
         if (!guard.envelope().incarnations().hasJoined()
-                || !Doorman.admits(guard.envelope().gate(), request)
+                || !RaftInterceptor.admits(guard.envelope().gate(), request)
                 || request.getPreVote() && !guard.votes().mayStand()) {
             return RequestVoteReplyProto.newBuilder()
                     .setServerReply(RaftRpcReplyProto.newBuilder()

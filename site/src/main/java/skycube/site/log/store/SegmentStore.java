@@ -27,7 +27,7 @@ import skycube.site.log.store.StretchReader.Found;
 /**
  * The records on disk, in the bytes in which they travelled. A batch is written at the offset that the index gives,
  * whatever the file holds, so a replay after a crash and a repair of the same file both just write the same bytes
- * again. A reader that meets damage waits for the {@link Mender}, and goes on.
+ * again. A reader that meets damage waits for the {@link SegmentRepairer}, and goes on.
  */
 public final class SegmentStore implements Archive {
     /** A segment ends at this size or age. Both are part of the format, because every node must cut alike. */

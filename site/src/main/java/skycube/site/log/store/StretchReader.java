@@ -13,7 +13,7 @@ import skycube.cube.CorruptException;
 import skycube.site.LostRecordsException;
 import skycube.site.log.store.Segment.Stretch;
 
-/** Reads a stretch of a segment. On meeting damage it waits for the {@link Mender}, and goes on from the same frame. */
+/** Reads a stretch of a segment. On meeting damage it waits for the {@link SegmentRepairer}, and goes on from the same frame. */
 final class StretchReader {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Logger LOG = LoggerFactory.getLogger(StretchReader.class);

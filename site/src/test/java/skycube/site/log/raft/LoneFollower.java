@@ -105,7 +105,7 @@ final class LoneFollower implements Raft.User, Closeable {
 
     LoneFollower(Path folder, TestKeys keys) throws IOException {
         hint = new Hint(folder.resolve("hints"), folder);
-        var gate = new Gate(hint, () -> hasAllRecords);
+        var gate = new RollbackGuard(hint, () -> hasAllRecords);
         gate.setFloor(Mark.NONE);
         incarnations = new Incarnations("self", hint);
         incarnations.record("a", PEERS_INCARNATION);

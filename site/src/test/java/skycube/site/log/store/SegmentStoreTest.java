@@ -79,16 +79,16 @@ class SegmentStoreTest {
             return this;
         }
 
-        Mender menderFrom(Node... peers) {
-            List<Mender.Source> sources = Stream.of(peers)
-                    .<Mender.Source>map(
-                            peer -> (name, offset) -> Disk.read(peer.segments.file(name), offset, Mender.CHUNK_BYTES))
+        SegmentRepairer menderFrom(Node... peers) {
+            List<SegmentRepairer.Source> sources = Stream.of(peers)
+                    .<SegmentRepairer.Source>map(peer ->
+                            (name, offset) -> Disk.read(peer.segments.file(name), offset, SegmentRepairer.CHUNK_BYTES))
                     .toList();
             LongSupplier keptFrom = () -> Stream.of(peers)
                     .mapToLong(peer -> peer.store.keptFrom())
                     .max()
                     .orElse(0);
-            return new Mender(store, segments, () -> sources, keptFrom);
+            return new SegmentRepairer(store, segments, () -> sources, keptFrom);
         }
 
         Path file(int number) {
@@ -158,12 +158,12 @@ class SegmentStoreTest {
         extendHistory(random, 10);
         source.catchUp().checkpoint();
 
-        Mender.Source adoptsMeanwhile = (name, offset) -> {
+        SegmentRepairer.Source adoptsMeanwhile = (name, offset) -> {
             node.checkpoints.install(Files.readAllBytes(source.checkpointFile));
             node.checkpoints.load();
-            return Disk.read(source.segments.file(name), offset, Mender.CHUNK_BYTES);
+            return Disk.read(source.segments.file(name), offset, SegmentRepairer.CHUNK_BYTES);
         };
-        new Mender(node.store, node.segments, () -> List.of(adoptsMeanwhile), () -> 0).turn();
+        new SegmentRepairer(node.store, node.segments, () -> List.of(adoptsMeanwhile), () -> 0).turn();
 
         assertThat(node.segments.suspectCount()).isOne();
     }
@@ -192,9 +192,9 @@ class SegmentStoreTest {
         flipBit(alsoDamaged.file(1), 60);
 
         var reading = CompletableFuture.runAsync(() -> assertAnswers(node.store, ALWAYS, history.size()));
-        Mender mender = node.menderFrom(alsoDamaged, sound);
-        while (mender.mended() == 0) {
-            mender.turn();
+        SegmentRepairer segmentRepairer = node.menderFrom(alsoDamaged, sound);
+        while (segmentRepairer.mended() == 0) {
+            segmentRepairer.turn();
         }
 
         reading.join();
@@ -209,9 +209,9 @@ class SegmentStoreTest {
         byte[] lost = Files.readAllBytes(source.file(1));
         flipBit(source.file(1), 60);
 
-        Mender mender = node.menderFrom(source);
-        mender.acceptLoss();
-        mender.turn();
+        SegmentRepairer segmentRepairer = node.menderFrom(source);
+        segmentRepairer.acceptLoss();
+        segmentRepairer.turn();
         assertThat(node.segments.suspectCount()).isZero();
         assertThat(node.segments.unverifiedCount()).isOne();
         assertThat(node.file(0)).hasSameBinaryContentAs(source.file(0));
@@ -219,7 +219,7 @@ class SegmentStoreTest {
                 .isInstanceOf(LostRecordsException.class);
 
         Files.write(source.file(1), lost);
-        mender.turn();
+        segmentRepairer.turn();
         assertThat(node.file(1)).hasBinaryContent(lost);
         assertThat(node.segments.unverifiedCount()).isZero();
     }
@@ -227,9 +227,10 @@ class SegmentStoreTest {
     @Test
     void aRestartDoesNotNeedTheSameLossAcceptedAgain() throws Exception {
         extendHistory(new SplittableRandom(15), 10);
-        Mender mender = adopting(new Node("a").catchUp().checkpoint()).menderFrom();
-        mender.acceptLoss();
-        mender.turn();
+        SegmentRepairer segmentRepairer =
+                adopting(new Node("a").catchUp().checkpoint()).menderFrom();
+        segmentRepairer.acceptLoss();
+        segmentRepairer.turn();
 
         var restarted = new Node("b");
         restarted.menderFrom().turn();
@@ -241,13 +242,13 @@ class SegmentStoreTest {
     void anAcceptedLossGivesUpNothingWhileAPeerThatMayHaveItIsSilent() throws Exception {
         extendHistory(new SplittableRandom(14), 10);
         Node node = adopting(new Node("a").catchUp().checkpoint());
-        Mender.Source restarting = (_, _) -> {
+        SegmentRepairer.Source restarting = (_, _) -> {
             throw new IOException("connection refused");
         };
 
-        var mender = new Mender(node.store, node.segments, () -> List.of(restarting), () -> 0);
-        mender.acceptLoss();
-        mender.turn();
+        var segmentRepairer = new SegmentRepairer(node.store, node.segments, () -> List.of(restarting), () -> 0);
+        segmentRepairer.acceptLoss();
+        segmentRepairer.turn();
 
         assertThat(node.segments.suspectCount()).isOne();
     }

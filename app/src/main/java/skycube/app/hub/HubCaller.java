@@ -1,0 +1,114 @@
+package skycube.app.hub;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import skycube.app.Clock;
+import skycube.app.http.Problem;
+import skycube.app.link.LinkLoop;
+import skycube.cube.Now;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.sql.SqlException;
+
+/** Where requests put questions to the hub. A question runs on the loop's thread, while the request's own waits. */
+record HubCaller(LinkLoop loop, Hub hub, DiskReserve reserve) {
+    private static final long PATIENCE_MILLIS = 20_000;
+
+    /** A busy machine can stall a hub for some seconds. A request waits this long for it to go on, and is then refused. */
+    private static final long INTERRUPTION_MILLIS = 15_000;
+
+    private static final long RETRY_MILLIS = 50;
+
+    interface Question<T> {
+        /** May throw a {@link Problem} or an {@link SqlException}. Anything else stops the hub. */
+        T put(Hub hub, Now now);
+    }
+
+    /** For what the hub answers at once. It is 503 while the hub is catching up. */
+    <T> T ask(Question<T> question) {
+        return await((hub, now) -> CompletableFuture.completedFuture(question.put(hub, now)));
+    }
+
+    <T> T await(Question<CompletableFuture<T>> question) {
+        return await(0, question);
+    }
+
+    /** @param expectedMillis how long the hub may take by design */
+    <T> T await(long expectedMillis, Question<CompletableFuture<T>> question) {
+        long began = Clock.elapsed();
+        while (true) {
+            try {
+                return awaitOnce(expectedMillis, question);
+            } catch (Problem refusal) {
+                boolean mayPass =
+                        refusal.status() == 503 && reserve.shortage().isEmpty() && hub.isInterrupted(Clock.now());
+                if (!mayPass || Clock.elapsed() - began >= INTERRUPTION_MILLIS) {
+                    throw refusal;
+                }
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
+            }
+        }
+    }
+
+    /** It is 503 unless the hub answers for all its windows. This does not wait for the loop. */
+    void requireHealthy() {
+        requireRunning();
+        hub.healthWaitsFor().ifPresent(HubCaller::refuseWhileCatchingUp);
+    }
+
+    private <T> T awaitOnce(long expectedMillis, Question<CompletableFuture<T>> question) {
+        requireRunning();
+        return join(
+                loop.submit(now -> put(question, now)).thenCompose(reply -> reply), expectedMillis + PATIENCE_MILLIS);
+    }
+
+    /** The answer, if it is at hand. This does not wait for the loop. */
+    Optional<Answer> peek(String name, long start) {
+        requireRunning();
+        return hub.peek(name, start, Clock.now());
+    }
+
+    /** Why the hub's thread stands still, if it does. This does not wait for that thread. */
+    Optional<String> standstill() {
+        return reserve.shortage()
+                .or(() -> hub.isStalled(Clock.now())
+                        ? Optional.of(
+                                "this hub has stood still for some seconds, perhaps for its disk; ask the other hub")
+                        : Optional.empty());
+    }
+
+    /** A hub that stands still is 503 at once, so that its clients turn to the other. */
+    void requireRunning() {
+        standstill().ifPresent(why -> {
+            throw new Problem(503, why);
+        });
+    }
+
+    private <T> CompletableFuture<T> put(Question<CompletableFuture<T>> question, Now now) {
+        try {
+            hub.noticePause(now);
+            hub.waitingFor().ifPresent(HubCaller::refuseWhileCatchingUp);
+            return question.put(hub, now);
+        } catch (Problem | SqlException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    private static void refuseWhileCatchingUp(String waitingFor) {
+        throw new Problem(503, "this hub is catching up: " + waitingFor);
+    }
+
+    private static <T> T join(CompletableFuture<T> reply, long millis) {
+        try {
+            return reply.get(millis, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+        } catch (TimeoutException | InterruptedException _) {
+            throw new Problem(503, "this hub is too busy to answer in time; ask again, or ask the other hub");
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package skycube.hub;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.cube.Span;
+
+/** Lends the hub's one thread more hands. Results come back to that thread, in an order that timing does not change. */
+public final class WorkerPool {
+    /** The caller does all the work. */
+    public static final WorkerPool NONE = new WorkerPool(Runnable::run);
+
+    private static final int MOST_HELPERS = 15;
+
+    private final Executor workers;
+    private final Queue<Consumer<Now>> finished = new ConcurrentLinkedQueue<>();
+    private volatile BiConsumer<Span, RuntimeException> onWindowFailure = (_, failure) -> {
+        throw failure;
+    };
+
+    public WorkerPool(Executor workers) {
+        this.workers = workers;
+    }
+
+    /** Works through the items side by side. The caller joins in, so it never waits for a worker to become free. */
+    public <T, R> List<R> map(List<T> items, Function<T, R> work) {
+        List<CompletableFuture<R>> results =
+                Stream.generate(CompletableFuture<R>::new).limit(items.size()).toList();
+        var next = new AtomicInteger();
+        Runnable hand = () -> {
+            for (int item = next.getAndIncrement(); item < items.size(); item = next.getAndIncrement()) {
+                try {
+                    results.get(item).complete(work.apply(items.get(item)));
+                } catch (RuntimeException | Error e) {
+                    results.get(item).completeExceptionally(e);
+                }
+            }
+        };
+        for (int helper = 0; helper < Math.min(MOST_HELPERS, items.size() - 1); helper++) {
+            workers.execute(hand);
+        }
+        hand.run();
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    public <T> void forEach(List<T> items, Consumer<T> work) {
+        map(items, item -> {
+            work.accept(item);
+            return item;
+        });
+    }
+
+    /** Does the work in the background. Its result, or its failure, comes up in a later {@link #collect}. */
+    public <R> void later(Supplier<R> work, BiConsumer<R, Now> then) {
+        workers.execute(() -> {
+            try {
+                R result = work.get();
+                finished.add(now -> then.accept(result, now));
+            } catch (RuntimeException | Error e) {
+                finished.add(_ -> {
+                    throw e;
+                });
+            }
+        });
+    }
+
+    /**
+     * Does work on one window in the calling thread. If it fails, the result is empty and the failure is reported. A failing
+     * disk is not that window's trouble, and still stops the hub. So does a store that finds itself damaged.
+     */
+    public <R> Optional<R> attempt(Span window, Supplier<R> work) {
+        return attempt(window, work, _ -> {});
+    }
+
+    /** The same, for a caller that wants to know the failure too. */
+    public <R> Optional<R> attempt(Span window, Supplier<R> work, Consumer<RuntimeException> onFailure) {
+        try {
+            return Optional.of(work.get());
+        } catch (RuntimeException failure) {
+            if (isAboutDisk(failure)) {
+                throw failure;
+            }
+            report(window, failure);
+            onFailure.accept(failure);
+            return Optional.empty();
+        }
+    }
+
+    /** As {@link #attempt}, for work without a result. */
+    public boolean succeeds(Span window, Runnable work) {
+        return attempt(window, () -> {
+                    work.run();
+                    return window;
+                })
+                .isPresent();
+    }
+
+    /** Any thread may report a failure that costs only that window. */
+    public void report(Span window, RuntimeException failure) {
+        onWindowFailure.accept(window, failure);
+    }
+
+    void onWindowFailure(BiConsumer<Span, RuntimeException> listener) {
+        onWindowFailure = listener;
+    }
+
+    void collect(Now now) {
+        for (Consumer<Now> next = finished.poll(); next != null; next = finished.poll()) {
+            next.accept(now);
+        }
+    }
+
+    private static boolean isAboutDisk(@Nullable Throwable failure) {
+        return failure instanceof UncheckedIOException || (failure != null && isAboutDisk(failure.getCause()));
+    }
+}

@@ -1,0 +1,354 @@
+package skycube.hub.answers;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.cube.aggregate.ExactValues;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.hub.evidence.BoundsMerger;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowStore;
+import skycube.sql.Plan;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.RegionPeriod;
+
+/** One plan, and its windows that are not final. All queries with that plan share them. */
+final class SharedPlan {
+    private static final int ROLLUP_ROWS = 20;
+    private static final int RECENT_FINALS = 4;
+
+    private final Plan plan;
+    private final Plan rolledUp;
+
+    /** By the start of each {@link RegionPeriod} that matters to the plan, the id under which sites report its view. */
+    private NavigableMap<Long, Long> views = new TreeMap<>();
+
+    private final Shape shape;
+
+    private final List<Query> queries = new ArrayList<>();
+    private final NavigableMap<Span, PendingAnswer> questions = new TreeMap<>();
+    /** Readers come for the newest, and share the pages that were rendered from one object. */
+    private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
+
+    private SortedMap<String, FleetSite> sites = new TreeMap<>();
+
+    private long finalsMillis;
+
+    SharedPlan(Plan plan, Fleet fleet) {
+        this.plan = plan;
+        rolledUp = plan.rolledUp(fleet.schema(), ROLLUP_ROWS);
+
+        shape = plan.view().shape();
+        onFleet(fleet);
+    }
+
+    void onFleet(Fleet fleet) {
+        finalsMillis = fleet.finalsMillis();
+        var covered = new TreeMap<String, FleetSite>();
+        fleet.sites().stream()
+                .filter(site -> plan.covers(site.firstPlace())
+                        || site.regionChanges().stream().anyMatch(change -> plan.covers(site.placeAt(change.from()))))
+                .forEach(site -> covered.put(site.name(), site));
+        var ids = new TreeMap<>(Map.of(Long.MIN_VALUE, plan.view().id()));
+        if (plan.usesRegion()) {
+            RegionPeriod.allOf(fleet).forEach(period -> ids.put(period.from(), period.idOf(plan.view())));
+        }
+        if (!covered.equals(sites) || !ids.equals(views)) {
+            sites = covered;
+            views = ids;
+            questions.values().forEach(PendingAnswer::onFleetChanged);
+        }
+    }
+
+    Plan plan() {
+        return plan;
+    }
+
+    /** How long the fleet keeps final answers. */
+    long finalsMillis() {
+        return finalsMillis;
+    }
+
+    Plan rolledUp() {
+        return rolledUp;
+    }
+
+    /** The id under which sites report that window. */
+    long view(Span window) {
+        return views.floorEntry(window.start()).getValue();
+    }
+
+    /** The view's own id, and each under which sites report it or its exact values. */
+    Set<Long> views() {
+        var ids = new TreeSet<>(views.values());
+        ids.add(plan.view().id());
+        if (hasPercentiles()) {
+            views.values().forEach(view -> ids.add(ExactValues.idOf(view)));
+        }
+        return ids;
+    }
+
+    Shape shape() {
+        return shape;
+    }
+
+    /** @param view one of its {@link #views} */
+    Shape shapeOf(long view) {
+        return view == plan.view().id() || views.containsValue(view) ? shape : mergedShape();
+    }
+
+    boolean hasPercentiles() {
+        return !plan.percentiles().isEmpty();
+    }
+
+    /** The board from which a window's final answer is merged on disk. Tails hold no histograms, so percentiles have their own. */
+    WindowId mergedBoard(Span window) {
+        return new WindowId(hasPercentiles() ? ExactValues.idOf(view(window)) : view(window), window);
+    }
+
+    Shape mergedShape() {
+        return hasPercentiles() ? ExactValues.viewOf(plan.view()).shape() : shape;
+    }
+
+    boolean restsOn(WindowId board) {
+        return view(board.window()) == board.view()
+                || mergedBoard(board.window()).equals(board);
+    }
+
+    /** Into how many sets GROUP BY divides that window's sites. An evaluation has the board's totals once for each. */
+    int panelsIn(Span window) {
+        return groupsByLocation()
+                ? (int) sitesIn(window).stream()
+                        .map(site -> BoundsMerger.locationOf(plan, site.placeAt(window.start())))
+                        .distinct()
+                        .count()
+                : 1;
+    }
+
+    boolean groupsByLocation() {
+        return !plan.groupBy().equals(plan.view().keys());
+    }
+
+    /** The sites that WHERE does not rule out of that window. */
+    List<FleetSite> sitesIn(Span window) {
+        return sites.values().stream()
+                .filter(site -> site.regionChanges().isEmpty() || plan.covers(site.placeAt(window.start())))
+                .toList();
+    }
+
+    private List<String> writtenOffIn(Span window) {
+        return sitesIn(window).stream()
+                .filter(site -> site.existsIn(window) && site.isWrittenOffIn(window))
+                .map(FleetSite::name)
+                .toList();
+    }
+
+    boolean wasChangedAfter(Span window) {
+        return sitesIn(window).stream().anyMatch(site -> site.wasChangedAfter(window));
+    }
+
+    /** Whether the fleet allows the window a final answer with just those sites. It may have been made before a write-off. */
+    boolean mayBeFinalWith(List<String> covered, Span window) {
+        var unexplained = new HashSet<>(covered);
+        for (FleetSite site : sitesIn(window)) {
+            if (site.countsIn(window) && !unexplained.remove(site.name())) {
+                return false;
+            }
+            if (site.existsIn(window) && site.wasChangedAfter(window)) {
+                unexplained.remove(site.name());
+            }
+        }
+        return unexplained.isEmpty();
+    }
+
+    /** Whether a final answer of that window can have had records that no longer count. */
+    boolean mayHaveHadOtherFinal(Span window) {
+        return sitesIn(window).stream().anyMatch(site -> site.mayBeInEarlierFinal(window));
+    }
+
+    /**
+     * Whether a hub may have lost a final answer of that window, with a site that is now written off, that the other never had.
+     *
+     * @param lostUpTo by site, what this hub knows of that. The write-off has only what was known when it was agreed.
+     */
+    boolean mayHaveLostFinal(Span window, ToLongFunction<String> lostUpTo) {
+        return sitesIn(window).stream()
+                .mapToLong(site -> site.finalsLostUpTo(window, lostUpTo.applyAsLong(site.name())))
+                .anyMatch(upTo -> window.end() <= upTo && wasAskedBefore(window, upTo));
+    }
+
+    /**
+     * Whether a hub may have made that window final behind a partition that hid all its sites, one of which is now written off.
+     * A site that was written off before the window ended is none of them.
+     *
+     * @param hiddenUpTo by site, until when it may have reported to a hidden hub whose disk is lost
+     */
+    boolean mayHaveLostHiddenFinal(Span window, ToLongFunction<String> hiddenUpTo) {
+        long allHiddenUpTo = sitesIn(window).stream()
+                .filter(site -> site.countsIn(window) || (site.existsIn(window) && site.wasChangedAfter(window)))
+                .mapToLong(site -> hiddenUpTo.applyAsLong(site.name()))
+                .min()
+                .orElse(Long.MIN_VALUE);
+        return mayHaveLostFinal(window, _ -> allHiddenUpTo);
+    }
+
+    /** Whether a query that has that window was added before that time. */
+    boolean wasAskedBefore(Span window, long time) {
+        return queries.stream()
+                .anyMatch(query ->
+                        query.definition().createdAt() < time && query.windows().has(window));
+    }
+
+    boolean hasLoss(String site, Span window) {
+        return sites.get(site) instanceof FleetSite found && found.hasLossIn(window);
+    }
+
+    /**
+     * Whether a reader may have seen that window with facts of the site that a loss of data has made this hub drop. A
+     * hub drops them all, also in windows from before the loss.
+     */
+    boolean startsOver(String site, Span window) {
+        return sites.get(site) instanceof FleetSite found
+                && !found.losses().isEmpty()
+                && window.start() < found.losses().getLast().to()
+                && queries.stream().anyMatch(query -> query.definition().createdAt() <= newestLossAt(site));
+    }
+
+    /** When the site's newest loss of data was agreed, or 0. */
+    long newestLossAt(String site) {
+        return sites.get(site) instanceof FleetSite found && !found.losses().isEmpty()
+                ? found.losses().getLast().agreedBy()
+                : 0;
+    }
+
+    /** Whether a standing query has a window with that site that is not final. A look back waits only until its timeout. */
+    boolean waitsFor(FleetSite site) {
+        return queries.stream()
+                .filter(query -> !query.definition().isLookBack())
+                .anyMatch(query -> counts(site, query.windows().window(query.neededFrom())));
+    }
+
+    /** Whether that window, or a later one, has the site in it. */
+    boolean counts(FleetSite site, Span window) {
+        return sites.containsKey(site.name()) && !site.hasLeftBy(window);
+    }
+
+    List<Query> queries() {
+        return queries;
+    }
+
+    NavigableMap<Span, PendingAnswer> questions() {
+        return questions;
+    }
+
+    Optional<Answer> finalAnswer(Span window, Finals finals) {
+        Optional<Answer> answer =
+                Optional.ofNullable(recentFinals.get(window)).or(() -> finals.get(plan, window, writtenOffIn(window)));
+        answer.ifPresent(found -> recentFinals.put(window, found));
+        if (recentFinals.size() > RECENT_FINALS) {
+            recentFinals.pollFirstEntry();
+        }
+        return answer;
+    }
+
+    void onNews(WindowStore.News news) {
+        if (!sites.containsKey(news.site())) {
+            return;
+        }
+        news.named().stream()
+                .map(questions::get)
+                .filter(Objects::nonNull)
+                .forEach(news.unfinished() ? PendingAnswer::touchLightly : PendingAnswer::touch);
+        for (PendingAnswer question :
+                questions.tailMap(new Span(Long.MIN_VALUE, news.grownFrom())).values()) {
+            if (question.window().start() >= news.grownFrom()) {
+                question.touch();
+            }
+        }
+    }
+
+    /** It says nothing of other windows: the site's roll-up may answer an older one that begins and ends on a minute. */
+    void onGone(String site, Span window) {
+        if (restsOn(site, window) && questions.get(window) instanceof PendingAnswer question) {
+            question.onExpiredAt(site);
+        }
+    }
+
+    /** Whether the window's answer needs that site. One that has left still reports it, and keeps nothing for it. */
+    boolean restsOn(String site, Span window) {
+        return sitesIn(window).stream().anyMatch(one -> one.name().equals(site) && one.countsIn(window));
+    }
+
+    /** Closes the windows that a wrong time had opened too soon, and lets the queries begin anew from that time. */
+    void onTimeCorrected(long time) {
+        // This time may be the wrong one, so the queries note which windows are unfinished before any is closed.
+        queries.forEach(Query::onTimeCorrected);
+        for (PendingAnswer question : List.copyOf(questions.values())) {
+            if (question.window().start() > time) {
+                questions.remove(question.window());
+                question.close(new Hub.NotYet("that window has not begun here"));
+            }
+        }
+    }
+
+    /** Whether no query would still give that window's final answer. */
+    boolean hasExpired(Span window, long time) {
+        return queries.stream()
+                .filter(query -> query.windows().has(window))
+                .allMatch(query -> query.expiresAt(window) <= time);
+    }
+
+    boolean isTooOldToRecover(Span window, long time) {
+        return queries.stream()
+                .filter(query -> query.windows().has(window))
+                .allMatch(query -> query.isTooOldToRecover(window, time));
+    }
+
+    /** Neither the sites nor the other hub can supply that window. */
+    void giveUp(Span window) {
+        questions.remove(window);
+        queries.stream().filter(query -> query.windows().has(window)).forEach(query -> query.giveUp(window));
+    }
+
+    void onChangeOf(String site) {
+        if (sites.containsKey(site)) {
+            questions.values().forEach(PendingAnswer::touch);
+        }
+    }
+
+    boolean isFollowed(Span window) {
+        return queries.stream()
+                .anyMatch(query -> query.hasFollowers() && query.windows().has(window));
+    }
+
+    /** Readers of that window must go by its question from now on. */
+    void withdraw(Span window) {
+        queries.stream()
+                .filter(query -> query.windows().has(window))
+                .forEach(query -> query.answerCache().remove(window.start()));
+    }
+
+    void publish(Shown shown) {
+        List<Query> concerned = queries.stream()
+                .filter(query -> query.windows().has(shown.answer().window()))
+                .toList();
+        concerned.stream()
+                .filter(query -> query.hasFollowers()
+                        && !query.hasRenounced(shown.answer().window()))
+                .forEach(query -> query.answerCache().put(shown));
+        concerned.forEach(query -> query.publish(shown));
+    }
+}

@@ -1,0 +1,255 @@
+package skycube.hub.answers;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Series;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.hub.Store;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.links.KnownViews;
+import skycube.sql.Plan;
+import skycube.wire.Definition;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+
+/** The catalog's queries, compiled and sorted by plan and view. It notes on disk how far each has become final. */
+final class SharedPlans implements KnownViews {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedPlans.class);
+    private static final char PROGRESS = 'p';
+
+    private final Store store;
+    private final Finals finals;
+    /** Read by other threads too, for the showcases. */
+    private final SortedMap<Long, Query> queries = new ConcurrentSkipListMap<>();
+
+    private final SortedMap<Long, SharedPlan> byPlan = new TreeMap<>();
+    private final Map<Long, List<SharedPlan>> byView = new HashMap<>();
+    private final Map<Long, Long> savedProgress = new HashMap<>();
+    private final Set<Long> unfit = new HashSet<>();
+    private Fleet fleet;
+
+    SharedPlans(Fleet fleet, Store store, Finals finals) {
+        this.fleet = fleet;
+        this.store = store;
+        this.finals = finals;
+    }
+
+    Collection<SharedPlan> all() {
+        return byPlan.values();
+    }
+
+    Collection<Query> queries() {
+        return queries.values();
+    }
+
+    Optional<SharedPlan> ofPlan(long fingerprint) {
+        return Optional.ofNullable(byPlan.get(fingerprint));
+    }
+
+    List<SharedPlan> ofView(long view) {
+        return byView.getOrDefault(view, List.of());
+    }
+
+    Stream<SharedPlan> ofBoard(WindowId board) {
+        return ofView(board.view()).stream().filter(sharedPlan -> sharedPlan.restsOn(board));
+    }
+
+    @Override
+    public Optional<Shape> shapeOf(long view) {
+        return ofView(view).stream().findFirst().map(sharedPlan -> sharedPlan.shapeOf(view));
+    }
+
+    @Override
+    public int queriesOf(long view) {
+        return ofView(view).stream()
+                .mapToInt(sharedPlan -> sharedPlan.queries().size())
+                .sum();
+    }
+
+    int views() {
+        return (int) all().stream()
+                .map(sharedPlan -> sharedPlan.plan().view())
+                .distinct()
+                .count();
+    }
+
+    Optional<Query> query(Definition definition) {
+        return Optional.ofNullable(queries.get(definition.id()));
+    }
+
+    Optional<Hub.Suspension> suspensionOf(Definition definition) {
+        return unfit.contains(definition.id())
+                ? Optional.of(new Hub.Suspension("this hub cannot compile it, as its log tells", List.of()))
+                : query(definition).flatMap(Query::suspension);
+    }
+
+    void onFleet(Fleet next) {
+        fleet = next;
+        byView.clear();
+        for (SharedPlan sharedPlan : all()) {
+            sharedPlan.onFleet(next);
+            index(sharedPlan);
+        }
+    }
+
+    /** Forgets how far the queries have become final, so that all their windows are opened again. */
+    void startOver() {
+        List<Definition> live = queries.values().stream().map(Query::definition).toList();
+        update(List.of());
+        update(live);
+    }
+
+    void update(List<Definition> live) {
+        Set<Long> ids = live.stream().map(Definition::id).collect(Collectors.toSet());
+        List.copyOf(queries.values()).stream()
+                .filter(query -> !ids.contains(query.definition().id()))
+                .forEach(this::remove);
+        unfit.retainAll(ids);
+        live.stream()
+                .filter(definition -> !queries.containsKey(definition.id()) && !unfit.contains(definition.id()))
+                .forEach(this::add);
+    }
+
+    /** Whether some window that is not final rests on that board. */
+    boolean needs(WindowId board) {
+        return ofBoard(board)
+                .anyMatch(sharedPlan -> sharedPlan.questions().containsKey(board.window())
+                        || sharedPlan.queries().stream().anyMatch(query -> query.hasUnopened(board.window())));
+    }
+
+    /** For each query with that view, its windows from the oldest that is not final on. */
+    List<Series> unfinished(long view) {
+        return ofView(view).stream()
+                .flatMap(sharedPlan -> sharedPlan.queries().stream())
+                .map(query -> query.windows().startingFrom(query.neededFrom()))
+                .toList();
+    }
+
+    /** Whether some query has windows of that view and length. */
+    boolean uses(long view, long length) {
+        return ofView(view).stream()
+                .flatMap(sharedPlan -> sharedPlan.queries().stream())
+                .anyMatch(query -> query.windows().length() == length);
+    }
+
+    /** For each site, the start of the oldest window that has the site in it and is neither final nor suspended, or that time if it is earlier. */
+    Map<String, Long> neededBySite(long time) {
+        var needed = new HashMap<String, Long>();
+        fleet.sites().forEach(site -> needed.put(site.name(), time));
+        for (Query query : queries.values()) {
+            Span oldest = query.windows().window(query.keptAtSitesFrom());
+            for (FleetSite site : fleet.sites()) {
+                if (oldest.start() < needed.getOrDefault(site.name(), time)
+                        && query.sharedPlan().counts(site, oldest)) {
+                    needed.put(site.name(), oldest.start());
+                }
+            }
+        }
+        return needed;
+    }
+
+    /** Which of the absent sites hold up a window that has ended and has that site in it. */
+    List<String> awaitedWith(FleetSite site, List<FleetSite> absent, long time) {
+        return absent.stream()
+                .filter(other -> queries.values().stream().anyMatch(query -> {
+                    Span oldest = query.windows().window(query.neededFrom());
+                    return oldest.end() <= time
+                            && !query.definition().isLookBack()
+                            && query.sharedPlan().counts(other, oldest)
+                            && query.sharedPlan().counts(site, oldest);
+                }))
+                .map(FleetSite::name)
+                .toList();
+    }
+
+    void saveProgress() {
+        var changes = new ArrayList<Store.Change>();
+        for (Query query : queries.values()) {
+            long from = query.neededFrom();
+            if (!Objects.equals(savedProgress.put(query.definition().id(), from), from)) {
+                changes.add(new Store.Put(
+                        key(query.definition()), new ByteWriter().signed(from).toArray()));
+            }
+        }
+        if (!changes.isEmpty()) {
+            store.write(changes);
+        }
+    }
+
+    private void add(Definition definition) {
+        Plan plan;
+        try {
+            plan = Plan.compileStored(fleet.schema(), definition.sql());
+        } catch (RuntimeException | StackOverflowError e) {
+            // Compiling changes nothing, so even a bug in it need cost only this query, and not every start of the hub.
+            LOG.warn(
+                    "The query {} cannot be compiled for this hub's schema, and is not answered: {}",
+                    definition.name(),
+                    e.getMessage());
+            unfit.add(definition.id());
+            return;
+        }
+        SharedPlan sharedPlan = byPlan.computeIfAbsent(plan.fingerprint(), _ -> new SharedPlan(plan, fleet));
+        if (sharedPlan.queries().isEmpty()) {
+            index(sharedPlan);
+        }
+        byte[] progress = store.get(key(definition));
+        var query = new Query(
+                definition, sharedPlan, finals, progress == null ? Long.MIN_VALUE : new ByteReader(progress).signed());
+        sharedPlan.queries().add(query);
+        queries.put(definition.id(), query);
+    }
+
+    private void index(SharedPlan sharedPlan) {
+        sharedPlan
+                .views()
+                .forEach(view ->
+                        byView.computeIfAbsent(view, _ -> new ArrayList<>()).add(sharedPlan));
+    }
+
+    private void remove(Query query) {
+        SharedPlan sharedPlan = query.sharedPlan();
+        queries.remove(query.definition().id());
+        savedProgress.remove(query.definition().id());
+        store.write(List.of(new Store.Delete(key(query.definition()))));
+        query.end();
+        sharedPlan.queries().remove(query);
+        for (PendingAnswer question : List.copyOf(sharedPlan.questions().values())) {
+            if (sharedPlan.queries().stream().noneMatch(other -> other.windows().has(question.window()))) {
+                sharedPlan.questions().remove(question.window());
+                question.close(new Hub.NotFound("the query has been deleted"));
+            }
+        }
+        if (sharedPlan.queries().isEmpty()) {
+            byPlan.remove(sharedPlan.plan().fingerprint());
+            sharedPlan
+                    .views()
+                    .forEach(view -> byView.computeIfPresent(
+                            view,
+                            (_, sharedPlans) ->
+                                    sharedPlans.remove(sharedPlan) && sharedPlans.isEmpty() ? null : sharedPlans));
+        }
+    }
+
+    private static byte[] key(Definition definition) {
+        return new ByteWriter().oneByte(PROGRESS).fixed(definition.id()).toArray();
+    }
+}

@@ -1,0 +1,68 @@
+package skycube.hub.answers;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import skycube.hub.ledger.OutgoingSiteTotals;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowStore;
+import skycube.wire.Message.SiteTotalsPart;
+import skycube.wire.Message.SiteTotalsWanted;
+import skycube.wire.Plain;
+
+/** Cuts the sheets that the other hub wants into parts. They take turns, so that a small sheet does not wait for a flood's. */
+final class SiteTotalsSender {
+    private static final int PART_BYTES = 64_000;
+
+    private record Transfer(SiteTotalsWanted request, OutgoingSiteTotals sheet, int nextPart) {}
+
+    private final WindowStore windowStore;
+    private final long maxHeldBytes;
+    private final Deque<SiteTotalsWanted> wanted = new ArrayDeque<>();
+    private final Deque<Transfer> transfers = new ArrayDeque<>();
+
+    SiteTotalsSender(WindowStore windowStore, long heapBytes) {
+        this.windowStore = windowStore;
+        maxHeldBytes = heapBytes / 16;
+    }
+
+    /** A new request for a sheet means that the other hub has given up the last. */
+    void onWanted(SiteTotalsWanted request) {
+        transfers.removeIf(transfer -> isForSameSheet(transfer.request, request));
+        if (wanted.size() < 4 * SiteTotalsCopier.AT_ONCE) {
+            wanted.add(request);
+        }
+    }
+
+    void abandonAll() {
+        wanted.clear();
+        transfers.clear();
+    }
+
+    /** Copies the sheet that has waited longest, if there is memory for it. */
+    void beginNext() {
+        if (!wanted.isEmpty()
+                && transfers.stream().mapToLong(one -> one.sheet.heapBytes()).sum() <= maxHeldBytes) {
+            SiteTotalsWanted request = wanted.remove();
+            windowStore
+                    .copyOf(new WindowId(request.view(), request.window()), request.site())
+                    .ifPresent(sheet -> transfers.add(new Transfer(request, sheet, 0)));
+        }
+    }
+
+    boolean hasParts() {
+        return !transfers.isEmpty();
+    }
+
+    SiteTotalsPart nextPart() {
+        Transfer next = transfers.remove();
+        byte[] bytes = Plain.compress(next.sheet.nextPart(PART_BYTES));
+        if (!next.sheet.isSent()) {
+            transfers.add(new Transfer(next.request, next.sheet, next.nextPart + 1));
+        }
+        return new SiteTotalsPart(next.request, next.nextPart, next.sheet.isSent(), bytes);
+    }
+
+    private static boolean isForSameSheet(SiteTotalsWanted a, SiteTotalsWanted b) {
+        return a.view() == b.view() && a.window().equals(b.window()) && a.site().equals(b.site());
+    }
+}

@@ -1,0 +1,82 @@
+package skycube.hub.answers;
+
+import java.util.Set;
+import java.util.TreeSet;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.ledger.WindowTotals;
+import skycube.hub.links.Links;
+import skycube.wire.Definition;
+
+/** Keeps the window store's boards within bounds. It marks as full those whose answers would be too large, and discards those that no query needs. */
+final class WindowTotalsUpkeep {
+    private static final long WEIGH_MILLIS = 250;
+
+    /** No record is booked further ahead of the time, or of a seal, than this. */
+    private static final long MAX_AHEAD_MILLIS = 7_200_000;
+
+    private final WindowStore windowStore;
+    private final SharedPlans sharedPlans;
+    private final Links links;
+    private final EvaluationBudget budget;
+    private final long memoryBytes;
+    /** The boards that have had news since they were last weighed. */
+    private final Set<WindowId> grown = new TreeSet<>();
+
+    private long weighedAt = Now.LONG_AGO;
+
+    WindowTotalsUpkeep(
+            WindowStore windowStore, SharedPlans sharedPlans, Links links, EvaluationBudget budget, long memoryBytes) {
+        this.windowStore = windowStore;
+        this.sharedPlans = sharedPlans;
+        this.links = links;
+        this.budget = budget;
+        this.memoryBytes = memoryBytes;
+    }
+
+    void onNews(WindowStore.News news) {
+        news.named().forEach(window -> grown.add(new WindowId(news.view(), window)));
+    }
+
+    void markFullIfDue(Now now) {
+        if (now.since(weighedAt) >= WEIGH_MILLIS) {
+            weighedAt = now.elapsed();
+            grown.stream().filter(this::isNearlyTooLarge).forEach(windowStore::markFull);
+            grown.clear();
+        }
+    }
+
+    void discardUnneeded(long time, Now now) {
+        long horizon = links.latestTime(now) + MAX_AHEAD_MILLIS;
+        windowStore.tidy(
+                board -> isWorthKeeping(board, time, horizon),
+                sharedPlans::unfinished,
+                links::hasLeftBy,
+                memoryBytes,
+                now);
+    }
+
+    /** What an evaluation takes depends on the plan, which the window store does not know. Not every open window is evaluated. */
+    private boolean isNearlyTooLarge(WindowId id) {
+        return windowStore.isInMemory(id)
+                && windowStore.board(id) instanceof WindowTotals board
+                && sharedPlans
+                        .ofBoard(id)
+                        .map(sharedPlan -> sharedPlan.questions().get(id.window()))
+                        .anyMatch(question ->
+                                question != null && budget.isNearlyTooLarge(EvaluationBudget.bytesOf(question, board)));
+    }
+
+    /**
+     * A site may know a query that this hub does not, so a board is kept until its window has ended. That is not so for one that
+     * begins after the horizon, which is a lie or a wrong clock's, or for a one-time question's that ends far beyond it.
+     */
+    private boolean isWorthKeeping(WindowId board, long time, long horizon) {
+        Span window = board.window();
+        boolean isCurrent = window.end() > time - WindowStore.LINGER_MILLIS
+                && window.end() <= horizon + Definition.MAX_WINDOW_MILLIS;
+        return window.start() <= horizon && (isCurrent || sharedPlans.needs(board));
+    }
+}

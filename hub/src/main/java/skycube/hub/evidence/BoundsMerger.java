@@ -1,0 +1,224 @@
+package skycube.hub.evidence;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Column;
+import skycube.cube.Fold;
+import skycube.cube.Keys;
+import skycube.cube.Name;
+import skycube.cube.Place;
+import skycube.cube.Shape;
+import skycube.cube.View;
+import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.SiteTotals;
+import skycube.hub.ledger.Tally;
+import skycube.sql.Groups;
+import skycube.sql.LargeSums;
+import skycube.sql.Plan;
+
+/**
+ * One plan's groups in one window. A site knows nothing of GROUP BY site or region, so sites are merged in
+ * <em>panels</em>, one for each such location, and only then are the locations put into the keys.
+ */
+public final class BoundsMerger {
+    private static final Place NOWHERE = new Place("", "");
+
+    /** Thousands of sites' totals below this add up without overflow. */
+    private static final long SAFE_TOTAL = 1L << 50;
+
+    private final Plan plan;
+    private final Keys boardKeys;
+    private final List<List<SiteContribution>> panels;
+    private final Joined joined;
+
+    /** Reads the board, which must not change meanwhile. Afterwards {@link #groups} no longer depends on it. */
+    public BoundsMerger(Plan plan, Keys boardKeys, List<SiteContribution> witnesses) {
+        this.plan = plan;
+        this.boardKeys = boardKeys.snapshot();
+        panels = panels(plan, witnesses);
+        joined = Joined.of(
+                plan.groupBy(),
+                plan.view().keys(),
+                this.boardKeys,
+                panels.isEmpty()
+                        ? List.of(merge(NOWHERE, List.of()))
+                        : panels.stream()
+                                .map(panel -> merge(panel.getFirst().place(), panel))
+                                .toList(),
+                unseen());
+    }
+
+    public Groups groups() {
+        return joined.groups();
+    }
+
+    /** A row of the groups, as the board numbers it. */
+    public int boardRow(int row) {
+        return joined.sourceRow(row);
+    }
+
+    /** A row of the groups, as the sites name it. */
+    public Name name(int row) {
+        return new Name(boardKeys.get(boardRow(row)));
+    }
+
+    /** The sites whose records make up that row. */
+    public List<SiteContribution> witnesses(int row) {
+        return panels.get(joined.panel(row));
+    }
+
+    public List<List<SiteContribution>> panels() {
+        return panels;
+    }
+
+    public static List<List<SiteContribution>> panels(Plan plan, List<SiteContribution> witnesses) {
+        return List.copyOf(witnesses.stream()
+                .collect(Collectors.groupingBy(
+                        witness -> locationOf(plan, witness.place()), LinkedHashMap::new, Collectors.toList()))
+                .values());
+    }
+
+    /** What GROUP BY says of where a site is. Sites with equal locations make one panel. */
+    public static List<String> locationOf(Plan plan, Place place) {
+        return plan.groupBy().stream()
+                .flatMap(
+                        column -> column instanceof Column.Location where ? Stream.of(where.of(place)) : Stream.empty())
+                .toList();
+    }
+
+    /** A group's key as GROUP BY has it, from its key in the view and a site of its panel. */
+    public static byte[] keyOf(Plan plan, byte[] viewKey, Place place) {
+        return Joined.keyOf(plan.groupBy(), plan.view().keys(), viewKey, place);
+    }
+
+    /** The bounds of a group that nobody has named, if no panel withholds more of any one group than those caps. */
+    public static Groups.Bounds within(Plan plan, long[] caps) {
+        List<View.Measure> measures = plan.view().measures();
+        long[] low = new long[measures.size() + plan.percentiles().size()];
+        long[] high = new long[low.length];
+        Arrays.fill(high, Fold.UNBOUNDED);
+        for (int measure = 0; measure < measures.size(); measure++) {
+            Fold fold = measures.get(measure).fold();
+            low[measure] = fold == Fold.MIN ? caps[measure] : fold.identity();
+            high[measure] = fold == Fold.MIN ? fold.identity() : caps[measure];
+        }
+        low[0] = 1;
+        return new Groups.Bounds(low, high);
+    }
+
+    private Groups.@Nullable Bounds unseen() {
+        Shape shape = plan.view().shape();
+        long[] furthest = shape.identities();
+        for (List<SiteContribution> panel : panels) {
+            for (int measure = 0; measure < furthest.length; measure++) {
+                Fold fold = shape.folds().get(measure);
+                long cap = fold.identity();
+                for (SiteContribution witness : panel) {
+                    long[] caps = witness.caps();
+                    cap = caps == null ? cap : fold.merge(cap, caps[measure]);
+                }
+                furthest[measure] = fold.furthest(furthest[measure], cap);
+            }
+        }
+        return furthest[0] == 0 ? null : within(plan, furthest);
+    }
+
+    private Intervals merge(Place place, List<SiteContribution> panel) {
+        Shape shape = plan.view().shape();
+        List<SiteTotals> sheets = panel.stream()
+                .map(SiteContribution::sheet)
+                .filter(Objects::nonNull)
+                .toList();
+        long[][] known =
+                Intervals.empty(shape, shape.width() + plan.percentiles().size(), boardKeys.size());
+        sheets.forEach(sheet -> add(sheet.groups(), shape, known));
+        long[][] furthest =
+                sheets.stream().allMatch(sheet -> sheet.caps() == null) ? known : furthest(sheets, shape, known.length);
+        Intervals intervals = Intervals.between(place, shape, known, furthest, largeSums(sheets, shape, furthest));
+        Percentiles.bound(plan, sheets, boardKeys, intervals);
+        return intervals;
+    }
+
+    /** Adds up again, in full, each sum whose high end has stopped at the greatest long. */
+    private static LargeSums largeSums(List<SiteTotals> sheets, Shape shape, long[][] furthest) {
+        var large = new LargeSums();
+        for (int measure = 0; measure < shape.width(); measure++) {
+            long[] column = furthest[measure];
+            for (int group = 0; shape.folds().get(measure) == Fold.SUM && group < column.length; group++) {
+                if (column[group] == Fold.UNBOUNDED) {
+                    BigInteger low = BigInteger.ZERO;
+                    BigInteger high = BigInteger.ZERO;
+                    for (SiteTotals sheet : sheets) {
+                        low = low.add(sheet.leastSum(group, measure));
+                        high = high.add(sheet.greatestSum(group, measure));
+                    }
+                    large.put(measure, group, low, high);
+                }
+            }
+        }
+        return large;
+    }
+
+    private long[][] furthest(List<SiteTotals> sheets, Shape shape, int slots) {
+        long[][] furthest = Intervals.empty(shape, slots, boardKeys.size());
+        for (int measure = 0; measure < shape.width(); measure++) {
+            int which = measure;
+            Fold fold = shape.folds().get(measure);
+            if (fold.isAdditive() && sheets.stream().allMatch(sheet -> isSafeToAdd(sheet, which))) {
+                addUp(sheets, measure, furthest[measure]);
+            } else {
+                sheets.forEach(sheet -> mergeIn(sheet, which, fold, furthest[which]));
+            }
+        }
+        return furthest;
+    }
+
+    private static boolean isSafeToAdd(SiteTotals sheet, int measure) {
+        return sheet.total(measure) < SAFE_TOTAL
+                && !(sheet.caps() instanceof long[] caps && caps[measure] >= SAFE_TOTAL);
+    }
+
+    /** Gives every row all the caps, less those of the sheets that have it: one pass, however many sites withhold. */
+    private static void addUp(List<SiteTotals> sheets, int measure, long[] column) {
+        ToLongFunction<SiteTotals> capOf = sheet -> sheet.caps() instanceof long[] caps ? caps[measure] : 0;
+        Arrays.fill(column, sheets.stream().mapToLong(capOf).sum());
+        for (SiteTotals sheet : sheets) {
+            long cap = capOf.applyAsLong(sheet);
+            Tally groups = sheet.groups();
+            for (int row = 0; row < groups.size(); row++) {
+                column[(int) groups.number(row)] += sheet.furthest(row, measure) - cap;
+            }
+        }
+    }
+
+    private static void mergeIn(SiteTotals sheet, int measure, Fold fold, long[] column) {
+        var named = new BitSet();
+        for (int row = 0; row < sheet.groups().size(); row++) {
+            int group = (int) sheet.groups().number(row);
+            column[group] = fold.merge(column[group], sheet.furthest(row, measure));
+            named.set(group);
+        }
+        if (sheet.caps() instanceof long[] caps) {
+            Intervals.widen(column, fold, caps[measure], named);
+        }
+    }
+
+    private static void add(Tally tally, Shape shape, long[][] totals) {
+        for (int measure = 0; measure < shape.width(); measure++) {
+            Fold fold = shape.folds().get(measure);
+            long[] column = totals[measure];
+            for (int row = 0; row < tally.size(); row++) {
+                int group = (int) tally.number(row);
+                column[group] = fold.merge(column[group], tally.known(row, measure));
+            }
+        }
+    }
+}

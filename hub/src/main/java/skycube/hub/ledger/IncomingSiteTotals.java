@@ -1,0 +1,93 @@
+package skycube.hub.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
+import skycube.cube.Keys;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.wire.Plain;
+
+/**
+ * Takes the parts of an {@link OutgoingSiteTotals}, wherever they were cut. Its keys go into a table that can spill. A board then
+ * stores it as a <em>lesson</em>:
+ *
+ * <pre>
+ * the number of the sheet's groups, the row of each on this board, the whole sheet
+ * </pre>
+ */
+public final class IncomingSiteTotals {
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private final Span window;
+    private final Keys keys = new Keys();
+    /** What has come after the last whole key. */
+    private ByteWriter rest = new ByteWriter();
+
+    private @Nullable Shape shape;
+    private long records;
+    private int groups;
+
+    public IncomingSiteTotals(Span window) {
+        this.window = window;
+    }
+
+    /** @throws CorruptException if the copy has a flaw. That shows with the last part at the latest, before any board is changed. */
+    public void add(byte[] part, boolean isLast) {
+        rest.raw(part, 0, part.length);
+        if (shape == null || keys.size() < groups) {
+            takeKeys(rest.toArray());
+        }
+        if (isLast) {
+            var sheet = new SiteTotals(requireNonNull(shape), window);
+            sheet.read(new ByteReader(rest.toArray()));
+            if (keys.size() != groups || sheet.groups().size() != groups) {
+                throw new CorruptException("expected a sheet of " + groups + " groups, found " + keys.size() + " keys");
+            }
+        }
+    }
+
+    /** Writes its lesson and adds its keys to the board's, unless it is about records that have yet to come to that sheet. */
+    boolean writeLesson(SiteTotals sheet, Shape boardShape, Keys boardKeys, ByteWriter out) {
+        if (records > sheet.total(0) || !boardShape.equals(shape)) {
+            return false;
+        }
+        out.varint(groups);
+        for (int row = 0; row < groups; row++) {
+            out.varint(boardKeys.add(keys, row));
+        }
+        out.raw(rest.toArray(), 0, rest.size());
+        return true;
+    }
+
+    /** @param blank to read the other hub's sheet into */
+    static void replayLesson(ByteReader in, SiteTotals sheet, SiteTotals blank, Keys boardKeys) {
+        int[] groupOfRow = new int[in.count()];
+        Arrays.setAll(groupOfRow, _ -> in.below(boardKeys.size()));
+        blank.read(in);
+        sheet.learnFrom(blank, groupOfRow);
+    }
+
+    private void takeKeys(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        if (shape == null) {
+            records = in.varint();
+            shape = Plain.readShape(in);
+            groups = in.below(Integer.MAX_VALUE);
+        }
+        int left = in.remaining();
+        while (keys.size() < groups && left >= MAX_VARINT_BYTES) {
+            int length = in.below(Integer.MAX_VALUE);
+            if (length > in.remaining()) {
+                break;
+            }
+            keys.add(bytes, in.skip(length), length);
+            left = in.remaining();
+        }
+        rest = new ByteWriter().raw(bytes, bytes.length - left, left);
+    }
+}

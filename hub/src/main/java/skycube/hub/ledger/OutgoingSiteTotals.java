@@ -1,0 +1,56 @@
+package skycube.hub.ledger;
+
+import java.util.stream.IntStream;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Keys;
+import skycube.cube.Shape;
+import skycube.wire.Plain;
+
+/**
+ * A copy of a sheet as it was at one moment, for the other hub, whose board numbers the groups differently. The keys are most
+ * of it, and are read from the board's own as they are sent.
+ *
+ * <pre>
+ * records, shape, the number of the sheet's groups, the key of each, the whole sheet
+ * </pre>
+ */
+public final class OutgoingSiteTotals {
+    private final Keys keys;
+    private final int[] keyRows;
+    private final ByteReader sheetBytes;
+    private ByteWriter part = new ByteWriter();
+    private int sentKeys;
+
+    OutgoingSiteTotals(SiteTotals sheet, Shape shape, Keys boardKeys) {
+        keys = boardKeys.snapshot();
+        keyRows = IntStream.range(0, sheet.groups().size())
+                .map(row -> (int) sheet.groups().number(row))
+                .toArray();
+        Plain.write(shape, part.varint(sheet.total(0)));
+        part.varint(keyRows.length);
+        var whole = new ByteWriter();
+        sheet.write(whole);
+        sheetBytes = new ByteReader(whole.toArray());
+    }
+
+    public boolean isSent() {
+        return sheetBytes.remaining() == 0;
+    }
+
+    /** About what it holds that has yet to be sent. */
+    public long heapBytes() {
+        return (long) Integer.BYTES * keyRows.length + sheetBytes.remaining();
+    }
+
+    /** The next of its bytes: about so many, or the rest. */
+    public byte[] nextPart(int bytes) {
+        while (sentKeys < keyRows.length && part.size() < bytes) {
+            part.bytes(keys.get(keyRows[sentKeys++]));
+        }
+        int length = Math.clamp(bytes - part.size(), 0, sheetBytes.remaining());
+        byte[] next = part.raw(sheetBytes.raw(length), 0, length).toArray();
+        part = new ByteWriter();
+        return next;
+    }
+}

@@ -1,0 +1,399 @@
+package skycube.hub.ledger;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Buckets;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Fold;
+import skycube.cube.Keys;
+import skycube.cube.Range;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.cube.Sums;
+import skycube.cube.Totals;
+import skycube.wire.Chain;
+import skycube.wire.Plain;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
+
+/**
+ * What is known of one site's records in one window of one view. A group's true totals lie between what is
+ * {@linkplain Tally#known known} and {@link #furthest}, which are equal for a <em>current</em> group; those of a group
+ * that is not here lie within the {@link #caps}. Groups go by their row in the board's keys.
+ */
+public final class SiteTotals {
+    private static final int BUCKET_BITS = 32 - Integer.numberOfLeadingZeros(Buckets.COUNT);
+
+    private static final long OBJECT_BYTES = 40;
+
+    private final Shape shape;
+    private final Tally groups;
+    private final List<Tally> histograms;
+    /** By row of {@link #groups}: those that were named since the coverage last advanced. */
+    private final BitSet current = new BitSet();
+
+    private final Map<Range, Split> splits = new LinkedHashMap<>();
+    private final List<Source> sources = new ArrayList<>();
+    private long splitBytes;
+    private long[] delivered;
+    private long @Nullable [] caps;
+    /** By row, how far the totals could be when a chain started over at the present coverage. */
+    private @Nullable Totals ceilings;
+
+    private Status status;
+    private Tail tail = Tail.NONE;
+
+    SiteTotals(Shape shape, Span window) {
+        this.shape = shape;
+        groups = new Tally(shape.folds());
+        histograms = Stream.generate(() -> new Tally(List.of(Fold.COUNT)))
+                .limit(shape.distributions())
+                .toList();
+        delivered = shape.identities();
+        status = new Status(window, true, Status.OPEN, 0, null, List.of());
+    }
+
+    public Tally groups() {
+        return groups;
+    }
+
+    /** Its numbers hold a group and a bucket: see {@link #groupOf} and {@link #bucketOf}. */
+    public Tally histogram(int distribution) {
+        return histograms.get(distribution);
+    }
+
+    public static long cellOf(int group, int bucket) {
+        return (long) group << BUCKET_BITS | bucket;
+    }
+
+    public static int groupOf(long cell) {
+        return (int) (cell >>> BUCKET_BITS);
+    }
+
+    public static int bucketOf(long cell) {
+        return (int) cell & ((1 << BUCKET_BITS) - 1);
+    }
+
+    /** By measure; null if every group is exact. */
+    public long @Nullable [] caps() {
+        return caps;
+    }
+
+    public boolean isExact(int group) {
+        int row = caps == null ? Keys.ABSENT : groups.find(group);
+        return caps == null || (row != Keys.ABSENT && current.get(row));
+    }
+
+    /**
+     * How far the true total of a row of {@link #groups} can be. Caps are added to what their own chain delivered, not
+     * to what was inherited: a hub that remembers more must never show wider bounds than one that remembers less.
+     */
+    public long furthest(int row, int measure) {
+        Withheld withheld = withheld();
+        if (caps == null || withheld == null || current.get(row)) {
+            return groups.known(row, measure);
+        }
+        long bound = shape.folds().get(measure).merge(groups.own().get(row, measure), withheld.caps()[measure]);
+        return ceilings == null || row >= ceilings.size() ? bound : nearer(measure, bound, ceilings.get(row, measure));
+    }
+
+    /** What is known of a group's sum, in full. The group need not be on this sheet. */
+    public BigInteger leastSum(int group, int measure) {
+        int row = groups.find(group);
+        return row == Keys.ABSENT ? BigInteger.ZERO : groups.knownSum(row, measure);
+    }
+
+    /** How large a group's sum can be, in full. The group need not be on this sheet. */
+    public BigInteger greatestSum(int group, int measure) {
+        int row = groups.find(group);
+        return row == Keys.ABSENT ? Sums.of(caps == null ? 0 : caps[measure]) : furthestSum(row, measure);
+    }
+
+    /** What the present chain last said that it withholds. */
+    public @Nullable Withheld withheld() {
+        return status.withheld();
+    }
+
+    /** Over all the window's records, sent or not. */
+    public long total(int measure) {
+        Withheld withheld = withheld();
+        return withheld == null
+                ? delivered[measure]
+                : shape.folds().get(measure).merge(delivered[measure], withheld.totals()[measure]);
+    }
+
+    public Tail tail() {
+        return tail;
+    }
+
+    public boolean isComplete() {
+        return status.sealedAt() != Status.OPEN;
+    }
+
+    public long sealedAt() {
+        return status.sealedAt();
+    }
+
+    public long late() {
+        return status.late();
+    }
+
+    public @Nullable Split split(Range range) {
+        return splits.get(range);
+    }
+
+    public List<Source> sources() {
+        return List.copyOf(sources);
+    }
+
+    /** How many of the first {@link #sources} add nothing to the last. A hub that missed those can know as much. */
+    public int outdoneSources() {
+        boolean standsAlone = sources.size() > 1
+                && (ceilings == null || ceilings.size() == 0)
+                && !groups.owesToInheritance()
+                && histograms.stream().noneMatch(Tally::owesToInheritance);
+        return standsAlone ? sources.size() - 1 : 0;
+    }
+
+    /** Whether it has all that this chain has said of the window. */
+    public boolean follows(Chain chain) {
+        return !sources.isEmpty() && sources.getLast().chain().equals(chain);
+    }
+
+    /** Whether it has learned from those frames, or is sure to as the chain that is speaking goes on. */
+    public boolean getsTo(Source source, Chain speaking) {
+        return sources.stream().anyMatch(mine -> mine.includes(source))
+                || (source.chain().equals(speaking)
+                        && follows(speaking)
+                        && sources.getLast().firstFrame() <= source.firstFrame()
+                        && !tail.exists());
+    }
+
+    public long cells() {
+        return groups.size() + histograms.stream().mapToLong(Tally::size).sum();
+    }
+
+    long memoryBytes() {
+        return groups.memoryBytes()
+                + histograms.stream().mapToLong(Tally::memoryBytes).sum()
+                + 1_000L * (splits.size() + 1);
+    }
+
+    /** About what it takes of the heap at present. Its larger tables may have spilled. */
+    long heapBytes() {
+        return objectBytes()
+                + groups.heapBytes()
+                + histograms.stream().mapToLong(Tally::heapBytes).sum()
+                + current.size() / Byte.SIZE
+                + (ceilings == null ? 0 : ceilings.heapBytes())
+                + (withheld() instanceof Withheld held && held.coarse() != null
+                        ? held.coarse().cells().heapBytes()
+                        : 0)
+                + OBJECT_BYTES * (10L + shape.width());
+    }
+
+    /** About what it has in objects, which unlike its tables cannot spill. */
+    long objectBytes() {
+        return splitBytes + OBJECT_BYTES * sources.size() + groups.objectBytes();
+    }
+
+    /** Whether what {@link #write} writes is surely no more than about that. */
+    boolean fitsIn(long bytes) {
+        return memoryBytes() + objectBytes() <= bytes;
+    }
+
+    /** Comes before the update's cells. */
+    void begin(Chain chain, long frame, boolean advances, @Nullable Status news) {
+        boolean replacesCaps = (advances && !isComplete()) || sources.isEmpty();
+        var source = new Source(chain, frame, frame);
+        // The frames that went into a tail taught the sheet nothing, so its sources must not span them.
+        sources.add(follows(chain) && !tail.exists() ? sources.removeLast().joinedWith(source) : source);
+        if (news == null) {
+            return;
+        }
+        ceilings = replacesCaps ? null : news.fresh() ? presentCeilings() : ceilings;
+        if (news.fresh()) {
+            tail = tail.dropped();
+            groups.startOver();
+            histograms.forEach(Tally::startOver);
+            delivered = shape.identities();
+        }
+        long[] newCaps = news.withheld() == null ? null : news.withheld().caps();
+        if (replacesCaps) {
+            current.clear();
+        }
+        caps = replacesCaps ? newCaps : tighter(caps, newCaps);
+        news.splits().forEach(this::addSplit);
+        status = new Status(news.window(), false, news.sealedAt(), news.late(), news.withheld(), List.of());
+    }
+
+    void addGroup(int group, ByteReader totals) {
+        int row = groups.row(group);
+        for (int measure = 0; measure < delivered.length; measure++) {
+            long total = groups.add(row, measure, totals);
+            delivered[measure] = shape.folds().get(measure).merge(delivered[measure], total);
+        }
+        current.set(row);
+    }
+
+    void addBucket(int distribution, long cell, long count) {
+        Tally histogram = histograms.get(distribution);
+        histogram.add(histogram.row(cell), 0, count);
+    }
+
+    /**
+     * Comes to know all that the other hub's sheet does. That must be about no more records than this one, so that its
+     * lower bounds hold here. If it is about as many, they are the same records, and its upper bounds hold too.
+     *
+     * @param groupOfRow for each row of the other's groups, that group's row in this board's keys
+     */
+    void learnFrom(SiteTotals other, int[] groupOfRow) {
+        int knownRows = groups.size();
+        int[] rows = Arrays.stream(groupOfRow).map(groups::row).toArray();
+        Totals bounds = presentCeilings();
+        for (int row = knownRows; caps != null && row < groups.size(); row++) {
+            for (int measure = 0; measure < shape.width(); measure++) {
+                bounds.set(row, measure, caps[measure]);
+            }
+        }
+        for (int theirs = 0; theirs < rows.length; theirs++) {
+            groups.inherit(rows[theirs], other.groups, theirs);
+        }
+        for (int distribution = 0; distribution < histograms.size(); distribution++) {
+            Tally histogram = histograms.get(distribution);
+            Tally theirs = other.histogram(distribution);
+            for (int row = 0; row < theirs.size(); row++) {
+                int group = groupOfRow[other.groups.find(groupOf(theirs.number(row)))];
+                histogram.inherit(histogram.row(cellOf(group, bucketOf(theirs.number(row)))), theirs, row);
+            }
+        }
+        if (other.total(0) == total(0)) {
+            narrowTo(other, rows, bounds);
+        }
+        ceilings = bounds;
+        other.sources.forEach(this::addSource);
+    }
+
+    void write(ByteWriter out) {
+        Plain.write(
+                new Status(status.window(), false, sealedAt(), late(), withheld(), List.copyOf(splits.values())), out);
+        out.list(sources, source -> source.write(out))
+                .bytes(current.toByteArray())
+                .flag(caps != null);
+        LongStream.concat(Arrays.stream(delivered), caps == null ? LongStream.empty() : Arrays.stream(caps))
+                .forEach(out::varint);
+        out.varint(ceilings == null ? 0 : ceilings.size());
+        for (int cell = 0; ceilings != null && cell < ceilings.size() * shape.width(); cell++) {
+            ceilings.write(cell / shape.width(), cell % shape.width(), out);
+        }
+        groups.write(out);
+        histograms.forEach(histogram -> histogram.write(out));
+        tail.write(out);
+    }
+
+    void read(ByteReader in) {
+        status = Plain.readStatus(shape, in);
+        status.splits().forEach(this::addSplit);
+        sources.addAll(in.list(() -> Source.read(in)));
+        current.or(BitSet.valueOf(in.bytes()));
+        boolean capped = in.flag();
+        Arrays.setAll(delivered, _ -> in.varint());
+        caps = capped ? LongStream.generate(in::varint).limit(shape.width()).toArray() : null;
+        ceilings = new Totals(shape.folds());
+        for (int cell = 0, cells = in.count() * shape.width(); cell < cells; cell++) {
+            ceilings.read(ceilings.ensure(cell / shape.width()), cell % shape.width(), in);
+        }
+        groups.read(in);
+        histograms.forEach(histogram -> histogram.read(in));
+        readTail(in);
+    }
+
+    void readTail(ByteReader in) {
+        tail = Tail.read(in);
+    }
+
+    /** @param rows for each row of the other's groups, the same group's row here */
+    private void narrowTo(SiteTotals other, int[] rows, Totals bounds) {
+        var shared = new BitSet();
+        Totals theirBounds = other.presentCeilings();
+        for (int theirs = 0; theirs < rows.length; theirs++) {
+            int row = rows[theirs];
+            shared.set(row);
+            current.set(row, current.get(row) || other.current.get(theirs));
+            bounds.keepNearest(row, theirBounds, theirs);
+        }
+        for (int row = shared.nextClearBit(0);
+                other.caps != null && row < groups.size();
+                row = shared.nextClearBit(row + 1)) {
+            for (int measure = 0; measure < shape.width(); measure++) {
+                long bound = bounds.get(row, measure);
+                if (nearer(measure, bound, other.caps[measure]) != bound) {
+                    bounds.set(row, measure, other.caps[measure]);
+                }
+            }
+        }
+        caps = tighter(caps, other.caps);
+        other.splits.values().forEach(this::addSplit);
+    }
+
+    private void addSplit(Split split) {
+        splitBytes += split.bytes() - (splits.put(split.range(), split) instanceof Split old ? old.bytes() : 0);
+    }
+
+    /** The last source stays that of the chain which this sheet follows. */
+    private void addSource(Source source) {
+        if (sources.stream().noneMatch(source::overlaps)) {
+            sources.addFirst(source);
+        }
+        sources.replaceAll(mine -> mine.overlaps(source) ? mine.joinedWith(source) : mine);
+    }
+
+    /** At equal coverage both are true, since what is known has only grown. */
+    private long @Nullable [] tighter(long @Nullable [] a, long @Nullable [] b) {
+        if (a == null || b == null) {
+            return null;
+        }
+        return IntStream.range(0, a.length)
+                .mapToLong(measure -> nearer(measure, a[measure], b[measure]))
+                .toArray();
+    }
+
+    private long nearer(int measure, long a, long b) {
+        return shape.folds().get(measure).furthest(a, b) == a ? b : a;
+    }
+
+    /** As {@link #furthest}, but of a sum in full. */
+    private BigInteger furthestSum(int row, int measure) {
+        Withheld withheld = withheld();
+        if (caps == null || withheld == null || current.get(row)) {
+            return groups.knownSum(row, measure);
+        }
+        BigInteger bound = groups.own().sum(row, measure).add(Sums.of(withheld.caps()[measure]));
+        return ceilings == null || row >= ceilings.size() ? bound : bound.min(ceilings.sum(row, measure));
+    }
+
+    private Totals presentCeilings() {
+        var totals = new Totals(shape.folds());
+        for (int row = 0; row < groups.size(); row++) {
+            totals.ensure(row);
+            for (int measure = 0; measure < shape.width(); measure++) {
+                totals.set(row, measure, furthest(row, measure));
+                if (totals.isLargeSum(row, measure)) {
+                    totals.setSum(row, measure, furthestSum(row, measure));
+                }
+            }
+        }
+        return totals;
+    }
+}

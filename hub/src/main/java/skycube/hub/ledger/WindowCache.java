@@ -1,0 +1,317 @@
+package skycube.hub.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
+import skycube.cube.Now;
+import skycube.cube.Shape;
+import skycube.hub.Store;
+import skycube.hub.WorkerPool;
+import skycube.wire.Plain;
+
+/**
+ * The boards: all on disk, and the ones in use in memory too. Several threads may find boards, and add those of different views.
+ *
+ * <p>The boards in memory, the index of them all, the bookmarks and the frames in hand share half of the heap. So any board may leave memory
+ * whenever one is loaded or grows, and one that has changed must not be looked for again until its changes are written.
+ */
+final class WindowCache {
+    private static final char INDEX = 'i';
+    private static final long IDLE_MILLIS = 120_000;
+    private static final int MOST_DISCARDED_AT_ONCE = 20_000;
+
+    private static final class Slot {
+        /** Null while no fact has come. */
+        @Nullable
+        Shape shape;
+
+        volatile @Nullable WindowTotals board;
+        /** The board's, when it last changed. */
+        volatile long heapBytes;
+        /** Whether facts were thrown away, so that having no sheet no longer means having no records. */
+        boolean wasCleared;
+        /** Whether a failure threw them away, while answers still rested on them. */
+        boolean hasLostFacts;
+
+        long usedAt;
+        final WindowTotalsCharge charge = new WindowTotalsCharge();
+    }
+
+    /** A slot as it was at one moment, while other threads go on using it. */
+    private record Use(Slot slot, WindowTotals board, long at) {}
+
+    private final Store store;
+    private final WorkerPool workerPool;
+    private final Map<WindowId, Slot> slots = new ConcurrentHashMap<>();
+    private final long maxHeapBytes;
+    /** The boards are trimmed whenever they have grown by this much, and may always keep as much. */
+    private final long stepBytes;
+
+    private long untrimmedBytes;
+    private long reservedBytes;
+    private long now;
+
+    /** @param heapBytes the hub's, of which the window cache may take half */
+    WindowCache(Store store, WorkerPool workerPool, long heapBytes, Now start) {
+        maxHeapBytes = heapBytes / 2;
+        stepBytes = heapBytes / 16;
+        this.store = store;
+        this.workerPool = workerPool;
+        now = start.elapsed();
+        var shapes = new HashMap<Shape, Shape>();
+        store.scan(new byte[] {INDEX}, (key, value) -> {
+            var in = new ByteReader(value);
+            Slot slot = slots.computeIfAbsent(WindowId.ofKey(key), _ -> new Slot());
+            slot.wasCleared = in.flag();
+            slot.shape = in.flag() ? shapes.computeIfAbsent(Plain.readShape(in), shape -> shape) : null;
+            slot.hasLostFacts = in.remaining() > 0 && in.flag();
+            slot.usedAt = now;
+        });
+        // Every site will be waiting by the time that these are first needed.
+        Iterator<WindowId> recent = slots.keySet().stream()
+                .filter(id -> id.window().end() > start.wall() - IDLE_MILLIS)
+                .iterator();
+        for (long loaded = 0; recent.hasNext() && loaded < roomBytes(); ) {
+            loaded += find(recent.next()) instanceof WindowTotals board ? board.heapBytes() : 0;
+        }
+    }
+
+    @Nullable
+    WindowTotals find(WindowId id) {
+        Slot slot = slots.get(id);
+        if (slot == null) {
+            return null;
+        }
+        WindowTotals board;
+        synchronized (slot) {
+            if (slot.shape == null) {
+                return null;
+            }
+            slot.usedAt = now;
+            if (slot.board instanceof WindowTotals inMemory) {
+                return inMemory;
+            }
+            board = load(id, slot.shape);
+            slot.board = board;
+            slot.heapBytes = 0;
+        }
+        if (board != null) {
+            onChanged(board);
+        }
+        return board;
+    }
+
+    /** Counts what the board now takes of the heap. */
+    void onChanged(WindowTotals board) {
+        if (slots.get(board.id()) instanceof Slot slot) {
+            long growth = board.heapBytes() - slot.heapBytes;
+            slot.heapBytes = board.heapBytes();
+            trimIfDue(growth);
+        }
+    }
+
+    /** Leaves that much of its share to frames and bookmarks, until the next call. */
+    void leaveRoomFor(long bytes) {
+        long more = bytes - reservedBytes;
+        reservedBytes = bytes;
+        trimIfDue(more);
+    }
+
+    WindowTotals findOrAdd(WindowId id, Shape shape, Consumer<Store.Change> changes) {
+        if (find(id) instanceof WindowTotals board) {
+            return board;
+        }
+        Slot slot = slots.computeIfAbsent(id, _ -> new Slot());
+        slot.shape = shape;
+        var board = new WindowTotals(id, shape);
+        slot.board = board;
+        slot.heapBytes = 0;
+        slot.usedAt = now;
+        changes.accept(index(id, slot));
+        return board;
+    }
+
+    /** Changes every board in turn, and leaves in memory only those that were there. */
+    void forEach(Consumer<WindowTotals> change) {
+        for (WindowId id : slots.keySet().stream().sorted().toList()) {
+            boolean wasInMemory = isInMemory(id);
+            if (find(id) instanceof WindowTotals board) {
+                change.accept(board);
+                slots.computeIfPresent(id, (_, slot) -> {
+                    slot.board = wasInMemory ? board : null;
+                    return slot;
+                });
+            }
+        }
+    }
+
+    /** The board must be on the window cache. */
+    WindowTotalsCharge chargeOf(WindowId id) {
+        return requireNonNull(slots.get(id)).charge;
+    }
+
+    Stream<WindowTotalsCharge> charges() {
+        return slots.values().stream().map(slot -> slot.charge);
+    }
+
+    boolean isInMemory(WindowId id) {
+        return ifInMemory(id).isPresent();
+    }
+
+    Optional<WindowTotals> ifInMemory(WindowId id) {
+        return Optional.ofNullable(slots.get(id)).map(slot -> slot.board);
+    }
+
+    List<WindowTotals> inMemory() {
+        return slots.values().stream()
+                .map(slot -> slot.board)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    boolean hasHistograms(WindowId id) {
+        return slots.get(id) instanceof Slot slot && slot.shape != null && slot.shape.distributions() > 0;
+    }
+
+    boolean hasLostFacts(WindowId id) {
+        return slots.get(id) instanceof Slot slot && slot.hasLostFacts;
+    }
+
+    boolean wasCleared(WindowId id) {
+        Slot slot = slots.get(id);
+        return slot != null && slot.wasCleared;
+    }
+
+    /** Some of those that are not needed, and have not been used for so long. A site can make a million, and each takes time to discard. */
+    List<WindowId> unusedFor(long millis, Predicate<WindowId> isNeeded) {
+        return slots.entrySet().stream()
+                .filter(entry -> now - entry.getValue().usedAt >= millis)
+                .map(Map.Entry::getKey)
+                .filter(isNeeded.negate())
+                .limit(MOST_DISCARDED_AT_ONCE)
+                .sorted()
+                .toList();
+    }
+
+    /** @param coveredBy a site whose bookmark still covers the window, so that the loss of its facts must be remembered */
+    void discard(WindowId id, Optional<String> coveredBy, Consumer<Store.Change> changes) {
+        Slot old = slots.remove(id);
+        if (old != null && old.shape != null) {
+            deleteFacts(id, changes);
+        }
+        if (coveredBy.isEmpty()) {
+            changes.accept(new Store.Delete(id.key(INDEX).toArray()));
+            return;
+        }
+        var cleared = new Slot();
+        cleared.wasCleared = true;
+        cleared.charge.assignTo(coveredBy.get());
+        cleared.usedAt = now;
+        slots.put(id, cleared);
+        if (old == null || old.shape != null || old.hasLostFacts) {
+            changes.accept(index(id, cleared));
+        }
+    }
+
+    /** Throws away a board that answers still rest on, and remembers that. */
+    void discardAsLost(WindowId id, Consumer<Store.Change> changes) {
+        Slot slot = requireNonNull(slots.get(id));
+        slot.shape = null;
+        slot.board = null;
+        slot.wasCleared = true;
+        slot.hasLostFacts = true;
+        deleteFacts(id, changes);
+        changes.accept(index(id, slot));
+    }
+
+    /** Lets go of the boards that are idle. All their entries must have been written. */
+    void trim(long memoryBytes, Now time) {
+        now = time.elapsed();
+        long held = 0;
+        for (Use use : latestUses()) {
+            held += use.board.memoryBytes();
+            // A board that is still being reported to would only be read straight back, and large ones spill anyway.
+            if (now - use.at > (held > memoryBytes ? 10_000 : IDLE_MILLIS)) {
+                use.slot.board = null;
+            }
+        }
+    }
+
+    /** Lets go of those that the heap has no room for. Other threads that add to the boards wait meanwhile. */
+    private synchronized void trimIfDue(long growth) {
+        untrimmedBytes += growth;
+        if (untrimmedBytes > stepBytes) {
+            untrimmedBytes = 0;
+            long left = roomBytes();
+            for (Use use : latestUses()) {
+                left -= use.slot.heapBytes;
+                if (left < 0) {
+                    use.slot.board = null;
+                }
+            }
+        }
+    }
+
+    private long roomBytes() {
+        return Math.max(stepBytes, maxHeapBytes - WindowTotalsCharge.INDEX_BYTES * slots.size() - reservedBytes);
+    }
+
+    /** Of the boards in memory, the latest first. */
+    private List<Use> latestUses() {
+        return slots.values().stream()
+                .map(slot -> slot.board instanceof WindowTotals board ? new Use(slot, board, slot.usedAt) : null)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(use -> -use.at))
+                .toList();
+    }
+
+    /**
+     * Null if the entries cannot be replayed, although the store found them sound. That is a bug, which the other hub
+     * would meet too, and at each start. So it costs this board and not the store.
+     */
+    private @Nullable WindowTotals load(WindowId id, Shape shape) {
+        var board = new WindowTotals(id, shape);
+        try {
+            board.load(store);
+            return board;
+        } catch (UncheckedIOException | CorruptException ofDiskOrStore) {
+            throw ofDiskOrStore;
+        } catch (RuntimeException failure) {
+            workerPool.report(id.window(), failure);
+            var changes = new ArrayList<Store.Change>();
+            discardAsLost(id, changes::add);
+            store.write(changes);
+            return null;
+        }
+    }
+
+    private static void deleteFacts(WindowId id, Consumer<Store.Change> changes) {
+        changes.accept(new Store.Delete(id.key(Entries.TABLE).toArray()));
+        changes.accept(new Store.Delete(id.key(Run.TABLE).toArray()));
+    }
+
+    private static Store.Put index(WindowId id, Slot slot) {
+        var out = new ByteWriter().flag(slot.wasCleared).flag(slot.shape != null);
+        if (slot.shape != null) {
+            Plain.write(slot.shape, out);
+        }
+        return new Store.Put(
+                id.key(INDEX).toArray(), out.flag(slot.hasLostFacts).toArray());
+    }
+}

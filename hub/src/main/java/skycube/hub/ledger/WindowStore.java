@@ -1,0 +1,382 @@
+package skycube.hub.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Fold;
+import skycube.cube.Keys;
+import skycube.cube.Now;
+import skycube.cube.Place;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.hub.Store;
+import skycube.hub.WorkerPool;
+import skycube.wire.Chain;
+import skycube.wire.FleetSite;
+import skycube.wire.Frame;
+import skycube.wire.LogHistory;
+import skycube.wire.Message;
+import skycube.wire.Report;
+
+/** Every site's facts. They take effect in memory and reach the disk in one step, {@link #commit}. */
+public final class WindowStore {
+    private static final char KNOWN_LOGS = 's';
+    /** A known log's position is also stored alone, so that a frame does not write all the log's epochs again. */
+    private static final char POSITIONS = 'S';
+
+    /** The other hub may still be asking about a window that is final here. */
+    public static final long LINGER_MILLIS = 20_000;
+
+    /** A smaller heap is given its limits as if it were this large, since a few boards would exceed them. */
+    private static final long LEAST_HEAP_BYTES = 64 << 20;
+
+    /**
+     * @param log the history that the chain comes from, in its first frame
+     * @param cutAt by position, when the site is last known to have had no later batch, by this hub's elapsed time
+     */
+    public record Arrival(
+            String site,
+            Chain chain,
+            long number,
+            Message.Progress progress,
+            Optional<LogHistory> log,
+            LongUnaryOperator cutAt,
+            Frame frame) {}
+
+    /**
+     * Which of a view's windows have changed for a site: those named, and all that start at {@code grownFrom} or later.
+     *
+     * @param unfinished whether more of them is on its way
+     */
+    public record News(String site, long view, Set<Span> named, boolean unfinished, long grownFrom) {}
+
+    private final Store store;
+    private final WorkerPool workerPool;
+
+    private final WindowCache windowCache;
+    private final WindowTotalsBudget budget;
+    private final SiteQuota quota;
+    private final long heapBytes;
+
+    private final SortedMap<Long, SortedMap<String, CoverageTracker>> coverageTracker = new TreeMap<>();
+    private final Map<String, KnownLog> logs = new TreeMap<>();
+    private final Map<String, Long> seals = new TreeMap<>();
+
+    public WindowStore(Store store, WorkerPool workerPool, Hub.Capacity capacity, Now now) {
+        this.store = store;
+        this.workerPool = workerPool;
+        heapBytes = Math.max(LEAST_HEAP_BYTES, capacity.heapBytes());
+        AtomicWrite.recover(store);
+        windowCache = new WindowCache(store, workerPool, heapBytes, now);
+        quota = new SiteQuota(capacity.heapBytes(), store);
+        budget = new WindowTotalsBudget(capacity, store, windowCache);
+        store.scan(new byte[] {CoverageTracker.TABLE}, (key, value) -> {
+            var in = new ByteReader(Arrays.copyOfRange(key, 1, key.length));
+            coverageTracker.computeIfAbsent(in.fixed(), _ -> new TreeMap<>()).put(in.text(), CoverageTracker.of(value));
+        });
+        store.scan(new byte[] {KNOWN_LOGS}, (_, value) -> {
+            var in = new ByteReader(value);
+            logs.put(in.text(), KnownLog.read(in));
+        });
+        store.scan(new byte[] {POSITIONS}, (_, value) -> {
+            var in = new ByteReader(value);
+            String site = in.text();
+            logs.put(site, knownLog(site).at(in.varint()));
+        });
+    }
+
+    public KnownLog knownLog(String site) {
+        return logs.getOrDefault(site, KnownLog.NONE);
+    }
+
+    /** Forgets all facts of the site if it has lost data since they came. Returns whether it did. */
+    public boolean applyLosses(FleetSite site) {
+        String name = site.name();
+        if (site.losses().isEmpty()
+                || site.losses().getLast().epoch() == knownLog(name).lossEpoch()) {
+            return false;
+        }
+        // The bookmarks go first: with a bookmark, a window without a sheet would count as empty after a crash.
+        dropBookmarks(name);
+        windowCache.forEach(board -> removeSheet(board, name));
+        recountQuota();
+        store.write(know(name, KnownLog.after(site.losses().getLast())));
+        store.sync();
+        return true;
+    }
+
+    /** How many series the site's bookmarks of that view have. Each report of the view goes through them. */
+    public int bookmarkedSeries(String site, long view) {
+        return marksOf(view).get(site) instanceof CoverageTracker marks ? marks.size() : 0;
+    }
+
+    public long freeDiskBytes() {
+        return store.freeBytes();
+    }
+
+    /** Why the hub has no room for more of that site's facts, if it has none. */
+    public Optional<String> excessOf(String site) {
+        return quota.excessOf(site);
+    }
+
+    /** The site's present chain must be dropped too, since its next report would claim every window of its series. */
+    public void dropBookmarks(String site) {
+        coverageTracker.forEach((view, bySite) -> {
+            if (bySite.remove(site) != null) {
+                store.write(List.of(new Store.Delete(CoverageTracker.keyOf(view, site))));
+            }
+        });
+    }
+
+    public @Nullable WindowTotals board(WindowId id) {
+        return windowCache.find(id);
+    }
+
+    /** Whether {@link #board} would return it without reading the disk. Those in use are. */
+    public boolean isInMemory(WindowId id) {
+        return windowCache.isInMemory(id);
+    }
+
+    /** Whether those keys, or a snapshot of them, belong to that board as it is in memory. */
+    public boolean sharesKeys(WindowId id, Keys keys) {
+        return windowCache
+                .ifInMemory(id)
+                .filter(board -> board.keys().lineage() == keys.lineage())
+                .isPresent();
+    }
+
+    /** Whether some site holds back part of that window. */
+    public boolean withholds(WindowId id) {
+        WindowTotals board = windowCache.find(id);
+        return board != null && board.withholds();
+    }
+
+    /** Empty if the site has said nothing of that window. */
+    public Optional<SiteContribution> witness(Place place, WindowId id, @Nullable WindowTotals board) {
+        SiteTotals sheet = board == null ? null : board.sheet(place.site());
+        if (sheet != null && sheet.isComplete()) {
+            return Optional.of(new SiteContribution(place, sheet.sealedAt(), Now.LONG_AGO, false, sheet));
+        }
+        CoverageTracker marks = marksOf(id.view()).get(place.site());
+        if (marks == null || (sheet == null && windowCache.wasCleared(id))) {
+            return Optional.empty();
+        }
+        OptionalLong through = marks.through(id.window());
+        return through.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new SiteContribution(
+                        place,
+                        through.getAsLong(),
+                        marks.cutAt(id.window()),
+                        marks.isSlowed(id.window(), seals.getOrDefault(place.site(), Long.MAX_VALUE)),
+                        sheet));
+    }
+
+    /** Whether that chain will report the window, up to its seal, without being asked. */
+    public boolean isFollowed(String site, Chain chain, WindowId id) {
+        CoverageTracker marks = marksOf(id.view()).get(site);
+        return marks != null && marks.isFollowed(chain, id.window()) && !windowCache.wasCleared(id);
+    }
+
+    /** The boards that have, or are bound to get, more groups than one may hold. */
+    public Set<WindowId> full() {
+        return budget.full();
+    }
+
+    /** Tails hold no histograms, so such a board is of no use to a merge on disk. */
+    public boolean hasHistograms(WindowId id) {
+        return windowCache.hasHistograms(id);
+    }
+
+    public void markFull(WindowId id) {
+        budget.markFull(id);
+    }
+
+    /**
+     * Whether a failure has cost that board facts which answers may have shown. It fills again as the sites repeat the
+     * window, but only a final answer is sure not to regress from those.
+     */
+    public boolean hasLostFacts(WindowId id) {
+        return windowCache.hasLostFacts(id);
+    }
+
+    /** Those sites' groups with their {@link Tail}s. It no longer depends on the board. */
+    public SortedGroups sorted(WindowTotals board, List<SiteContribution> witnesses) {
+        return new SortedGroups(store, board, witnesses);
+    }
+
+    /** Room on disk to put that board's groups in another order. Sorts in the same space write over each other. */
+    public ExternalSort sortOf(WindowTotals board, int space, List<Fold> folds) {
+        return new ExternalSort(store, board.id(), space, folds);
+    }
+
+    /**
+     * One site's sheet, for the other hub to {@link #learnFrom}. Empty if there is none, or if its totals alone take more of the
+     * heap than an evaluation may, so that no reader can have seen them.
+     */
+    public Optional<OutgoingSiteTotals> copyOf(WindowId id, String site) {
+        return Optional.ofNullable(windowCache.find(id)).flatMap(board -> board.copyOf(site, heapBytes / 6));
+    }
+
+    /** Syncs what it has learned. Empty if the copy is ahead of this hub's sheet, and must be offered again later. */
+    public Optional<News> learnFrom(WindowId id, String site, IncomingSiteTotals copy) {
+        AtomicWrite changes = newWrite();
+        if (!(windowCache.find(id) instanceof WindowTotals board && board.learnFrom(site, copy, changes))) {
+            return Optional.empty();
+        }
+        changes.commit();
+        store.sync();
+        windowCache.onChanged(board);
+        return Optional.of(new News(site, id.view(), Set.of(id.window()), false, Long.MAX_VALUE));
+    }
+
+    /**
+     * Applies the frames and syncs them.
+     *
+     * @param copies how many copies of a board's totals the answers that rest on it hold
+     */
+    public List<News> commit(List<Arrival> arrivals, ToIntFunction<WindowId> copies) {
+        AtomicWrite changes = newWrite();
+        var shared = new ViewReportApplier.Shared(windowCache, budget, quota, workerPool, heapBytes, changes);
+        var byView = new LinkedHashMap<Long, ViewReportApplier>();
+        for (Arrival arrival : arrivals) {
+            for (Report report : arrival.frame().reports()) {
+                byView.computeIfAbsent(
+                                report.view(),
+                                view -> new ViewReportApplier(
+                                        view, coverageTracker.computeIfAbsent(view, _ -> new TreeMap<>()), shared))
+                        .add(arrival, report);
+            }
+            seals.put(arrival.site(), arrival.progress().sealedBefore());
+            KnownLog log = knownLog(arrival.site());
+            know(
+                            arrival.site(),
+                            log.advancedTo(arrival.log(), arrival.progress().position()))
+                    .forEach(changes);
+        }
+        List<ViewReportApplier> views = List.copyOf(byView.values());
+        windowCache.leaveRoomFor(quota.bookmarkBytes()
+                + arrivals.stream().mapToLong(one -> one.frame().heapBytes()).sum());
+        List<List<News>> news = workerPool.map(views, ViewReportApplier::apply);
+        windowCache.leaveRoomFor(quota.bookmarkBytes());
+        budget.onGrown(views.stream().flatMap(view -> view.grown().stream()).toList(), copies);
+        changes.commit();
+        store.sync();
+        return news.stream().flatMap(List::stream).toList();
+    }
+
+    /**
+     * Throws away what no answer needs any more, and keeps memory within bounds.
+     *
+     * @param unfinished by view, each query's windows from the oldest that is not final on
+     * @param hasLeftBy whether a site is retired or written off for a window, so that its bookmark does not count there
+     */
+    public void tidy(
+            Predicate<WindowId> isNeeded,
+            LongFunction<List<Series>> unfinished,
+            BiPredicate<String, Span> hasLeftBy,
+            long memoryBytes,
+            Now now) {
+        windowCache.trim(memoryBytes, now);
+        AtomicWrite changes = newWrite();
+        for (long view : coverageTracker.keySet()) {
+            List<Series> needed = unfinished.apply(view);
+            if (needed.isEmpty()) {
+                dropAbandoned(view, changes);
+            }
+            prune(view, needed, changes);
+        }
+        coverageTracker.values().removeIf(Map::isEmpty);
+        for (WindowId id : windowCache.unusedFor(LINGER_MILLIS, isNeeded)) {
+            budget.onDiscarded(id);
+            windowCache.discard(
+                    id,
+                    marksOf(id.view()).entrySet().stream()
+                            .filter(marks ->
+                                    marks.getValue().through(id.window()).isPresent()
+                                            && !hasLeftBy.test(marks.getKey(), id.window()))
+                            .map(Map.Entry::getKey)
+                            .findFirst(),
+                    changes);
+        }
+        changes.commit();
+        recountQuota();
+    }
+
+    private AtomicWrite newWrite() {
+        return new AtomicWrite(store, heapBytes / 32);
+    }
+
+    /** A board that only this site had goes too. */
+    private void removeSheet(WindowTotals board, String site) {
+        AtomicWrite changes = newWrite();
+        board.remove(site, changes);
+        if (!board.hasSheets() && !windowCache.wasCleared(board.id())) {
+            budget.onDiscarded(board.id());
+            windowCache.discard(board.id(), Optional.empty(), changes);
+        }
+        changes.commit();
+    }
+
+    private void recountQuota() {
+        quota.clear();
+        windowCache.charges().forEach(charge -> quota.add(charge.site(), charge.usage()));
+        coverageTracker
+                .values()
+                .forEach(bySite -> bySite.forEach((site, marks) -> quota.addBookmarks(site, marks.heapBytes())));
+    }
+
+    private void prune(long view, List<Series> needed, Consumer<Store.Change> changes) {
+        marksOf(view).forEach((site, marks) -> {
+            if (marks.prune(needed)) {
+                changes.accept(marks.save(view, site));
+            }
+        });
+    }
+
+    private void dropAbandoned(long view, Consumer<Store.Change> changes) {
+        for (String site : List.copyOf(marksOf(view).keySet())) {
+            Long sealedBefore = seals.get(site);
+            if (sealedBefore != null && requireNonNull(marksOf(view).get(site)).isAbandoned(sealedBefore)) {
+                marksOf(view).remove(site);
+                changes.accept(new Store.Delete(CoverageTracker.keyOf(view, site)));
+            }
+        }
+    }
+
+    private SortedMap<String, CoverageTracker> marksOf(long view) {
+        return coverageTracker.getOrDefault(view, Collections.emptySortedMap());
+    }
+
+    private List<Store.Change> know(String site, KnownLog log) {
+        boolean hasOnlyMoved = knownLog(site).at(log.position()).equals(log);
+        logs.put(site, log);
+        Store.Put position = putOfSite(POSITIONS, site, out -> out.varint(log.position()));
+        return hasOnlyMoved ? List.of(position) : List.of(putOfSite(KNOWN_LOGS, site, log::write), position);
+    }
+
+    private static Store.Put putOfSite(char table, String site, Consumer<ByteWriter> value) {
+        var out = new ByteWriter().text(site);
+        value.accept(out);
+        return new Store.Put(new ByteWriter().oneByte(table).text(site).toArray(), out.toArray());
+    }
+}

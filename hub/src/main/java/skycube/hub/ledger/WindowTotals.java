@@ -1,0 +1,350 @@
+package skycube.hub.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Keys;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.hub.Store;
+import skycube.hub.WorkerPool;
+import skycube.hub.ledger.Entries.Entry;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
+
+/**
+ * All sites' sheets for one window of one view, over one set of keys, so that merging them is arithmetic on arrays.
+ *
+ * <p>On disk a board is its {@link Entries}, and in memory it is what replaying them gives: a sheet is changed by writing
+ * an entry's body and reading that back, so the two cannot differ. A body is its {@link Kind}, and what that names.
+ */
+public final class WindowTotals {
+    private enum Kind {
+        /** A {@link Posting}. */
+        POSTING,
+        /** A whole {@link SiteTotals}. These replace the entries so far, once they have grown long. */
+        SHEET,
+        /** The sheet's {@link Tail}, which has grown by a run. */
+        TAIL,
+        /** What an {@link IncomingSiteTotals} has taught. */
+        LESSON;
+
+        ByteWriter body() {
+            return new ByteWriter().oneByte(ordinal());
+        }
+    }
+
+    /** Too few to be worth handing to other threads. */
+    private static final long FEW_CELLS = 20_000;
+
+    /** Of a site's records. It sends larger groups even to a full board, and there are at most 20,000 of those. */
+    private static final double SMALL_SHARE = 0.00005;
+
+    private static final long EMPTY_BYTES = 600;
+
+    private final WindowId id;
+    private final Shape shape;
+    private final Keys keys = new Keys();
+    private final Entries entries;
+    private final Map<String, SiteTotals> sheets = new TreeMap<>();
+
+    /** These are kept as the sheets change: thousands of boards are asked for them again and again. */
+    private int pressed;
+
+    private int withholding;
+    private int open;
+    private long sheetBytes;
+    private long objectBytes;
+    private long sheetHeapBytes;
+
+    WindowTotals(WindowId id, Shape shape) {
+        this.id = id;
+        this.shape = shape;
+        entries = new Entries(id, keys);
+    }
+
+    WindowId id() {
+        return id;
+    }
+
+    public Shape shape() {
+        return shape;
+    }
+
+    public Keys keys() {
+        return keys;
+    }
+
+    public @Nullable SiteTotals sheet(String site) {
+        return sheets.get(site);
+    }
+
+    /** Each group counts once for each site that has it. */
+    public long groupsOfAllSites() {
+        return sheets.values().stream()
+                .mapToLong(sheet -> sheet.groups().size())
+                .sum();
+    }
+
+    boolean isPressed() {
+        return pressed > 0;
+    }
+
+    boolean withholds() {
+        return withholding > 0;
+    }
+
+    /** Whether some site that has reported the window has yet to seal it. */
+    public boolean isOpen() {
+        return open > 0;
+    }
+
+    /**
+     * Ask only a large board. That is a flood's, so each record that is withheld may be a group of its own. When dozens of
+     * sites are pressed at once, that is only the beginning, and what is let in meanwhile weighs on every revision.
+     */
+    boolean outgrows(long mostKeys) {
+        List<Withheld> held = withheld();
+        double records =
+                held.stream().mapToDouble(withheld -> withheld.totals()[0]).sum();
+        long pressed = held.stream().filter(Withheld::pressed).count();
+        return keys.size() + records * Math.max(1, pressed / 8.0) > mostKeys;
+    }
+
+    long memoryBytes() {
+        return keys.memoryBytes() + sheetBytes;
+    }
+
+    /** About what it takes of the heap at present. Its larger tables may have spilled. */
+    long heapBytes() {
+        return EMPTY_BYTES + keys.heapBytes() + sheetHeapBytes;
+    }
+
+    /** The part of that which can never spill. */
+    long objectBytes() {
+        return objectBytes;
+    }
+
+    /** What it has stored, before the store compresses that, and without its tails. */
+    long diskBytes() {
+        return entries.bytes();
+    }
+
+    boolean hasSheets() {
+        return !sheets.isEmpty();
+    }
+
+    void load(Store store) {
+        entries.load(store, this::replay);
+    }
+
+    /**
+     * Applies the updates, and returns how many bytes they have added to tails.
+     *
+     * @param overflows whether what sites have left of a sealed window is to go into tails
+     * @param changes takes what must be written for them to last
+     */
+    long apply(List<Update> updates, boolean overflows, WorkerPool workerPool, Consumer<Store.Change> changes) {
+        long tailBytes = 0;
+        for (List<Update> wave : inWaves(updates)) {
+            var recorded = new ArrayList<Update>();
+            for (Update update : wave) {
+                SiteTotals sheet = sheets.get(update.site());
+                if (update.status() instanceof Status status && status.fresh()) {
+                    recorded.add(update);
+                } else if (sheet == null || !sheet.follows(update.chain())) {
+                    // Without the window's beginning in this chain, its increments would mean nothing.
+                    continue;
+                } else if (sheet.tail().exists() || (overflows && beginsTail(sheet, update))) {
+                    tailBytes += extend(sheet.tail(), update, changes);
+                } else {
+                    recorded.add(update);
+                }
+            }
+            record(recorded, workerPool, changes);
+        }
+        return tailBytes;
+    }
+
+    /** Whether its entries are far longer than its sheets. */
+    boolean isLong() {
+        return entries.bytes() > 2 * (memoryBytes() + objectBytes) + 100_000L * sheets.size();
+    }
+
+    /** Replaces the entries by the sheets, unless one of those is too large to write in one piece. */
+    void rewriteIfLong(long maxSheetBytes, Consumer<Store.Change> changes) {
+        if (isLong() && sheets.values().stream().allMatch(sheet -> sheet.fitsIn(maxSheetBytes))) {
+            rewrite(changes);
+        }
+    }
+
+    /** Whether it goes into a tail that has begun, and does not end it. No answer can then change. */
+    boolean onlyLengthensTail(Update update) {
+        return sheets.get(update.site()) instanceof SiteTotals sheet
+                && sheet.follows(update.chain())
+                && sheet.tail().exists()
+                && update.status() instanceof Status status
+                && !status.fresh()
+                && status.withheld() != null;
+    }
+
+    /** The most groups that it and its tails can come to have, if each record that the sheets lack is one. */
+    public long mostGroups() {
+        return keys.size()
+                + withheld().stream()
+                        .mapToLong(withheld -> withheld.totals()[0])
+                        .sum();
+    }
+
+    private List<Withheld> withheld() {
+        return sheets.values().stream()
+                .map(SiteTotals::withheld)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Empty if there is no such sheet, or if it does not fit in that many bytes without its keys. */
+    Optional<OutgoingSiteTotals> copyOf(String site, long mostBytes) {
+        return Optional.ofNullable(sheets.get(site))
+                .filter(sheet -> sheet.fitsIn(mostBytes))
+                .map(sheet -> new OutgoingSiteTotals(sheet, shape, keys));
+    }
+
+    /** Returns false if the copy is about records that have yet to come here. */
+    boolean learnFrom(String site, IncomingSiteTotals copy, Consumer<Store.Change> changes) {
+        ByteWriter body = Kind.LESSON.body();
+        boolean learns = sheets.get(site) instanceof SiteTotals sheet && copy.writeLesson(sheet, shape, keys, body);
+        if (learns) {
+            enter(site, body, changes);
+        }
+        return learns;
+    }
+
+    /** Drops the site's sheet. */
+    void remove(String site, Consumer<Store.Change> changes) {
+        if (sheets.remove(site) instanceof SiteTotals sheet) {
+            count(sheet, -1);
+            rewrite(changes);
+            changes.accept(new Store.Delete(id.key(Run.TABLE).text(site).toArray()));
+        }
+    }
+
+    /** Each site's first update, then each one's second, and so on. */
+    private static List<List<Update>> inWaves(List<Update> updates) {
+        var waves = new ArrayList<List<Update>>();
+        var counts = new HashMap<String, Integer>();
+        for (Update update : updates) {
+            int wave = counts.merge(update.site(), 1, Integer::sum) - 1;
+            if (wave == waves.size()) {
+                waves.add(new ArrayList<>());
+            }
+            waves.get(wave).add(update);
+        }
+        return waves;
+    }
+
+    /** Large groups and replies go on the sheet for as long as they can. A small group that is new here ends that. */
+    private boolean beginsTail(SiteTotals sheet, Update update) {
+        double small = Math.max(1, SMALL_SHARE * sheet.total(0));
+        return sheet.isComplete()
+                && sheet.caps() != null
+                && update.blocks().stream()
+                        .map(Partial::groups)
+                        .anyMatch(groups -> IntStream.range(0, groups.size())
+                                .anyMatch(row -> groups.get(row, 0) > 0
+                                        && groups.get(row, 0) <= small
+                                        && keys.find(groups.keys().get(row)) == Keys.ABSENT));
+    }
+
+    /** Returns by how many bytes. */
+    private long extend(Tail tail, Update update, Consumer<Store.Change> changes) {
+        ByteWriter body = Kind.TAIL.body();
+        tail.longer(update.status() instanceof Status status && status.withheld() == null)
+                .write(body);
+        enter(update.site(), body, changes);
+        return Run.write(Run.key(id, update.site(), tail.endRun()), shape, update.blocks(), changes);
+    }
+
+    /** Sheets share only the keys, so all but adding new ones is done side by side. */
+    private void record(List<Update> wave, WorkerPool workerPool, Consumer<Store.Change> changes) {
+        WorkerPool hands = wave.stream().mapToLong(Update::cells).sum() > FEW_CELLS ? workerPool : WorkerPool.NONE;
+        var postings = new ArrayList<>(hands.map(wave, update -> new Posting(update, shape, keys)));
+        postings.forEach(posting -> posting.addNewGroups(keys));
+        List<SiteTotals> posted =
+                wave.stream().map(update -> takeOut(update.site())).toList();
+        for (; !postings.isEmpty(); postings.removeIf(Posting::isWritten)) {
+            entries.add(hands.map(postings, this::postNextPiece), changes);
+        }
+        posted.forEach(sheet -> count(sheet, 1));
+    }
+
+    private Entry postNextPiece(Posting posting) {
+        SiteTotals sheet = requireNonNull(sheets.get(posting.site()));
+        ByteWriter body = Kind.POSTING.body();
+        posting.writeNextPiece(sheet, body);
+        var entry = new Entry(posting.site(), body.toArray());
+        replayOn(sheet, new ByteReader(entry.body()));
+        return entry;
+    }
+
+    private void rewrite(Consumer<Store.Change> changes) {
+        changes.accept(entries.clear());
+        sheets.forEach((site, sheet) -> {
+            ByteWriter body = Kind.SHEET.body();
+            sheet.write(body);
+            entries.add(List.of(new Entry(site, body.toArray())), changes);
+        });
+    }
+
+    private void enter(String site, ByteWriter body, Consumer<Store.Change> changes) {
+        var entry = new Entry(site, body.toArray());
+        replay(site, new ByteReader(entry.body()));
+        entries.add(List.of(entry), changes);
+    }
+
+    private void replay(String site, ByteReader body) {
+        SiteTotals sheet = takeOut(site);
+        replayOn(sheet, body);
+        count(sheet, 1);
+    }
+
+    private void replayOn(SiteTotals sheet, ByteReader body) {
+        switch (Kind.values()[body.below(Kind.values().length)]) {
+            case POSTING -> Posting.replay(body, sheet, shape, keys);
+            case SHEET -> sheet.read(body);
+            case TAIL -> sheet.readTail(body);
+            case LESSON -> IncomingSiteTotals.replayLesson(body, sheet, new SiteTotals(shape, id.window()), keys);
+        }
+    }
+
+    /** A sheet leaves the board's accounts while it changes, and is then counted in again. */
+    private SiteTotals takeOut(String site) {
+        if (sheets.get(site) instanceof SiteTotals old) {
+            count(old, -1);
+        }
+        return sheets.computeIfAbsent(site, _ -> new SiteTotals(shape, id.window()));
+    }
+
+    private void count(SiteTotals sheet, int times) {
+        boolean isPressed = sheet.withheld() instanceof Withheld withheld
+                && withheld.pressed()
+                && !sheet.tail().isWhole();
+        pressed += isPressed ? times : 0;
+        withholding += sheet.caps() != null ? times : 0;
+        open += sheet.isComplete() ? 0 : times;
+        sheetBytes += times * sheet.memoryBytes();
+        objectBytes += times * sheet.objectBytes();
+        sheetHeapBytes += times * sheet.heapBytes();
+    }
+}

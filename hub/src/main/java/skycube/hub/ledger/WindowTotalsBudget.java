@@ -1,0 +1,112 @@
+package skycube.hub.ledger;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import skycube.hub.Hub;
+import skycube.hub.Store;
+
+/**
+ * Decides which boards are <em>full</em>. Sites withhold the small groups of a full board while its window is open, and
+ * afterwards those go into {@link Tail}s on disk. A board stays full until it is discarded.
+ *
+ * <p>There are two limits. That on groups sees a flood coming, from what the sites withhold. That on bytes holds for
+ * whatever the first misses: many windows of middling size, long keys, a small disk.
+ */
+final class WindowTotalsBudget {
+    /** A board counts as large from this fraction of a limit on. */
+    private static final int LARGE_DIVISOR = 16;
+    /** A board that no site is pressed on is no flood's, and is full only when all boards hold this many times as much. */
+    private static final long CALM_FACTOR = 4;
+    /** All boards may double at once, and the tables that they leave behind stay on the disk for a while. */
+    private static final int DISK_DIVISOR = 4;
+    /** Withholding from a smaller board would save nothing worth having. */
+    private static final long SMALL_BYTES = 1 << 18;
+
+    private final Hub.Capacity capacity;
+    private final Store store;
+    private final WindowCache windowCache;
+    private final Set<WindowId> full = new TreeSet<>();
+
+    WindowTotalsBudget(Hub.Capacity capacity, Store store, WindowCache windowCache) {
+        this.capacity = capacity;
+        this.store = store;
+        this.windowCache = windowCache;
+    }
+
+    Set<WindowId> full() {
+        return Collections.unmodifiableSet(full);
+    }
+
+    void markFull(WindowId id) {
+        full.add(id);
+    }
+
+    void onDiscarded(WindowId id) {
+        full.remove(id);
+    }
+
+    /** Whether withholding from it would save anything. Any thread may ask. */
+    boolean isWorthLimiting(WindowTotals board) {
+        return !full.contains(board.id()) && (hasManyGroups(board) || board.memoryBytes() > SMALL_BYTES);
+    }
+
+    /**
+     * @param grown only those that are {@linkplain #isWorthLimiting worth limiting}. One that the heap had no room to keep is full.
+     * @param copies how many copies of a board's totals the answers that rest on it hold
+     */
+    void onGrown(List<WindowId> grown, ToIntFunction<WindowId> copies) {
+        var suspects = new ArrayList<WindowTotals>();
+        grown.forEach(id -> windowCache.ifInMemory(id).ifPresentOrElse(suspects::add, () -> full.add(id)));
+        if (!suspects.isEmpty()) {
+            List<WindowTotals> all = windowCache.inMemory();
+            limitGroups(suspects, all, copies);
+            limitBytes(suspects, all);
+        }
+    }
+
+    /**
+     * A large board may have the room that the other large boards, and the copies of them all, have left. What one has
+     * taken beyond all the room is not charged to the others, or it would fill every board until its tails have come.
+     */
+    private void limitGroups(List<WindowTotals> suspects, List<WindowTotals> all, ToIntFunction<WindowId> copies) {
+        long limit = capacity.boardKeys();
+        long held = all.stream()
+                .filter(this::hasManyGroups)
+                .mapToLong(board -> Math.min(board.keys().size(), limit) * copies.applyAsInt(board.id()))
+                .sum();
+        for (WindowTotals board : suspects) {
+            long shared = board.isPressed() ? limit : CALM_FACTOR * limit;
+            long room = Math.min(limit, shared - Math.max(0, held - board.keys().size()));
+            if (hasManyGroups(board) && board.outgrows(room)) {
+                full.add(board.id());
+            }
+        }
+    }
+
+    /**
+     * Once the boards that are open or large take too much together, those above an equal share are full. The others
+     * have stopped growing, and leave memory when it is short.
+     */
+    private void limitBytes(List<WindowTotals> suspects, List<WindowTotals> all) {
+        long limit = Math.min(capacity.heapBytes() / 2, store.freeBytes() / DISK_DIVISOR);
+        Predicate<WindowTotals> counts = board -> board.isOpen() || board.memoryBytes() > limit / LARGE_DIVISOR;
+        LongSummaryStatistics held =
+                all.stream().filter(counts).mapToLong(WindowTotals::memoryBytes).summaryStatistics();
+        if (held.getSum() > limit) {
+            suspects.stream()
+                    .filter(counts)
+                    .filter(board -> board.memoryBytes() > limit / held.getCount())
+                    .forEach(board -> full.add(board.id()));
+        }
+    }
+
+    private boolean hasManyGroups(WindowTotals board) {
+        return board.keys().size() > capacity.boardKeys() / LARGE_DIVISOR;
+    }
+}

@@ -1,0 +1,203 @@
+package skycube.hub.links;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import skycube.cube.Buckets;
+import skycube.cube.Cells;
+import skycube.cube.Column;
+import skycube.cube.CorruptException;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Range;
+import skycube.cube.Series;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.cube.Split;
+import skycube.hub.ledger.WindowId;
+import skycube.wire.Definition;
+import skycube.wire.Frame;
+import skycube.wire.LogHistory.Epoch;
+import skycube.wire.Message.EncodedFrame;
+import skycube.wire.Message.Progress;
+import skycube.wire.Report;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
+
+/**
+ * Checks that what a site sends makes sense before any of it is applied. A faulty or hostile site can then neither stop the hub,
+ * nor have it store what it cannot read again, nor take anything away from the other sites' totals.
+ */
+final class FrameValidator {
+    /** As a time, this is in the year 10889. Sums of a few such numbers, also times a thousand, do not overflow. */
+    private static final long MAX_NUMBER = 1L << 48;
+
+    /** No query has nearly as many keys, measures or distributions. */
+    private static final int MAX_COLUMNS = 128;
+
+    /** A site reports at most two series for a query. The spare ones are for queries of which the hub does not know. */
+    private static final int SERIES_PER_QUERY = 4;
+
+    private static final int SPARE_SERIES = 64;
+
+    /** A record's text has 16 KiB at most, and twice that in a key. The hub would ask other sites about a longer one. */
+    private static final int MAX_TEXT_BYTES = 1 << 16;
+
+    private FrameValidator() {}
+
+    /** Checks all but the coded frame. */
+    static void check(EncodedFrame facts) {
+        Progress progress = facts.progress();
+        require(facts.chain().term() >= 0 && facts.number() >= 0, "a chain or number");
+        require(areInRange(progress.position(), progress.sealedBefore(), progress.clock()), "a position or time");
+        require(areInRange(progress.kilobytesPerSecond(), progress.backlogKilobytes()), "a rate or backlog");
+        for (Epoch epoch : facts.origin().map(origin -> origin.log().epochs()).orElse(List.of())) {
+            require(areInRange(epoch.afterPosition(), epoch.sealedBefore(), epoch.startMillis()), "an epoch");
+        }
+    }
+
+    static Frame check(Frame frame, Progress progress, KnownViews views) {
+        var begun = new HashSet<WindowId>();
+        for (Report report : frame.reports()) {
+            Shape shape = report.shape();
+            require(views.shapeOf(report.view()).map(shape::equals).orElseGet(() -> isPossible(shape)), "a shape");
+            require(report.position() >= 0 && report.position() <= progress.position(), "a position");
+            require(
+                    report.series().size() <= SPARE_SERIES + SERIES_PER_QUERY * views.queriesOf(report.view())
+                            && report.series().stream().allMatch(FrameValidator::isPossible),
+                    "a series");
+            for (Block block : report.blocks()) {
+                require(block.windows().stream().allMatch(FrameValidator::isPossible), "a window");
+                require(areAscending(block.windows()), "an order of windows");
+                check(block.totals().groups(), shape, false);
+                block.totals().histograms().forEach(histogram -> check(histogram, shape, true));
+            }
+            for (Status status : report.statuses()) {
+                check(status, shape);
+                require(
+                        !status.fresh() || begun.add(new WindowId(report.view(), status.window())),
+                        "a second start of a window");
+            }
+        }
+        return frame;
+    }
+
+    private static boolean areInRange(long... numbers) {
+        return Arrays.stream(numbers).allMatch(number -> number >= 0 && number <= MAX_NUMBER);
+    }
+
+    private static boolean areAscending(List<Span> windows) {
+        return IntStream.range(1, windows.size())
+                .allMatch(n -> windows.get(n - 1).compareTo(windows.get(n)) < 0);
+    }
+
+    private static boolean isPossible(Shape shape) {
+        return shape.width() > 0
+                && shape.folds().getFirst() == Fold.COUNT
+                && shape.keys().size() + shape.width() + shape.distributions() <= MAX_COLUMNS;
+    }
+
+    private static boolean isPossible(Series series) {
+        long slices = series.slide() / Span.SLICE_MILLIS;
+        return isPossible(series.window(series.first()))
+                && series.slide() % Span.SLICE_MILLIS == 0
+                && slices > 0
+                && slices < Integer.MAX_VALUE;
+    }
+
+    private static boolean isPossible(Span window) {
+        return window.start() % Span.SLICE_MILLIS == 0
+                && window.end() % Span.SLICE_MILLIS == 0
+                && -2 * Definition.MAX_MILLIS <= window.start()
+                && window.start() < window.end()
+                && window.end() <= 2 * Definition.MAX_MILLIS;
+    }
+
+    /** A count or a sum is never negative, and the greatest of no values is -1. */
+    private static boolean arePossible(long[] totals, Shape shape) {
+        return IntStream.range(0, totals.length)
+                .allMatch(measure -> isPossible(totals[measure], shape.folds().get(measure)));
+    }
+
+    private static boolean isPossible(long total, Fold fold) {
+        return total >= (fold == Fold.MAX ? -1 : 0);
+    }
+
+    private static void check(Status status, Shape shape) {
+        require(isPossible(status.window()), "a window");
+        require(status.detailBytes() <= Status.MAX_DETAIL_BYTES, "a status of a size");
+        require(
+                areInRange(status.late()) && (status.sealedAt() == Status.OPEN || areInRange(status.sealedAt())),
+                "a seal");
+        Withheld withheld = status.withheld();
+        if (withheld != null) {
+            require(withheld.caps()[0] > 0 && arePossible(withheld.caps(), shape), "a cap");
+            require(arePossible(withheld.totals(), shape), "a total");
+            if (withheld.coarse() != null) {
+                require(arePossible(withheld.coarse().caps(), shape), "a cap");
+                check(withheld.coarse().cells(), shape, false);
+            }
+        }
+        for (Split split : status.splits()) {
+            Range range = split.range();
+            require(range.distribution() >= 0 && range.distribution() < shape.distributions(), "a split");
+            require(
+                    range.low() >= 0
+                            && range.low() <= range.high()
+                            && split.pieces().size() <= Split.WAYS,
+                    "a split");
+            require(
+                    split.pieces().stream()
+                            .allMatch(piece -> range.low() <= piece.low()
+                                    && piece.low() <= piece.high()
+                                    && piece.high() <= range.high()
+                                    && piece.high() - piece.low() < Math.max(1, Split.pieceWidth(range))
+                                    && piece.count() > 0
+                                    && piece.count() <= MAX_NUMBER),
+                    "a split");
+        }
+    }
+
+    private static void check(Cells cells, Shape shape, boolean isHistogram) {
+        var buffer = new Key();
+        for (int row = 0; row < cells.size(); row++) {
+            byte[] key = buffer.clear().encoded(cells.keys(), row).bytes();
+            int at = 0;
+            for (int column = 0; column < shape.keys().size(); column++) {
+                at = skip(shape.keys().get(column), key, at, buffer.length());
+            }
+            int end = isHistogram ? skip(Column.Type.INTEGER, key, at, buffer.length()) : at;
+            require(end == buffer.length() && cells.get(row, 0) >= 0, "a cell");
+            for (int measure = 1; measure < cells.width(); measure++) {
+                require(
+                        isHistogram
+                                || isPossible(
+                                        cells.get(row, measure), shape.folds().get(measure)),
+                        "a negative total");
+            }
+            require(!isHistogram || Long.compareUnsigned(Key.integerAt(key, at), Buckets.COUNT) < 0, "a bucket");
+        }
+    }
+
+    private static int skip(Column.Type type, byte[] key, int from, int length) {
+        require(from < length, "a key");
+        if (type == Column.Type.INTEGER) {
+            require(key[from] >= 0 && key[from] <= 8 && from + key[from] < length, "a key");
+            return from + 1 + key[from];
+        }
+        int at = from;
+        while (at < length && key[at] != 0) {
+            at += key[at] == 1 ? 2 : 1;
+        }
+        require(at < length && at - from <= MAX_TEXT_BYTES, "a key");
+        return at + 1;
+    }
+
+    private static void require(boolean holds, String what) {
+        if (!holds) {
+            throw new CorruptException("the frame has " + what + " that no site would send");
+        }
+    }
+}

@@ -1,0 +1,616 @@
+package skycube.hub.links;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.Now;
+import skycube.cube.Schema;
+import skycube.cube.Span;
+import skycube.hub.Answer;
+import skycube.hub.Hub;
+import skycube.hub.asks.OrderBook;
+import skycube.hub.ledger.KnownLog;
+import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.links.FrameInbox.Decoded;
+import skycube.hub.links.FrameInbox.Waiting;
+import skycube.wire.Chain;
+import skycube.wire.FleetSite;
+import skycube.wire.Frame;
+import skycube.wire.FrameCodec;
+import skycube.wire.Message;
+import skycube.wire.Message.Ack;
+import skycube.wire.Message.EncodedFrame;
+import skycube.wire.Message.Lost;
+import skycube.wire.Message.Origin;
+import skycube.wire.Message.Progress;
+import skycube.wire.Message.Role;
+import skycube.wire.PositionTimes;
+import skycube.wire.RateLimit;
+import skycube.wire.Report;
+import skycube.wire.SchemaFormat;
+
+/** Follows one site's chain of frames, by whichever way they come, and carries the hub's replies. */
+public final class SiteReceiver {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteReceiver.class);
+    /** The contract's time after which a site is missing. */
+    private static final long UNREACHABLE_MILLIS = 15_000;
+    /** An earlier term's chain is taken up only once the present one has gone quiet. */
+    private static final long QUIET_MILLIS = 10_000;
+
+    private static final long LONG_WAIT_MILLIS = 2_000;
+
+    /** A frame that was built this shortly before the hub woke is as good as a later one. */
+    private static final long FRESH_MILLIS = 2_000;
+
+    /** A larger frame would hold up all else between the hubs. The site sends it to the other hub itself. */
+    private static final int MAX_RELAYED_BYTES = 4 << 20;
+
+    /** Why the site's newest chain is not followed. */
+    private record Refusal(Chain chain, String reason, Optional<KnownLog.Fork> fork) {}
+
+    private final FrameCodec codec;
+    private final FrameInbox inbox = new FrameInbox();
+    private final List<Message.ToSite> replies = new ArrayList<>();
+    private final Meter meter = new Meter();
+    private final Backlog backlog = new Backlog();
+    private final Map<Long, Meter> viewMeters = new HashMap<>();
+
+    /** A site's own pace is far below these. What is over them is ignored, and the site sends it again. */
+    private final RateLimit newChains = new RateLimit(100, 1_000);
+
+    private final RateLimit relays = new RateLimit(2_000, 10);
+    private final RateLimit firstFrameRelays = new RateLimit(100, 1_000);
+    private final RateLimit refusalLog = new RateLimit(10, 60_000);
+    private long metersPrunedAt;
+    private long timeBeforeLastFrame = Long.MAX_VALUE;
+    private FleetSite site;
+    private @Nullable Refusal refusal;
+    private PeerLog peerLog;
+    private @Nullable EncodedFrame firstFrame;
+    private Chain chain = Chain.NONE;
+    private FrameCodec.@Nullable Decoder decoder;
+    /** The frames before these numbers are in the inbox, and on disk. */
+    private long received;
+
+    private long applied;
+    private List<Waiting> unacknowledged = List.of();
+    /** Of the last batch's first frame, from its arrival until it was on disk. */
+    private long waitedMillis;
+
+    private OrderBook orders = new OrderBook();
+    private Progress progress = new Progress(0, 0, Long.MIN_VALUE, 0, 0, 0);
+    /** Those of the present chain's cuts. */
+    private PositionTimes cutTimes = new PositionTimes();
+    /** The time of the newest cut or, if that is later, that of {@link #expectReports}. The greatest long before that. */
+    private long currentAt = Long.MAX_VALUE;
+
+    private long distrustedUpTo = Now.LONG_AGO;
+    private long backlogBefore = Long.MIN_VALUE;
+    private boolean relayed;
+    private boolean leads;
+    private long heardAt;
+    /** How long the site had been silent when this line began. It counts until the site is heard. */
+    private final long earlierSilenceMillis;
+
+    private boolean hasBeenHeard;
+    private long returnedAt = Now.LONG_AGO;
+    private long appliedAt = Now.LONG_AGO;
+    private long progressBuiltBy = Now.LONG_AGO;
+    private long progressBuiltSince = Now.LONG_AGO;
+    /** When the hub started, or last woke from a pause. */
+    private long wokeAt;
+
+    private boolean hasFreshNews;
+
+    private long behindAt = Now.LONG_AGO;
+    private long chainBeganAt;
+    private long leaderChangedAt = Now.LONG_AGO;
+    private Set<Answer.Degradation> degradations = Set.of();
+    private long degradedAt = Now.LONG_AGO;
+
+    SiteReceiver(FleetSite site, PeerLog peerLog, FrameCodec codec, long earlierSilenceMillis, Now now) {
+        this.earlierSilenceMillis = earlierSilenceMillis;
+        this.peerLog = peerLog;
+        this.site = site;
+        this.codec = codec;
+        heardAt = now.elapsed();
+        wokeAt = now.elapsed();
+    }
+
+    public FleetSite site() {
+        return site;
+    }
+
+    void update(FleetSite newVersion) {
+        site = newVersion;
+    }
+
+    /** The hubs' finals with this site can differ if their windows end in this span, which is cut off at that time. */
+    public Optional<Span> divergenceUpTo(long time) {
+        return peerLog.divergence()
+                .map(span -> peerLog.isUnresolved()
+                        ? new Span(span.start(), Math.max(Span.sliceOf(time), span.start()))
+                        : span);
+    }
+
+    /** See {@link Origin#checkedEpoch}. It is 0 while no chain is followed. */
+    long checkedEpoch() {
+        return firstFrame == null ? 0 : firstFrame.origin().orElseThrow().checkedEpoch();
+    }
+
+    PeerLog peerLog() {
+        return peerLog;
+    }
+
+    /** A chain that lacks what the other hub has heard is dropped, so the site's next one will be refused. */
+    void onPeerLog(PeerLog next, KnownLog own) {
+        peerLog = next;
+        if (firstFrame != null && forkOf(firstFrame, own).isPresent()) {
+            dropChain();
+        }
+    }
+
+    private Optional<KnownLog.Fork> forkOf(EncodedFrame first, KnownLog own) {
+        KnownLog peersLog = peerLog.heard();
+        boolean isPeersLogOfUse = peersLog.lossEpoch() == own.lossEpoch()
+                && !peersLog.history().epochs().isEmpty();
+        return (isPeersLogOfUse ? Stream.of(own, peersLog) : Stream.of(own))
+                .flatMap(
+                        known -> known
+                                .forkOf(
+                                        first.origin().orElseThrow().log(),
+                                        first.progress().position())
+                                .stream())
+                .min(Comparator.comparingLong(KnownLog.Fork::from));
+    }
+
+    /** The history of the site's log that is refused because it lacks records, if there is one. */
+    public Optional<KnownLog.Fork> fork() {
+        return refusal == null ? Optional.empty() : refusal.fork;
+    }
+
+    /** Stops following the present chain, so that the site must begin another. */
+    public void dropChain() {
+        chain = Chain.NONE;
+        firstFrame = null;
+        decoder = null;
+        refusal = null;
+        inbox.clear();
+        orders = new OrderBook();
+    }
+
+    public Chain chain() {
+        return chain;
+    }
+
+    public Progress progress() {
+        return progress;
+    }
+
+    public boolean isReachable(Now now) {
+        return silentMillis(now) < UNREACHABLE_MILLIS;
+    }
+
+    /** When it was last heard again after being out of reach. */
+    public long returnedAt() {
+        return returnedAt;
+    }
+
+    /** Whether frames are coming, so that orders can be expected to arrive. */
+    public boolean isSpeaking(Now now) {
+        return decoder != null && now.since(appliedAt) < UNREACHABLE_MILLIS;
+    }
+
+    /** How old {@link #progress} is at least. */
+    public long progressAge(Now now) {
+        return now.since(progressBuiltBy);
+    }
+
+    /** Whether a frame has come that the site built after the hub started or last woke. Those that it kept come first. */
+    public boolean hasFreshNews() {
+        return hasFreshNews;
+    }
+
+    /** How much older than {@link #progressAge} the progress can be, for the time that its frame took to cross. */
+    long progressDoubtMillis() {
+        return progressBuiltBy - progressBuiltSince;
+    }
+
+    /** Whether the site had sealed that window when it came back from an outage, or from a link that was starved. */
+    public boolean isBacklog(Span window) {
+        return window.end() <= backlogBefore;
+    }
+
+    /**
+     * A time until which that part of an answer surely has all the site's batches. Of the times from before the hub's start,
+     * {@link LastHeard} has only that of the newest cut.
+     *
+     * @param knownPosition the furthest that the site has reported
+     */
+    public long cutTimeOf(SiteContribution part, long knownPosition) {
+        long time = !hasBeenHeard && part.through() >= knownPosition ? heardAt - earlierSilenceMillis : part.cutAt();
+        return time <= distrustedUpTo ? Now.LONG_AGO : time;
+    }
+
+    void distrustTimesUpTo(Now now) {
+        distrustedUpTo = now.elapsed();
+    }
+
+    /** At most this long ago, the site had no batch beyond its newest cut. */
+    long cutAgeMillis(Now now) {
+        return now.since(cutTimes.lastAt(progress.position()));
+    }
+
+    public long silentMillis(Now now) {
+        return now.since(heardAt) + (hasBeenHeard ? 0 : earlierSilenceMillis);
+    }
+
+    /** Whether a frame has come since the hub started. */
+    boolean hasBeenHeard() {
+        return hasBeenHeard;
+    }
+
+    /** Whether this hub is the one that steers the site. */
+    public boolean leads() {
+        return leads;
+    }
+
+    public boolean isRelayed() {
+        return relayed;
+    }
+
+    public long chainBeganAt() {
+        return chainBeganAt;
+    }
+
+    public long leaderChangedAt() {
+        return leaderChangedAt;
+    }
+
+    /** {@link Hub.SiteStatus} explains the parameters. */
+    public Hub.SiteStatus status(
+            String hub,
+            String otherHub,
+            Backlog.Debt debt,
+            boolean isRetired,
+            Optional<Span> finalsInDoubt,
+            OptionalLong finalsHeldAfter,
+            Hub.Keeping keeping,
+            Now now) {
+        String route = !isSpeaking(now) ? "" : relayed ? otherHub : hub;
+        Set<Answer.Degradation> degradedBy = now.since(degradedAt) < UNREACHABLE_MILLIS ? degradations : Set.of();
+        return new Hub.SiteStatus(
+                site,
+                route,
+                isSpeaking(now) && refusal == null,
+                isRetired,
+                Optional.ofNullable(refusal).map(Refusal::reason),
+                finalsInDoubt,
+                finalsHeldAfter,
+                silentMillis(now),
+                progress.position(),
+                meter.total(),
+                meter.perMinute(now),
+                1_000 * progress.kilobytesPerSecond(),
+                degradedBy,
+                backlog.bytes(debt),
+                debt.windows(),
+                isSpeaking(now) ? backlog.millis(debt, now) : -1,
+                keeping);
+    }
+
+    public OrderBook orders() {
+        return orders;
+    }
+
+    /** The frames' bytes, shared out among their views by the cells that each had. */
+    public long bytesPerMinute(long view, Now now) {
+        Meter viewMeter = viewMeters.get(view);
+        return viewMeter == null ? 0 : viewMeter.perMinute(now);
+    }
+
+    /** Forgets what it has measured of all other views. */
+    public void retainViews(Predicate<Long> isInUse) {
+        viewMeters.keySet().removeIf(isInUse.negate());
+        backlog.retainViews(isInUse);
+    }
+
+    boolean mayRelay(EncodedFrame facts, Now now) {
+        return facts.frame().length <= MAX_RELAYED_BYTES
+                && (facts.origin().isPresent() ? firstFrameRelays : relays).admits(now);
+    }
+
+    /**
+     * Returns why the frame's chain must not be followed, if its facts cannot be merged with those of the window store.
+     *
+     * @param excess see {@link WindowStore#excessOf}
+     */
+    Optional<String> refuse(EncodedFrame facts, Schema schema, KnownLog known, Optional<String> excess, Now now) {
+        if (facts.origin().orElse(null) instanceof Origin origin) {
+            Optional<Refusal> found = check(origin, facts, schema, known)
+                    .or(() -> excess.map(reason -> new Refusal(facts.chain(), reason, Optional.empty())));
+            if (found.isPresent()
+                    && (refusal == null || !refusal.reason.equals(found.get().reason))
+                    && refusalLog.admits(now)) {
+                LOG.error("Refusing the reports of {}: {}", site.name(), found.get().reason);
+            }
+            if (found.isPresent() && facts.chain().equals(chain)) {
+                dropChain(); // Another history of the log has given out the same term.
+            }
+            refusal = found.orElse(null);
+        }
+        return Optional.ofNullable(refusal)
+                .filter(last -> last.chain.equals(facts.chain()))
+                .map(Refusal::reason);
+    }
+
+    private Optional<Refusal> check(Origin origin, EncodedFrame facts, Schema schema, KnownLog known) {
+        if (origin.schemaDigest() != SchemaFormat.digest(schema, site.name())) {
+            String reason = "its topology gives it another schema. The cluster's is " + SchemaFormat.describe(schema);
+            return Optional.of(new Refusal(facts.chain(), reason, Optional.empty()));
+        }
+        return forkOf(facts, known).map(fork -> new Refusal(facts.chain(), explain(fork), Optional.of(fork)));
+    }
+
+    private String explain(KnownLog.Fork fork) {
+        String found = "its log is not the one that it reported from before, and may lack "
+                + (fork.from() == 0
+                        ? "all its records. "
+                        : "records from " + Instant.ofEpochMilli(fork.from()) + " on. ");
+        return found
+                + (fork.isDeclared()
+                        ? "The loss was accepted at the site, which counts again as soon as both hubs have agreed on that"
+                        : "Stop all three of its nodes and then start them on their own folders, or if those are gone run `skycube accept-loss "
+                                + site.name() + "`");
+    }
+
+    /** @param knownPosition the furthest that any chain of this site has reported; one before it is a deposed leader's */
+    void onFacts(EncodedFrame facts, boolean isRelayed, long knownPosition, long arrivedAt, Now now) {
+        int age = facts.chain().compareTo(chain);
+        if ((age < 0 && now.since(appliedAt) < QUIET_MILLIS)
+                || (age != 0 && facts.number() == 0 && !newChains.admits(now))) {
+            return;
+        }
+        relayed = isRelayed;
+        hasBeenHeard = true;
+        returnedAt = isReachable(now) || !isLate(now) ? returnedAt : now.elapsed();
+        heardAt = now.elapsed();
+        if (age != 0 && facts.number() == 0 && facts.progress().position() >= knownPosition) {
+            if (!chain.equals(Chain.NONE) && facts.chain().term() != chain.term()) {
+                leaderChangedAt = now.elapsed();
+            }
+            begin(facts.chain());
+            firstFrame = new EncodedFrame(chain, 0, facts.role(), facts.progress(), facts.origin(), new byte[0]);
+            chainBeganAt = now.elapsed();
+        }
+        if (!facts.chain().equals(chain) || decoder == null) {
+            replies.add(facts.number() == 0 || age == 0 ? new Lost(facts.chain()) : new Ack(facts.chain(), 0, true));
+        } else if (facts.number() == received && facts.frame().length > 0) {
+            lead(!isRelayed && facts.role() != Role.FOLLOW);
+            enqueue(new Waiting(facts, arrivedAt));
+        } else if (inbox.isEmpty()) {
+            replies.add(new Ack(chain, applied, facts.number() > received));
+        }
+    }
+
+    /** The time by the site's last frame but one, or {@link Long#MAX_VALUE} if there was none. */
+    long earlierOpinionOfTime(Now now) {
+        return timeBeforeLastFrame == Long.MAX_VALUE ? Long.MAX_VALUE : timeBeforeLastFrame + progressAge(now);
+    }
+
+    /** Whether the site has lately had more to say than it could. */
+    boolean isBehind(Now now) {
+        return now.since(behindAt) < QUIET_MILLIS;
+    }
+
+    void onHubResumed(Now now) {
+        wokeAt = now.elapsed();
+        hasFreshNews = false;
+        currentAt = Long.MAX_VALUE;
+    }
+
+    /** The hub has caught up, so from now on it is not the reason if the site's reports are late. */
+    void expectReports(Now now) {
+        currentAt = Math.min(currentAt, now.elapsed());
+    }
+
+    /** Whether the site has been out of reach, or as far behind, for a reason other than the hub's own absence. */
+    private boolean isLate(Now now) {
+        return currentAt <= now.elapsed() - UNREACHABLE_MILLIS;
+    }
+
+    /** Whether the newest frame that is applied is too old for a fresh answer, and has waited long at this hub. */
+    public boolean isLateAtHub(Now now) {
+        return isReachable(now) && isLate(now) && waitedMillis > LONG_WAIT_MILLIS;
+    }
+
+    boolean hasFrames() {
+        return !inbox.isEmpty();
+    }
+
+    int nextBatchBytes() {
+        return inbox.nextBatchBytes();
+    }
+
+    /** See {@link FrameInbox#decoding}. */
+    CompletableFuture<?> decoding(Executor decoders) {
+        return inbox.decoding(requireNonNull(decoder), decoders);
+    }
+
+    /** Takes the next batch of frames, once its {@link #decoding} is done. Different sites' lines may do so at the same time. */
+    List<WindowStore.Arrival> takeDecoded(KnownViews views, FrameLimit limit, Now now) {
+        try {
+            List<Decoded> batch = inbox.takeDecoded().stream()
+                    .map(one -> new Decoded(
+                            one.of(),
+                            FrameValidator.check(one.frame(), one.of().facts().progress(), views)))
+                    .toList();
+            limit.check(
+                    site.name(),
+                    new Frame(batch.stream()
+                            .flatMap(one -> one.frame().reports().stream())
+                            .toList()));
+            List<WindowStore.Arrival> arrivals =
+                    batch.stream().map(one -> take(one.of(), one.frame(), now)).toList();
+            unacknowledged = batch.stream().map(Decoded::of).toList();
+            return arrivals;
+        } catch (RuntimeException e) {
+            LOG.warn(
+                    "A frame from {} on of {} from {} is damaged, so the site must start over: {}",
+                    applied,
+                    chain,
+                    site.name(),
+                    e.toString());
+            loseChain();
+            return List.of();
+        }
+    }
+
+    private WindowStore.Arrival take(Waiting next, Frame frame, Now now) {
+        EncodedFrame facts = next.facts();
+        account(frame, facts.frame().length, now);
+        noteProgress(next, now);
+        backlog.onFrame(progress, facts.frame().length, now);
+        appliedAt = now.elapsed();
+        behindAt = progress.backlogKilobytes() > 0 ? appliedAt : behindAt;
+        applied++;
+        refusal = null;
+        return new WindowStore.Arrival(
+                site.name(), chain, facts.number(), progress, facts.origin().map(Origin::log), cutTimes::lastAt, frame);
+    }
+
+    private void noteProgress(Waiting frame, Now now) {
+        timeBeforeLastFrame = progress.sealedBefore() == Long.MIN_VALUE
+                ? Long.MAX_VALUE
+                : Math.max(progress.sealedBefore(), progress.clock()) + frame.builtBy() - progressBuiltBy;
+        progress = frame.facts().progress();
+        progressBuiltBy = frame.builtBy();
+        progressBuiltSince = frame.builtSince();
+        hasFreshNews |= progressBuiltBy >= wokeAt - FRESH_MILLIS;
+        backlogBefore = isLate(now) ? progress.sealedBefore() : backlogBefore;
+        long cutAt = progressBuiltSince - progress.cutAgeMillis();
+        cutTimes.note(progress.position(), cutAt);
+        currentAt = Math.max(currentAt, cutAt);
+    }
+
+    /**
+     * Call it when the frames that were taken are on disk, and before the next. Each has its own reply, since the site learns
+     * its link's rate from how long each has waited here. Any other replies are about later frames.
+     */
+    void acknowledge(Now now) {
+        for (Waiting frame : unacknowledged.reversed()) {
+            waitedMillis = now.since(frame.since());
+            replies.addFirst(new Ack(frame.facts().chain(), frame.facts().number() + 1, false, waitedMillis));
+        }
+        unacknowledged = List.of();
+    }
+
+    boolean hasReplies() {
+        return !replies.isEmpty() || orders.hasNews();
+    }
+
+    /** Call it only when what was decoded is on disk. Different sites' lines may do so at the same time. */
+    List<Message.ToSite> takeReplies(Now now) {
+        orders.take(chain, applied, now).ifPresent(replies::add);
+        List<Message.ToSite> taken = List.copyOf(replies);
+        replies.clear();
+        return taken;
+    }
+
+    private void begin(Chain newChain) {
+        LOG.info("Following {} of {}", newChain, site.name());
+        chain = newChain;
+        decoder = codec.decoder();
+        inbox.clear();
+        received = 0;
+        applied = 0;
+        cutTimes = new PositionTimes();
+        orders = new OrderBook();
+    }
+
+    private void loseChain() {
+        decoder = null;
+        inbox.clear();
+        replies.add(new Lost(chain));
+    }
+
+    private void enqueue(Waiting frame) {
+        if (inbox.add(frame)) {
+            received++;
+        } else {
+            loseChain();
+        }
+    }
+
+    private void lead(boolean nowLeads) {
+        if (nowLeads != leads) {
+            orders = new OrderBook();
+        }
+        leads = nowLeads;
+    }
+
+    private void account(Frame frame, int bytes, Now now) {
+        meter.add(bytes, now);
+        if (now.since(metersPrunedAt) >= Meter.MEMORY_MILLIS) {
+            metersPrunedAt = now.elapsed();
+            viewMeters.values().removeIf(viewMeter -> viewMeter.isIdle(now));
+        }
+        double weight =
+                frame.reports().stream().mapToLong(SiteReceiver::weightOf).sum();
+        for (Report report : frame.reports()) {
+            long share = Math.round(bytes * weightOf(report) / weight);
+            viewMeters.computeIfAbsent(report.view(), _ -> new Meter()).add(share, now);
+            backlog.onReport(report, share, now);
+        }
+        var forced = EnumSet.noneOf(Answer.Degradation.class);
+        frame.reports().forEach(report -> noteForced(report, forced));
+        if (!forced.isEmpty()) {
+            forced.addAll(now.since(degradedAt) < UNREACHABLE_MILLIS ? degradations : Set.of());
+            degradations = forced;
+            degradedAt = now.elapsed();
+        }
+    }
+
+    /** What the link has made the site give up, as against what no answer needs. */
+    private static void noteForced(Report report, Set<Answer.Degradation> forced) {
+        if (report.slowed()) {
+            forced.add(Answer.Degradation.TIME);
+        }
+        report.statuses().stream()
+                .map(Report.Status::withheld)
+                .filter(Objects::nonNull)
+                .filter(Report.Withheld::pressed)
+                .forEach(withheld -> {
+                    forced.add(Answer.Degradation.SKETCH);
+                    if (withheld.coarse() != null) {
+                        forced.add(Answer.Degradation.DIMENSIONS);
+                    }
+                });
+    }
+
+    private static long weightOf(Report report) {
+        return 2
+                + report.blocks().stream()
+                        .mapToLong(
+                                block -> block.totals().size() * report.shape().width())
+                        .sum();
+    }
+}

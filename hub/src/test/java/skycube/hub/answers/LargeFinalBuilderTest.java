@@ -1,0 +1,468 @@
+package skycube.hub.answers;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Now;
+import skycube.cube.Partial;
+import skycube.cube.Place;
+import skycube.cube.Schema;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.hub.Hub;
+import skycube.hub.MemoryStore;
+import skycube.hub.SteppedWorkerPool;
+import skycube.hub.ledger.SiteContribution;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.ledger.WindowTotals;
+import skycube.sql.Plan;
+import skycube.sql.Row;
+import skycube.sql.Rows;
+import skycube.wire.Chain;
+import skycube.wire.Fleet;
+import skycube.wire.Frame;
+import skycube.wire.Layout;
+import skycube.wire.Message.Progress;
+import skycube.wire.Report;
+import skycube.wire.Report.Block;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
+
+/** Final answers that are merged from a board and its tails, against a plain map of the records. */
+final class LargeFinalBuilderTest {
+    private static final Plan PLAN = Plan.compile(
+            Schema.CDN, "SELECT domain, count(*), sum(bytes), min(bytes), max(bytes) FROM requests GROUP BY domain");
+    private static final Shape SHAPE = PLAN.view().shape();
+    private static final Span WINDOW = new Span(0, 60_000);
+    private static final long SEALED_AT = 7;
+    private static final Now NOW = new Now(0, 0);
+    private static final Chain OLD = new Chain(1, 0);
+    private static final Chain NEW = new Chain(2, 0);
+
+    private record Hit(String domain, long bytes) {}
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final MemoryStore store = new MemoryStore();
+    private final Finals finals = new Finals(store);
+    private final SharedPlan sharedPlan =
+            new SharedPlan(PLAN, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
+    private final PendingAnswer question =
+            sharedPlan.questions().computeIfAbsent(WINDOW, window -> new PendingAnswer(sharedPlan, window));
+    private final List<PendingAnswer> finished = new ArrayList<>();
+    private boolean isDisputed;
+    private SteppedWorkerPool workerPool;
+    private WindowStore windowStore;
+    private LargeFinalBuilder largeFinalBuilder;
+
+    LargeFinalBuilderTest() {
+        start();
+    }
+
+    /** An answer's part holds 2,048 rows, and the merge takes 65,536 at a time. */
+    @ParameterizedTest(name = "{0} groups")
+    @ValueSource(ints = {2, 511, 512, 513, 1_024, 2_048, 2_049, 65_535, 65_536, 65_537, 131_072})
+    void theAnswerIsThatOfThePlainRecords(int groups) {
+        List<Hit> head = someOf(hits(groups), 0.1);
+        List<Hit> everyGroup = hits(groups);
+        List<Hit> some = someOf(hits(groups), 0.5);
+        List<Hit> exactSite = someOf(hits(groups), 0.3);
+        List<Hit> otherHead = hits(1);
+        List<Hit> otherTail = hits(groups);
+        send("fra", OLD, head, everyGroup, List.of(), some);
+        send("gru", OLD, exactSite);
+        send("syd", OLD, otherHead, otherTail);
+
+        assemble("fra", "gru", "syd");
+
+        assertThat(finished).containsExactly(question);
+        assertAnswerIsOf(List.of(head, everyGroup, some, exactSite, otherHead, otherTail));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "domain ORDER BY sum(bytes) DESC",
+                "domain ORDER BY count(*), domain DESC",
+                "domain ORDER BY sum(bytes) / (count(*) - 2) DESC, min(bytes) - max(bytes)",
+                "domain HAVING count(*) >= 3",
+                "domain HAVING count(*) > 99",
+                "domain LIMIT 65536",
+                "domain ORDER BY max(bytes) LIMIT 100",
+                "domain HAVING count(*) > 1 ORDER BY count(*) DESC LIMIT 66000",
+                "site, domain",
+                "domain, region ORDER BY region DESC, sum(bytes)"
+            })
+    void anyPlanGivesFromTailsWhatItGivesFromMemory(String rest) {
+        PendingAnswer asked = questionOf(rest);
+        Plan plan = asked.sharedPlan().plan();
+        List<Hit> head = hits(10);
+        List<Hit> tail = hits(67_000);
+        List<Hit> some = someOf(hits(70_000), 0.3);
+        // No double tells these sums apart.
+        List<Hit> huge = IntStream.range(0, 40)
+                .mapToObj(n -> new Hit("huge" + n * 7 % 20, (1L << 62) + n % 20))
+                .toList();
+        send("fra", OLD, head, tail, huge);
+        send("gru", OLD, head, some, huge);
+        largeFinalBuilder.consider(asked, windowStore.board(asked.board()), roll("fra", "gru"));
+        workerPool.finish();
+        Rows merged = finals.get(plan, WINDOW, List.of()).orElseThrow().rows();
+
+        send("fra", NEW, Stream.of(head, tail, huge).flatMap(List::stream).toList());
+        send("gru", NEW, Stream.of(head, some, huge).flatMap(List::stream).toList());
+        Rows whole = Evaluation.gather(asked, Schema.CDN, windowStore.board(asked.board()), roll("fra", "gru"), true)
+                .conclude()
+                .result();
+
+        assertThat(merged.page(0, merged.count())).isEqualTo(whole.page(0, whole.count()));
+    }
+
+    @Test
+    void longKeysAreMergedAndStoredInPiecesOfBoundedSize() {
+        List<Hit> head = hits(10);
+        List<Hit> tail =
+                Stream.concat(longHits(700).stream(), hits(5_000).stream()).toList();
+        send("fra", OLD, head, tail);
+
+        assemble("fra");
+
+        assertAnswerIsOf(List.of(head, tail));
+        assertStoredValuesAreSmall();
+    }
+
+    @Test
+    void anExactAnswerWithLongKeysIsNotEncodedAtOnceButStoredStepByStep() {
+        List<Hit> hits = longHits(700);
+        send("fra", OLD, hits);
+
+        Evaluation.Conclusion conclusion = Evaluation.gather(
+                        question, Schema.CDN, windowStore.board(question.board()), roll("fra"), true)
+                .conclude();
+        assertThat(conclusion.encoded()).isEmpty();
+        assertThat(conclusion.awaitsStoring()).isTrue();
+        largeFinalBuilder.store(question, conclusion.result(), roll("fra"));
+        workerPool.finish();
+
+        assertAnswerIsOf(List.of(hits));
+        assertStoredValuesAreSmall();
+    }
+
+    @Test
+    void largeSumsAreExactOnTheBoardInTailsAndAcrossSites() {
+        List<Hit> three = Collections.nCopies(3, new Hit("a", (1L << 62) + 1));
+        List<Hit> tail = Stream.concat(three.stream(), hits(600).stream()).toList();
+        send("fra", OLD, three, tail, three.subList(0, 1));
+        send("gru", OLD, three);
+        store.losePower();
+        start();
+
+        assemble("fra", "gru");
+
+        assertThat(finals.get(PLAN, WINDOW, List.of())
+                        .orElseThrow()
+                        .rows()
+                        .page(0, 1)
+                        .getFirst()
+                        .values()
+                        .get(2))
+                .isEqualTo(new Row.Exact(BigInteger.valueOf((1L << 62) + 1).multiply(BigInteger.TEN)));
+    }
+
+    @Test
+    void nothingIsFinalWhileATailIsUnfinished() {
+        report("fra", OLD, true, true, hits(10));
+        report("fra", OLD, false, true, hits(600));
+
+        assemble("fra");
+
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
+    }
+
+    @Test
+    void aSiteThatStartsOverCountsNeitherItsOldSheetNorItsOldTailAgain() {
+        List<Hit> first = hits(100);
+        List<Hit> second = hits(900);
+        List<Hit> third = hits(600);
+        report("fra", OLD, true, true, first);
+        report("fra", OLD, false, true, second);
+        send("fra", NEW, third.subList(0, 50), first, third.subList(50, 600), second);
+
+        assemble("fra");
+
+        assertAnswerIsOf(List.of(first, second, third));
+    }
+
+    @Test
+    void aSiteThatIsLeftOutLeavesNoGroupBehind() {
+        List<Hit> head = hits(10);
+        List<Hit> tail = hits(600);
+        send("fra", OLD, head, tail);
+        send("syd", OLD, hits(700), hits(800));
+
+        assemble("fra");
+
+        assertAnswerIsOf(List.of(head, tail));
+    }
+
+    @Test
+    void aMergeThatAPowerLossCutShortIsDoneAgainFromTheDisk() {
+        List<Hit> head = hits(10);
+        List<Hit> tail = longHits(1_500);
+        send("fra", OLD, head, tail);
+        consider("fra");
+        workerPool.step();
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
+
+        store.losePower();
+        start();
+        assemble("fra");
+
+        assertAnswerIsOf(List.of(head, tail));
+    }
+
+    @ParameterizedTest(name = "after {0} steps")
+    @ValueSource(ints = {1, 2})
+    void aMergeThatSortsOnDiskIsRightAfterAKillAtAnyStepThatLeftItsRunsAndPartsBehind(int steps) {
+        PendingAnswer sorted = questionOf("domain ORDER BY sum(bytes) DESC");
+        send("fra", OLD, hits(10), longHits(2_500));
+        largeFinalBuilder.consider(sorted, windowStore.board(sorted.board()), roll("fra"));
+        IntStream.range(0, steps).forEach(_ -> workerPool.step());
+        assertThat(finished).isEmpty();
+        store.sync();
+
+        start();
+        PendingAnswer anew = questionOf("domain ORDER BY sum(bytes) DESC");
+        largeFinalBuilder.consider(anew, windowStore.board(anew.board()), roll("fra"));
+        workerPool.finish();
+
+        assertThat(finalRowsOf(anew))
+                .hasSize(2_510)
+                .isSortedAccordingTo(byColumn(2).reversed())
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void twoPlansOfOneBoardAreMergedSideBySideAndAThirdFollowsWithoutBeingEvaluatedAgain() {
+        PendingAnswer rising = questionOf("domain ORDER BY sum(bytes)");
+        PendingAnswer falling = questionOf("domain HAVING count(*) > 1 ORDER BY sum(bytes) DESC");
+        send("fra", OLD, hits(10), hits(600));
+        for (PendingAnswer each : List.of(rising, falling, question)) {
+            largeFinalBuilder.consider(each, windowStore.board(each.board()), roll("fra"));
+        }
+        assertThat(largeFinalBuilder.nextToMerge()).isEmpty();
+
+        workerPool.finish();
+
+        assertThat(finalRowsOf(rising)).hasSize(600).isSortedAccordingTo(byColumn(2));
+        assertThat(finalRowsOf(falling))
+                .hasSize(10)
+                .isSortedAccordingTo(byColumn(2).reversed());
+        assertThat(largeFinalBuilder.nextToMerge()).contains(question);
+    }
+
+    @Test
+    void aReportThatOnlyLengthensATailIsNoNewsForAnyAnswer() {
+        report("fra", OLD, true, true, hits(10));
+        report("fra", OLD, false, true, hits(600));
+
+        assertThat(report("fra", OLD, false, true, hits(700)).named()).isEmpty();
+        assertThat(report("fra", OLD, false, false, hits(800)).named()).containsExactly(WINDOW);
+    }
+
+    @Test
+    void anAnswerThatWasHandedOutOutlastsAPowerLoss() {
+        List<Hit> head = hits(10);
+        List<Hit> tail = hits(600);
+        send("fra", OLD, head, tail);
+        assemble("fra");
+
+        store.losePower();
+
+        assertAnswerIsOf(List.of(head, tail));
+    }
+
+    @Test
+    void aMergeThatAWriteOffOvertookDoesNotWriteOverTheAnswerWithoutThatSite() {
+        List<Hit> kept = hits(10);
+        send("fra", OLD, kept);
+        send("syd", OLD, hits(10), hits(600));
+        consider("fra", "syd");
+
+        largeFinalBuilder.abandonAfter(Long.MIN_VALUE);
+        finals.put(
+                WINDOW,
+                Evaluation.gather(question, Schema.CDN, windowStore.board(question.board()), roll("fra"), true)
+                        .conclude()
+                        .encoded());
+        workerPool.finish();
+
+        assertThat(finished).isEmpty();
+        assertAnswerIsOf(List.of(kept));
+    }
+
+    @Test
+    void aMergeStopsWhenTheHubsComeToDifferOnTheHistoryOfASite() {
+        send("fra", OLD, hits(10), hits(600));
+        consider("fra");
+
+        isDisputed = true;
+        workerPool.finish();
+
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
+    }
+
+    @Test
+    void aMergeStopsWhenItsQueryIsDeletedAndItsBoardIsThrownAway() {
+        send("fra", OLD, hits(10), hits(600));
+        consider("fra");
+
+        sharedPlan.questions().clear();
+        windowStore.tidy(_ -> false, _ -> List.of(), (_, _) -> false, 0, new Now(WindowStore.LINGER_MILLIS, 0));
+        workerPool.finish();
+
+        assertThat(finished).isEmpty();
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isEmpty();
+    }
+
+    private static PendingAnswer questionOf(String groupByAndRest) {
+        Plan plan = Plan.compile(
+                Schema.CDN,
+                "SELECT domain, count(*), sum(bytes), min(bytes), max(bytes) FROM requests GROUP BY " + groupByAndRest);
+        var other = new SharedPlan(plan, Fleet.draft(new Layout(Schema.CDN, List.of("east"), List.of()), 1));
+        return other.questions().computeIfAbsent(WINDOW, window -> new PendingAnswer(other, window));
+    }
+
+    private List<Row> finalRowsOf(PendingAnswer asked) {
+        Rows rows = finals.get(asked.sharedPlan().plan(), WINDOW, List.of())
+                .orElseThrow()
+                .rows();
+        return rows.page(0, rows.count());
+    }
+
+    private static Comparator<Row> byColumn(int column) {
+        return Comparator.comparing(row -> (Long) ((Row.Exact) row.values().get(column)).value());
+    }
+
+    /** Its boards are full from their first group on. */
+    private void start() {
+        workerPool = new SteppedWorkerPool();
+        windowStore = new WindowStore(store, workerPool.workerPool(), new Hub.Capacity(0, 0), NOW);
+        largeFinalBuilder =
+                new LargeFinalBuilder(windowStore, workerPool.workerPool(), finals, 2, _ -> isDisputed, finished::add);
+    }
+
+    /** One for each of the first so many names. Their order is not that of the names, and some begin with others. */
+    private List<Hit> hits(int groups) {
+        return IntStream.range(0, groups)
+                .mapToObj(group -> new Hit((group % 3 == 0 ? "é" : "d") + group, random.nextLong(1L << 40)))
+                .toList();
+    }
+
+    /** Their names of 16,000 letters hardly compress. */
+    private List<Hit> longHits(int groups) {
+        return Stream.generate(() -> {
+                    byte[] name = new byte[12_000];
+                    random.nextBytes(name);
+                    return new Hit(Base64.getEncoder().encodeToString(name), 1);
+                })
+                .limit(groups)
+                .toList();
+    }
+
+    /** Each part of an answer is one message to the other hub, and a merge holds one piece of every run. */
+    private void assertStoredValuesAreSmall() {
+        store.scan(new byte[] {'f'}, (_, part) -> assertThat(part.length).isLessThan(600_000));
+        store.scan(new byte[] {'t'}, (_, piece) -> assertThat(piece.length).isLessThan(40_000));
+    }
+
+    private List<Hit> someOf(List<Hit> hits, double share) {
+        return hits.stream()
+                .filter(hit -> hit == hits.getFirst() || random.nextDouble() < share)
+                .toList();
+    }
+
+    /** A sealed window in several reports, of which the first goes on the board. */
+    @SafeVarargs
+    private void send(String site, Chain chain, List<Hit>... reports) {
+        for (int report = 0; report < reports.length; report++) {
+            report(site, chain, report == 0, report < reports.length - 1, reports[report]);
+        }
+    }
+
+    private WindowStore.News report(String site, Chain chain, boolean fresh, boolean withholds, List<Hit> hits) {
+        Partial totals = Partial.empty(SHAPE);
+        for (Hit hit : hits) {
+            int row = totals.groups().row(new Key().text(hit.domain));
+            for (int measure = 0; measure < SHAPE.width(); measure++) {
+                totals.groups().merge(row, measure, SHAPE.folds().get(measure) == Fold.COUNT ? 1 : hit.bytes);
+            }
+        }
+        long[] caps = SHAPE.folds().stream()
+                .mapToLong(fold -> fold == Fold.MIN ? 0 : 1L << 50)
+                .toArray();
+        var status = new Status(
+                WINDOW, fresh, SEALED_AT, 0, withholds ? new Withheld(caps, caps, true, null) : null, List.of());
+        List<Block> blocks = hits.isEmpty() ? List.of() : List.of(new Block(List.of(WINDOW), totals));
+        var report = new Report(sharedPlan.view(WINDOW), SHAPE, SEALED_AT, List.of(), false, blocks, List.of(status));
+        var progress = new Progress(SEALED_AT, 0, WINDOW.end(), 0, 0, 0);
+        return windowStore
+                .commit(
+                        List.of(new WindowStore.Arrival(
+                                site, chain, 0, progress, Optional.empty(), _ -> 0, new Frame(List.of(report)))),
+                        _ -> 1)
+                .getFirst();
+    }
+
+    private Evaluation.Roll roll(String... sites) {
+        WindowTotals board = windowStore.board(question.board());
+        List<SiteContribution> witnesses = Stream.of(sites)
+                .map(site -> windowStore
+                        .witness(new Place(site, "europe"), question.board(), board)
+                        .orElseThrow())
+                .toList();
+        return new Evaluation.Roll(1, witnesses, List.of(), List.of(), List.of(), Map.of(), Map.of());
+    }
+
+    private void consider(String... sites) {
+        largeFinalBuilder.consider(question, windowStore.board(question.board()), roll(sites));
+    }
+
+    private void assemble(String... sites) {
+        consider(sites);
+        workerPool.finish();
+    }
+
+    private void assertAnswerIsOf(List<List<Hit>> hits) {
+        Map<String, LongSummaryStatistics> truth = hits.stream()
+                .flatMap(List::stream)
+                .collect(groupingBy(Hit::domain, TreeMap::new, summarizingLong(Hit::bytes)));
+        assertThat(finals.get(PLAN, WINDOW, List.of())).isPresent();
+        Rows rows = finals.get(PLAN, WINDOW, List.of()).orElseThrow().rows();
+        assertThat(rows.count()).isEqualTo(truth.size());
+        Iterator<Row> found = rows.page(0, rows.count()).iterator();
+        truth.forEach((domain, bytes) -> assertThat(found.next().values())
+                .isEqualTo(Stream.of(domain, bytes.getCount(), bytes.getSum(), bytes.getMin(), bytes.getMax())
+                        .map(Row.Exact::new)
+                        .toList()));
+    }
+}

@@ -1,0 +1,41 @@
+package skycube.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Fold;
+import skycube.cube.Series;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.wire.Chain;
+import skycube.wire.Report;
+
+final class CoverageTrackerTest {
+    private final CoverageTracker marks = new CoverageTracker();
+
+    @Test
+    void aWindowThatANewChainLeavesOutIsNoFresherForIt() {
+        marks.advance(new Chain(1, 0), report(0, 107), 9_000);
+        marks.advance(new Chain(2, 0), report(10_000, 130), 16_000);
+
+        assertThat(marks.cutAt(new Span(0, 10_000))).isEqualTo(9_000);
+        assertThat(marks.cutAt(new Span(10_000, 20_000))).isEqualTo(16_000);
+    }
+
+    @Test
+    void aReportAtAnUnchangedPositionIsNewsOnlyIfItsCutIsLater() {
+        var chain = new Chain(1, 0);
+        marks.advance(chain, report(0, 107), 1_000);
+
+        assertThat(marks.advance(chain, report(0, 107), 6_000)).isZero();
+        assertThat(marks.advance(chain, report(0, 107), 6_000)).isEqualTo(Long.MAX_VALUE);
+        assertThat(marks.cutAt(new Span(0, 10_000))).isEqualTo(6_000);
+    }
+
+    private static Report report(long firstWindow, long position) {
+        var shape = new Shape(List.of(), List.of(Fold.COUNT), 0);
+        return new Report(
+                1, shape, position, List.of(new Series(10_000, 10_000, firstWindow)), false, List.of(), List.of());
+    }
+}

@@ -1,0 +1,300 @@
+package skycube.hub.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Column;
+import skycube.cube.CorruptException;
+import skycube.cube.Fold;
+import skycube.cube.Key;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.cube.Span;
+import skycube.hub.MemoryStore;
+import skycube.hub.Store;
+import skycube.hub.WorkerPool;
+import skycube.wire.Chain;
+import skycube.wire.Report.Status;
+import skycube.wire.Report.Withheld;
+
+final class WindowTotalsTest {
+    private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
+    private static final WindowId ID = new WindowId(1, new Span(0, 60_000));
+    private static final Chain OLD = new Chain(1, 0);
+    private static final Chain NEW = new Chain(2, 0);
+
+    private final MemoryStore disk = new MemoryStore();
+    private final WindowTotals board = new WindowTotals(ID, SHAPE);
+    private final WindowTotals theirs = new WindowTotals(ID, SHAPE);
+
+    @Test
+    void aNewChainNeitherCountsTwiceNorLowersABound() {
+        report(OLD, true, true, 5, Map.of("a", 100L, "b", 40L));
+        report(NEW, true, false, 60, Map.of("a", 102L));
+
+        assertThat(known(board, "a")).isEqualTo(102);
+        assertThat(known(board, "b")).isEqualTo(40);
+        assertThat(board.sheet("fra").caps()).containsExactly(5);
+
+        report(NEW, false, true, 7, Map.of("b", 44L));
+
+        assertThat(known(board, "b")).isEqualTo(44);
+        assertThat(board.sheet("fra").caps()).containsExactly(7);
+        assertThat(board.sheet("fra").isExact(row(board, "a"))).isFalse();
+    }
+
+    @Test
+    void anInheritedLowerBoundDoesNotRaiseTheUpperBound() {
+        report(OLD, true, true, 5, Map.of("a", 100L, "b", 40L));
+        report(NEW, true, true, 60, Map.of("a", 102L));
+
+        assertThat(known(board, "b")).isEqualTo(40);
+        assertThat(furthest("b")).isEqualTo(60);
+    }
+
+    @Test
+    void startingOverAtEqualCoverageKeepsTheTighterUpperBound() {
+        report(OLD, true, true, 5, Map.of("b", 40L));
+        report(OLD, false, true, 5, Map.of("a", 100L));
+        report(NEW, true, false, 60, Map.of("a", 100L));
+
+        assertThat(furthest("b")).isEqualTo(45);
+    }
+
+    @Test
+    void startingOverWithTheSameRecordsKeepsTheBoundsEvenFurtherOnInTheLog() {
+        report(OLD, true, true, 0, Map.of("a", 100L, "b", 4L, "c", 6L));
+        report(NEW, true, true, 6, 10, Map.of("a", 100L));
+
+        assertThat(board.sheet("fra").caps()).isNull();
+        assertThat(furthest("b")).isEqualTo(4);
+    }
+
+    @Test
+    void startingOverWithOneMoreRecordVoidsTheBounds() {
+        report(OLD, true, true, 0, Map.of("a", 100L, "b", 4L, "c", 6L));
+        report(NEW, true, true, 6, 10, Map.of("a", 101L));
+
+        assertThat(board.sheet("fra").caps()).containsExactly(6);
+    }
+
+    @Test
+    void anOldChainIsOutdoneOnlyWhenNoBoundRestsOnIt() {
+        report(OLD, true, true, 5, Map.of("a", 100L, "b", 40L));
+        report(NEW, true, false, 60, Map.of("a", 100L, "b", 40L));
+        assertThat(board.sheet("fra").outdoneSources())
+                .as("its cap still holds")
+                .isZero();
+
+        report(new Chain(3, 0), true, true, 60, Map.of("a", 102L));
+        assertThat(board.sheet("fra").outdoneSources())
+                .as("b is known from it alone")
+                .isZero();
+
+        report(new Chain(3, 0), false, false, 7, Map.of("b", 44L));
+        assertThat(board.sheet("fra").outdoneSources()).isEqualTo(2);
+    }
+
+    @Test
+    void aCopyAboutFewerRecordsRaisesOnlyLowerBoundsAndIsNotCountedTwice() {
+        beginAtTheOtherHub(5, 50, Map.of("b", 40L, "a", 100L));
+        report(NEW, true, true, 60, Map.of("a", 102L));
+
+        learn();
+
+        assertThat(Stream.of("a", "b").map(key -> known(board, key))).containsExactly(102L, 40L);
+        assertThat(furthest("b")).isEqualTo(60);
+        assertThat(board.sheet("fra").sources()).extracting(Source::chain).containsExactly(OLD, NEW);
+
+        report(NEW, false, false, 7, 556, Map.of("b", 44L));
+        var reread = new WindowTotals(ID, SHAPE);
+        reread.load(disk);
+
+        assertThat(known(reread, "b")).isEqualTo(44);
+        assertThat(reread.sheet("fra").sources()).isEqualTo(board.sheet("fra").sources());
+    }
+
+    @Test
+    void aCopyAboutTheSameRecordsNarrowsUpperBoundsUntilMoreRecordsCome() {
+        beginAtTheOtherHub(5, 10, Map.of("b", 40L, "a", 100L));
+        report(new Chain(0, 0), true, true, 0, Map.of("c", 2L));
+        report(NEW, true, true, 40, 50, Map.of("a", 100L));
+
+        learn();
+        report(NEW, false, true, 40, 50, Map.of());
+
+        assertThat(Stream.of("b", "c").map(this::furthest)).containsExactly(40L, 5L);
+        assertThat(board.sheet("fra").caps()).containsExactly(5);
+
+        report(NEW, false, true, 41, 51, Map.of());
+
+        assertThat(Stream.of("b", "c").map(this::furthest)).containsExactly(41L, 41L);
+    }
+
+    @Test
+    void aCopyAboutRecordsThatHaveYetToComeIsNotTaken() {
+        beginAtTheOtherHub(0, 0, Map.of("a", 101L));
+        report(OLD, true, true, 0, Map.of("a", 100L));
+
+        assertThat(board.learnFrom("fra", received(copyOfTheirs(), 30), this::write))
+                .isFalse();
+        assertThat(known(board, "a")).isEqualTo(100);
+    }
+
+    @Test
+    void aCopyThatIsCutShortIsRefusedBeforeItIsUsed() {
+        beginAtTheOtherHub(0, 0, Map.of("a", 101L));
+        byte[] copy = copyOfTheirs();
+
+        received(copy, copy.length);
+        for (int length = 0; length < copy.length; length++) {
+            byte[] cut = Arrays.copyOf(copy, length);
+            assertThatThrownBy(() -> new IncomingSiteTotals(ID.window()).add(cut, true))
+                    .isInstanceOf(CorruptException.class);
+        }
+    }
+
+    @Test
+    void aCopyMayBeCutIntoPartsAnywhereAfterItsHeading() {
+        beginAtTheOtherHub(0, 0, Map.of("a".repeat(200), 60L, "b".repeat(15), 30L, "c", 10L));
+        report(NEW, true, true, 60, Map.of());
+
+        for (int partBytes = 12; partBytes < 300; partBytes++) {
+            assertThat(board.learnFrom("fra", received(copyOfTheirs(), partBytes), this::write))
+                    .isTrue();
+        }
+
+        assertThat(board.keys().size()).isEqualTo(3);
+        assertThat(Stream.of("a".repeat(200), "b".repeat(15), "c").map(key -> known(board, key)))
+                .containsExactly(60L, 30L, 10L);
+    }
+
+    @Test
+    void incrementsOfAChainWhoseBeginningWasMissedAreIgnored() {
+        report(OLD, true, true, 5, Map.of("a", 100L));
+        report(NEW, false, true, 0, Map.of("a", 3L));
+
+        assertThat(known(board, "a")).isEqualTo(100);
+        assertThat(board.sheet("fra").caps()).containsExactly(5);
+    }
+
+    @Test
+    void aLongWindowIsRewrittenShortAndReadsBackTheSame() {
+        report(OLD, true, true, 5, Map.of("a", 1_000_000L, "b", 9L));
+        report(NEW, true, true, 5, Map.of("b", 10L));
+        IntStream.range(0, 20_000).forEach(_ -> report(NEW, false, true, 5, Map.of("a", 2L, "c", 1L)));
+
+        var reread = new WindowTotals(ID, SHAPE);
+        reread.load(disk);
+
+        assertThat(disk.size()).isLessThan(10_000);
+        assertThat(Stream.of("a", "b", "c").map(key -> known(reread, key))).containsExactly(1_000_000L, 10L, 20_000L);
+        assertThat(Stream.of("a", "b", "c").map(key -> reread.sheet("fra").isExact(row(reread, key))))
+                .containsExactly(true, false, true);
+        assertThat(reread.sheet("fra").sources()).isEqualTo(board.sheet("fra").sources());
+        assertThat(reread.sheet("fra").total(0)).isEqualTo(board.sheet("fra").total(0));
+    }
+
+    @Test
+    void aCrowdOfPressedSitesFillsABoardLongBeforeItsGroupsHaveCome() {
+        IntStream.range(0, 8).forEach(this::reportPressed);
+        assertThat(board.outgrows(100)).isFalse();
+
+        IntStream.range(8, 16).forEach(this::reportPressed);
+        assertThat(board.outgrows(100)).isTrue();
+    }
+
+    @Test
+    void aSheetDoesNotClaimTheFramesOfATailThatWasDropped() {
+        reportSealed(1, true);
+        reportSealed(2, false);
+        reportSealed(3, true);
+
+        assertThat(board.sheet("fra").sources()).containsExactly(new Source(OLD, 1, 1), new Source(OLD, 3, 3));
+    }
+
+    /** A small group that is new, to a board that is full. */
+    private void reportSealed(long frame, boolean fresh) {
+        Partial block = Partial.empty(SHAPE);
+        block.groups().set(block.groups().row(new Key().text("name" + frame)), 0, 1);
+        var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
+        var status = new Status(ID.window(), fresh, 7, 0, withheld, List.of());
+        apply(new Update("fra", OLD, frame, false, status, List.of(block)), true);
+    }
+
+    private void reportPressed(int site) {
+        Partial block = Partial.empty(SHAPE);
+        block.groups().set(block.groups().row(new Key().text("name" + site)), 0, 1);
+        var withheld = new Withheld(new long[] {1}, new long[] {3}, true, null);
+        var status = new Status(ID.window(), true, Status.OPEN, 0, withheld, List.of());
+        apply(new Update("s" + site, OLD, 0, true, status, List.of(block)), false);
+    }
+
+    private void report(Chain chain, boolean fresh, boolean advances, long cap, Map<String, Long> counts) {
+        report(chain, fresh, advances, cap, 10 * cap, counts);
+    }
+
+    private void report(Chain chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
+        apply(update(chain, fresh, advances, cap, held, counts), false);
+    }
+
+    private void apply(Update update, boolean overflows) {
+        board.apply(List.of(update), overflows, WorkerPool.NONE, this::write);
+        board.rewriteIfLong(Long.MAX_VALUE, this::write);
+    }
+
+    private void write(Store.Change change) {
+        disk.write(List.of(change));
+    }
+
+    private void beginAtTheOtherHub(long cap, long held, Map<String, Long> counts) {
+        theirs.apply(List.of(update(OLD, true, true, cap, held, counts)), false, WorkerPool.NONE, _ -> {});
+    }
+
+    private void learn() {
+        assertThat(board.learnFrom("fra", received(copyOfTheirs(), 30), this::write))
+                .isTrue();
+    }
+
+    private byte[] copyOfTheirs() {
+        return theirs.copyOf("fra", 10_000).orElseThrow().nextPart(10_000);
+    }
+
+    private static IncomingSiteTotals received(byte[] copy, int partBytes) {
+        var sheet = new IncomingSiteTotals(ID.window());
+        for (int from = 0; from < copy.length; from += partBytes) {
+            int to = Math.min(copy.length, from + partBytes);
+            sheet.add(Arrays.copyOfRange(copy, from, to), to == copy.length);
+        }
+        return sheet;
+    }
+
+    private static Update update(
+            Chain chain, boolean fresh, boolean advances, long cap, long held, Map<String, Long> counts) {
+        Partial block = Partial.empty(SHAPE);
+        counts.forEach((key, count) -> block.groups().set(block.groups().row(new Key().text(key)), 0, count));
+        Withheld withheld = cap == 0 ? null : new Withheld(new long[] {cap}, new long[] {held}, false, null);
+        var status = new Status(ID.window(), fresh, Status.OPEN, 0, withheld, List.of());
+        return new Update("fra", chain, 0, advances, status, List.of(block));
+    }
+
+    private long furthest(String key) {
+        SiteTotals sheet = board.sheet("fra");
+        return sheet.furthest(sheet.groups().find(row(board, key)), 0);
+    }
+
+    private static int row(WindowTotals board, String key) {
+        return board.keys().find(new Key().text(key).toArray());
+    }
+
+    private static long known(WindowTotals board, String key) {
+        Tally groups = board.sheet("fra").groups();
+        return groups.known(groups.find(row(board, key)), 0);
+    }
+}

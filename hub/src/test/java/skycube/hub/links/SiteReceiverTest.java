@@ -1,0 +1,111 @@
+package skycube.hub.links;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Now;
+import skycube.cube.Place;
+import skycube.cube.Shape;
+import skycube.hub.Hub;
+import skycube.hub.MemoryStore;
+import skycube.hub.WorkerPool;
+import skycube.hub.ledger.WindowStore;
+import skycube.wire.Chain;
+import skycube.wire.FleetSite;
+import skycube.wire.FrameCodec;
+import skycube.wire.Layout;
+import skycube.wire.Message;
+
+class SiteReceiverTest {
+    private static final Now NOW = new Now(0, 0);
+
+    private final SiteReceiver line = new SiteReceiver(
+            FleetSite.of(new Layout.Site(new Place("fra", "eu"), "east")), PeerLog.NONE, FrameCodec.STANDARD, 0, NOW);
+
+    @Test
+    void framesThatComeFasterThanTheyAreAppliedEndTheChain() {
+        byte[] frame = new byte[1 << 20];
+        IntStream.range(0, 40).forEach(number -> line.onFacts(facts(0, number, frame), false, 0, 0, NOW));
+
+        assertThat(line.hasFrames()).isFalse();
+        assertThat(line.takeReplies(NOW)).contains(new Message.Lost(new Chain(1, 0)));
+    }
+
+    @Test
+    void theSmallFramesThatCameDuringALongTurnAreAllTakenInTheNextAndEachIsToldItsOwnWait() {
+        FrameCodec.Encoder encoder = FrameCodec.STANDARD.encoder();
+        var later = new Now(3_000, 0);
+        IntStream.range(0, 3)
+                .forEach(number -> line.onFacts(facts(0, number, encoder.finish()), false, 0, 1_000L * number, later));
+        var limit =
+                new FrameLimit(1 << 30, new WindowStore(new MemoryStore(), WorkerPool.NONE, Hub.Capacity.USUAL, NOW));
+
+        assertThat(line.decoding(Runnable::run)).isDone();
+        assertThat(line.takeDecoded(new NoViews(), limit, later)).hasSize(3);
+
+        line.acknowledge(later);
+        assertThat(line.takeReplies(later))
+                .containsExactly(
+                        new Message.Ack(new Chain(1, 0), 1, false, 3_000),
+                        new Message.Ack(new Chain(1, 0), 2, false, 2_000),
+                        new Message.Ack(new Chain(1, 0), 3, false, 1_000));
+    }
+
+    @Test
+    void chainsBeginOnlySoFast() {
+        IntStream.range(0, 1_000).forEach(chain -> line.onFacts(facts(chain, 0, new byte[1]), false, 0, 0, NOW));
+        assertThat(line.chain().serial()).isLessThan(200);
+
+        line.onFacts(facts(1_000, 0, new byte[1]), false, 0, 0, new Now(1_000, 0));
+        assertThat(line.chain().serial()).isEqualTo(1_000);
+    }
+
+    @Test
+    void newChainsDoNotPutSeveralFramesOfOneSiteInWorkAtOnce() {
+        var tasks = new ArrayList<Runnable>();
+        for (int chain = 0; chain < 10; chain++) {
+            line.onFacts(facts(chain, 0, new byte[10]), false, 0, 0, NOW);
+            var _ = line.decoding(tasks::add);
+        }
+        assertThat(tasks).hasSize(1);
+
+        while (!tasks.isEmpty()) {
+            tasks.removeFirst().run();
+        }
+        assertThat(line.decoding(tasks::add)).isDone();
+    }
+
+    @Test
+    void neitherAHugeFrameNorEndlessProbesAreRelayed() {
+        assertThat(line.mayRelay(facts(0, 1, new byte[5 << 20]), NOW)).isFalse();
+        assertThat(IntStream.range(0, 100_000)
+                        .filter(_ -> line.mayRelay(facts(0, 1, new byte[0]), NOW))
+                        .count())
+                .isBetween(100L, 5_000L);
+    }
+
+    private static Message.EncodedFrame facts(long chain, long number, byte[] frame) {
+        return new Message.EncodedFrame(
+                new Chain(1, chain),
+                number,
+                Message.Role.LEAD,
+                new Message.Progress(0, 0, 0, 0, 0, 0),
+                Optional.empty(),
+                frame);
+    }
+
+    private static final class NoViews implements KnownViews {
+        @Override
+        public Optional<Shape> shapeOf(long view) {
+            return Optional.empty();
+        }
+
+        @Override
+        public int queriesOf(long view) {
+            return 0;
+        }
+    }
+}

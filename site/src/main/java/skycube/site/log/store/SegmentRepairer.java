@@ -1,0 +1,223 @@
+package skycube.site.log.store;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.CorruptException;
+import skycube.cube.Disk;
+
+/**
+ * Finds damaged segments and copies lacking ones from peers, a megabyte at a time. A copy is checked against the index
+ * before it overwrites anything, so a peer's own damage cannot spread. One thread makes the calls.
+ */
+public final class SegmentRepairer {
+    public static final int CHUNK_BYTES = 1 << 20;
+
+    /** At 32 MB a segment, scrubbing reads 16 MB/s: a day's records at 200,000 a second take three hours. */
+    private static final Duration SCRUB_PAUSE = Duration.ofSeconds(2);
+
+    private static final Duration SCRUB_INTERVAL = Duration.ofDays(1);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+    private static final Duration GIVEN_UP_PAUSE = Duration.ofMinutes(5);
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentRepairer.class);
+
+    /** A peer's segment files. */
+    public interface Source {
+        /** Up to {@link #CHUNK_BYTES}, fewer only at the file's end, and none if the peer cannot read the file. */
+        byte[] read(long segment, long offset) throws IOException;
+    }
+
+    private enum Result {
+        SOUND,
+        /** Every peer that is worth asking has answered, and none has a sound copy. */
+        NO_COPY,
+        UNDECIDED
+    }
+
+    private final SegmentStore store;
+    private final SegmentFolder folder;
+    private final Supplier<List<Source>> sources;
+    private final LongSupplier keptFromAtPeers;
+    private final AtomicBoolean isLossAccepted = new AtomicBoolean();
+    private final Deque<Long> toScrub = new ArrayDeque<>();
+    private long nextScrubNanos = System.nanoTime();
+    private long nextRetryNanos = System.nanoTime();
+    private volatile long mended;
+
+    /**
+     * @param sources the peers that are worth asking now
+     * @param keptFromAtPeers records before this time have expired at a peer, though this node's index may still name them
+     */
+    public SegmentRepairer(
+            SegmentStore store, SegmentFolder folder, Supplier<List<Source>> sources, LongSupplier keptFromAtPeers) {
+        this.keptFromAtPeers = keptFromAtPeers;
+        this.store = store;
+        this.folder = folder;
+        this.sources = sources;
+    }
+
+    /** How many segments were copied from peers. */
+    public long mended() {
+        return mended;
+    }
+
+    /**
+     * Lets the next turn give up the suspects of which no peer has a sound copy. It gives up none if a peer fails to
+     * answer. Any thread may call this.
+     */
+    public void acceptLoss() {
+        isLossAccepted.set(true);
+    }
+
+    /** Sees to the suspects. If none comes up in a little while, checks one other segment. */
+    public void turn() throws IOException, InterruptedException {
+        boolean isAccepted = isLossAccepted.getAndSet(false);
+        SegmentFolder.Suspects suspects = folder.awaitSuspects(SCRUB_PAUSE);
+        if (suspects.names().isEmpty()) {
+            retryGivenUp();
+            scrubOne();
+            return;
+        }
+        Map<Long, Result> left = clearAll(suspects);
+        giveUp(left, isAccepted);
+        if (!left.isEmpty()) {
+            Thread.sleep(RETRY_PAUSE);
+        }
+    }
+
+    /** Returns those that are still suspect, and why. */
+    private Map<Long, Result> clearAll(SegmentFolder.Suspects suspects) throws IOException {
+        var left = new TreeMap<Long, Result>();
+        for (long name : suspects.names()) {
+            Result result = makeSound(name);
+            if (result != Result.SOUND) {
+                left.put(name, result);
+            } else if (!folder.clear(name, suspects)) {
+                return Map.of(name, Result.UNDECIDED);
+            }
+        }
+        return left;
+    }
+
+    /** @param isAccepted whether the operator has just accepted the loss of them all */
+    private void giveUp(Map<Long, Result> left, boolean isAccepted) throws IOException {
+        Set<Long> accepted = left.keySet().stream()
+                .filter(name -> isAccepted || folder.isLossAccepted(name))
+                .collect(Collectors.toSet());
+        if (!accepted.isEmpty() && !left.containsValue(Result.UNDECIDED)) {
+            LOG.warn("On the operator's word, going on without {} damaged segments", accepted.size());
+            folder.giveUp(accepted);
+        } else if (isAccepted && !left.isEmpty()) {
+            LOG.warn(
+                    "Giving up no segment, since a node that may have them has not answered. If this lasts, accept the loss again");
+        }
+    }
+
+    /** A node with a sound copy may have returned. */
+    private void retryGivenUp() throws IOException {
+        SegmentFolder.Suspects givenUp = folder.givenUp();
+        if (!givenUp.names().isEmpty() && System.nanoTime() - nextRetryNanos >= 0) {
+            clearAll(givenUp);
+            nextRetryNanos = System.nanoTime() + GIVEN_UP_PAUSE.toNanos();
+        }
+    }
+
+    /** Nothing is asked of a segment that has expired. */
+    private Result makeSound(long name) throws IOException {
+        Optional<Segment.Content> content =
+                store.expired(keptFromAtPeers.getAsLong()).contains(name) ? Optional.empty() : store.content(name);
+        Result result =
+                content.isEmpty() || isSound(folder.file(name), content.get()) ? Result.SOUND : mend(content.get());
+        if (result == Result.SOUND) {
+            folder.sync(content.isEmpty() ? List.of() : List.of(name));
+        }
+        return result;
+    }
+
+    private void scrubOne() throws IOException {
+        if (toScrub.isEmpty() && System.nanoTime() - nextScrubNanos >= 0) {
+            store.contents().forEach(content -> toScrub.add(content.name()));
+            nextScrubNanos = System.nanoTime() + SCRUB_INTERVAL.toNanos();
+        }
+        Segment.Content content =
+                toScrub.isEmpty() ? null : store.content(toScrub.removeLast()).orElse(null);
+        if (content != null && !isSound(folder.file(content.name()), content)) {
+            folder.suspect(List.of(content.name()));
+        }
+    }
+
+    private Result mend(Segment.Content content) throws IOException {
+        Path scratch = folder.scratchFile();
+        Result result = Result.NO_COPY;
+        try {
+            for (Source source : sources.get()) {
+                if (!pull(source, content, scratch)) {
+                    result = Result.UNDECIDED;
+                } else if (isSound(scratch, content)) {
+                    folder.suspect(List.of(content.name()));
+                    overwrite(scratch, folder.file(content.name()), content.length());
+                    mended++;
+                    LOG.info("Copied {} from a peer", folder.file(content.name()));
+                    return Result.SOUND;
+                }
+            }
+            return result;
+        } finally {
+            Files.deleteIfExists(scratch);
+        }
+    }
+
+    /** Returns false if the peer fails; throws if this node's disk does. */
+    private static boolean pull(Source source, Segment.Content content, Path target) throws IOException {
+        try (var out = Files.newOutputStream(target)) {
+            for (long offset = 0; offset < content.length(); offset += CHUNK_BYTES) {
+                byte[] chunk;
+                try {
+                    chunk = source.read(content.name(), offset);
+                } catch (IOException e) {
+                    LOG.debug("A peer did not give segment {}", content.name(), e);
+                    return false;
+                }
+                out.write(chunk);
+                if (chunk.length < CHUNK_BYTES) {
+                    break;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** In place, because the log may be appending to the same file meanwhile. */
+    private static void overwrite(Path source, Path target, long length) throws IOException {
+        try (var out = new RandomAccessFile(target.toFile(), "rw")) {
+            for (long offset = 0; offset < length; offset += CHUNK_BYTES) {
+                out.write(Disk.read(source, offset, (int) Math.min(CHUNK_BYTES, length - offset)));
+            }
+        }
+    }
+
+    private static boolean isSound(Path file, Segment.Content content) {
+        try {
+            FrameReader.verify(file, content);
+            return true;
+        } catch (IOException | CorruptException e) {
+            LOG.debug("Not sound: {}", e.toString());
+            return false;
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package skycube.site.uplink;
+
+import java.util.List;
+import skycube.cube.Demand;
+import skycube.cube.Now;
+import skycube.site.Cube;
+
+/** Builds frames as an {@link Uplink} does, and drops them. It uses no connection, and nothing of the site's log. */
+public final class DryRunFrameScheduler {
+    /** That of the thinnest usual link. */
+    private static final long BYTES_PER_SECOND = 2_000_000;
+
+    private final FrameScheduler feed;
+    private long frames;
+
+    /** @param real those of the node's uplink. Their cube is left alone, and the outboxes keep within their {@code memoryBytes}. */
+    public DryRunFrameScheduler(Uplink.Parts real, Cube cube, List<Demand> demands, Now now) {
+        var parts = new Uplink.Parts(
+                real.layout(),
+                real.site(),
+                cube,
+                real.catalog(),
+                () -> demands,
+                real.leadingTerm(),
+                real.history(),
+                real.dialer(),
+                real.tunnels(),
+                real.codec(),
+                real.budget(),
+                real.random(),
+                real.memoryBytes(),
+                new OutboxBudget(2 * real.memoryBytes(), real::memoryBytes),
+                real.clock());
+        feed = new FrameScheduler(parts, now);
+        feed.demand(Uplink.byView(demands), now);
+    }
+
+    /** Builds the next frame, if there is anything to say, and returns how many bytes it has. */
+    public int buildFrame(Now now) {
+        feed.poll(_ -> {}, now);
+        int bytes = feed.build(frames, BYTES_PER_SECOND, Long.MAX_VALUE, now)
+                .map(built -> built.frame().length)
+                .orElse(0);
+        frames += bytes > 0 ? 1 : 0;
+        return bytes;
+    }
+}

@@ -1,0 +1,352 @@
+package skycube.site.uplink;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import skycube.cube.Demand;
+import skycube.cube.Now;
+import skycube.cube.Schema;
+import skycube.cube.View;
+import skycube.cube.aggregate.ExactValues;
+import skycube.site.Cube;
+import skycube.wire.FrameCodec;
+import skycube.wire.Message.Ask;
+import skycube.wire.Message.FlowControl;
+import skycube.wire.Message.Gone;
+import skycube.wire.Message.Orders;
+import skycube.wire.Message.Progress;
+import skycube.wire.Message.Steer;
+import skycube.wire.PositionTimes;
+
+/**
+ * Builds one chain's frames. Each spends its bytes in this order: the refreshes that are due, cheapest first, none
+ * beyond a fair share of the link; then top-ups, the window that is nearest to done first, at the hubs' {@link Pace}.
+ * While a hub {@linkplain Steer#awaited awaits} replies, top-ups are small and long tails wait.
+ *
+ * <p>Time is spent in the same order. A frame ends when the {@link WorkTimer} says so, and once a round of refreshes has used up
+ * its time, the rest of them defer a flood's small groups. Those are merged between rounds.
+ */
+final class FrameScheduler {
+    /** Cuts made only to see whether the cube has caught up with a new view are no closer than this. */
+    private static final long CUT_GAP_MILLIS = 200;
+    /** With no view to report, an empty frame still shows the hubs the site and its time. */
+    private static final long LONGEST_SILENCE_MILLIS = 8_000;
+
+    /** The largest top-up while a hub awaits replies: a tenth of a second on the thinnest link. */
+    private static final long MAKING_WAY_BYTES = 25_000;
+
+    private static final int MOST_EARLY_ORDERS = 64;
+    private static final long EARLY_MILLIS = 5_000;
+
+    /** Asks that came before their query had been committed here, as the first of a look back do. */
+    private record Early(Orders orders, long at) {}
+
+    record Built(byte[] frame, Progress progress) {}
+
+    /** @param urgentBytes the part of {@code bytes} that makes the window's answers useful, if not yet exact */
+    private record Errand(Channel channel, Outbox outbox, long bytes, long urgentBytes) {
+        /** What to send in one go: an urgent part does not take a long tail along. */
+        long portion(long room) {
+            return urgentBytes > 0 && bytes > room ? Math.min(room, 2 * urgentBytes) : bytes;
+        }
+        /** An open window will need the link again anyway, so finishing a sealed one is worth more. */
+        long rank() {
+            return urgentBytes > 0 ? urgentBytes : outbox.isSealed() ? bytes : 4 * bytes;
+        }
+    }
+
+    private final Uplink.Parts parts;
+    private final FrameCodec.Encoder encoder;
+    private final WorkTimer timer;
+    private final SortedMap<Long, Channel> channels = new TreeMap<>();
+    private final Deque<Channel> due = new ArrayDeque<>();
+    private final List<Early> earlyOrders = new ArrayList<>();
+    private final LoadAdmission admission;
+    private final Pace pace = new Pace();
+    /** What goes to open windows counts against this one too. */
+    private final Pace openPace = new Pace();
+
+    private final PositionTimes logPositions = new PositionTimes();
+
+    private Cube.Cut cut;
+    private long cutAt = Now.LONG_AGO;
+    private long builtAt = Now.LONG_AGO;
+    /** Whether the last frame's refreshes used up its time, or the round's. If they ended a round, top-ups get a frame before the next. */
+    private boolean ranOutOfTime;
+
+    private long fairBytes;
+    private long backlogBytes;
+
+    FrameScheduler(Uplink.Parts parts, Now now) {
+        this.parts = parts;
+        admission = new LoadAdmission(parts.outboxes(), parts.memoryBytes());
+        encoder = parts.codec().encoder();
+        timer = new WorkTimer(parts.clock());
+        cut = parts.cube().cut();
+        noteLogPosition(cut.position(), now); // A first cut waits for all that the log has told.
+    }
+
+    long backlogBytes() {
+        return backlogBytes;
+    }
+
+    void demand(SortedMap<Long, List<Demand>> byView, Now now) {
+        var before = new TreeMap<>(channels);
+        channels.clear();
+        Cube cube = parts.cube();
+        Schema schema = parts.layout().schema();
+        byView.forEach((id, demands) -> {
+            View view = demands.getFirst().view();
+            keepOrOpen(before, id, view, () -> new Channel(cube, id, view, schema))
+                    .demand(demands, cut.sealedBefore());
+            if (!view.distributions().isEmpty()) {
+                long valuesId = ExactValues.idOf(id);
+                keepOrOpen(
+                        before,
+                        valuesId,
+                        ExactValues.viewOf(view),
+                        () -> Channel.ofExactValues(cube, valuesId, view, schema));
+            }
+        });
+        before.values().forEach(channel -> channel.windows().close());
+        due.removeAll(before.values());
+        List<Early> waiting = earlyOrders.stream()
+                .filter(early -> now.since(early.at) < EARLY_MILLIS)
+                .toList();
+        earlyOrders.clear();
+        waiting.forEach(early -> onOrders(early.orders, new Now(early.at, now.wall())));
+    }
+
+    void onOrders(Orders orders, Now now) {
+        List<Ask> early = orders.asks().stream()
+                .filter(ask -> !channels.containsKey(ask.view()))
+                .toList();
+        if (!early.isEmpty() && earlyOrders.size() < MOST_EARLY_ORDERS) {
+            earlyOrders.add(new Early(new Orders(orders.chain(), orders.seen(), List.of(), early), now.elapsed()));
+        }
+        for (Steer steer : orders.steers()) {
+            if (channels.get(steer.view()) instanceof Channel channel) {
+                channel.onSteer(steer, now);
+            }
+        }
+        orders.asks()
+                .forEach(ask ->
+                        withView(ask.view(), windows -> windows.onAsk(ask, orders.seen(), cut.sealedBefore(), now)));
+    }
+
+    /** Keeps loads going, and memory within its budget. */
+    void poll(Consumer<Gone> onGone, Now now) {
+        noteLogPosition(parts.cube().logPosition(), now);
+        admission.tidy(channels.values(), now);
+        channels.forEach((view, channel) -> channel.poll(
+                admission.roomOf(channel.windows()), window -> onGone.accept(new Gone(view, window)), now));
+        if (due.isEmpty() && (ranOutOfTime || !isCutWanted(now))) {
+            mergeDeferred(now);
+        }
+    }
+
+    /** The windows that end first go first, since their final answers wait for it. */
+    private void mergeDeferred(Now now) {
+        List<Outbox> behind = channels.values().stream()
+                .flatMap(channel -> channel.windows().all().stream())
+                .filter(Outbox::hasDeferred)
+                .sorted(Comparator.comparingLong(outbox -> outbox.window().end()))
+                .toList();
+        timer.beginFrame();
+        for (Outbox outbox : behind) {
+            outbox.mergeDeferred(timer::hasFrameTime, now);
+            if (!timer.hasFrameTime()) {
+                return;
+            }
+        }
+    }
+
+    /** Both hubs read every frame, so the one with less room decides. */
+    void heed(List<FlowControl> outlooks, Now now) {
+        outlooks.stream().mapToLong(FlowControl::pace).min().ifPresent(granted -> pace.set(granted, now));
+        outlooks.stream().mapToLong(FlowControl::openPace).min().ifPresent(granted -> openPace.set(granted, now));
+        for (FlowControl flowControl : outlooks) {
+            flowControl.full().forEach(full -> withView(full.view(), windows -> windows.onFull(full.window())));
+        }
+    }
+
+    /** The next frame is built even if it is empty. */
+    void breakSilence() {
+        builtAt = Now.LONG_AGO;
+    }
+
+    /** The next frame, if there is anything to say. Call it only when the link can take one. */
+    Optional<Built> build(long number, long bytesPerSecond, long boldestBytes, Now now) {
+        timer.beginFrame();
+        boolean resumes = !due.isEmpty();
+        if (!resumes && !ranOutOfTime && isCutWanted(now)) {
+            beginRound(bytesPerSecond, now);
+        }
+        long maxBytes = Math.min(reportBytes(bytesPerSecond), Math.min(boldestBytes, pace.frameBytes()));
+        var draft = new Draft(encoder, timer, number, maxBytes, bytesPerSecond);
+        if (resumes && !ranOutOfTime) {
+            // The hubs have seen the cheap refreshes by now, and what they ask about those does not wait for the
+            // costly.
+            topUp(draft, maxBytes, true, now);
+        }
+        boolean hasRefreshed = refreshSome(draft, maxBytes, now);
+        ranOutOfTime = hasRefreshed && !(timer.hasFrameTime() && timer.hasRoundTime());
+        if (hasRefreshed) {
+            timer.onRefreshed();
+        }
+        if (due.isEmpty() && !ranOutOfTime) {
+            topUp(draft, maxBytes, false, now);
+        }
+        // A series that is loading will be reported at this cut, and only a frame tells the hubs how old that is.
+        if (draft.isEmpty() && !hasRefreshed && now.since(builtAt) < LONGEST_SILENCE_MILLIS) {
+            return Optional.empty();
+        }
+        builtAt = now.elapsed();
+        return Optional.of(new Built(
+                encoder.finish(),
+                new Progress(
+                        cut.position(),
+                        cutAgeMillis(now),
+                        cut.sealedBefore(),
+                        now.wall(),
+                        bytesPerSecond / 1_000,
+                        backlogBytes / 1_000)));
+    }
+
+    void close() {
+        channels.values().forEach(channel -> channel.windows().close());
+        parts.cube().stopCutting();
+    }
+
+    /** Returns whether it refreshed any. A costly refresh does not share a frame with the cheap ones, which would wait for it. */
+    private boolean refreshSome(Draft draft, long maxBytes, Now now) {
+        boolean hasRefreshed = false;
+        while (!due.isEmpty()
+                && draft.room() > 0
+                && (!hasRefreshed || due.element().wantedBytes() < draft.room())) {
+            hasRefreshed = true;
+            long bytes = Math.min(Math.min(fairBytes, openPace.frameBytes()), Math.max(draft.room(), maxBytes / 2));
+            due.remove().refresh(cut, cutAt, bytes, draft, now);
+        }
+        return hasRefreshed;
+    }
+
+    /** Takes that view's channel out of the earlier ones, or else opens it. */
+    private Channel keepOrOpen(Map<Long, Channel> earlier, long id, View view, Supplier<Channel> open) {
+        Channel channel = earlier.get(id) instanceof Channel kept && kept.reports(view) ? kept : open.get();
+        earlier.remove(id, channel);
+        channels.put(id, channel);
+        return channel;
+    }
+
+    /** A leader that has lost its followers goes on for some seconds, while its successor may already be saving batches. */
+    private void noteLogPosition(long position, Now now) {
+        logPositions.note(position, now.elapsed() - parts.leadDoubt().millis());
+    }
+
+    private long cutAgeMillis(Now now) {
+        return Math.min(now.since(logPositions.lastAt(cut.position())), Integer.MAX_VALUE - 1);
+    }
+
+    private boolean isCutWanted(Now now) {
+        return now.since(cutAt) >= LONGEST_SILENCE_MILLIS
+                || (now.since(cutAt) >= CUT_GAP_MILLIS
+                        && channels.values().stream().anyMatch(channel -> channel.isDue(now)));
+    }
+
+    private void beginRound(long bytesPerSecond, Now now) {
+        cut = parts.cube().cut();
+        cutAt = now.elapsed();
+        timer.beginRound(cutAgeMillis(now));
+        channels.values().forEach(channel -> channel.onCut(cut));
+        parts.outboxes().enforce(channels.values());
+        // Sorting by magnitude alone keeps the order much the same from frame to frame, which the codec can predict.
+        channels.values().stream()
+                .filter(channel -> channel.isInCut() && channel.isDueWithin(timer.millisBetweenRounds(), now))
+                .sorted(Comparator.comparingInt(channel -> 64 - Long.numberOfLeadingZeros(channel.effort() >> 12)))
+                .forEach(due::add);
+        fairBytes = fairShare(2 * bytesPerSecond);
+    }
+
+    /**
+     * The most that any one refresh may take so that all fit the budget: what is cheaper than that gives up nothing.
+     */
+    private long fairShare(long budget) {
+        long[] wanted = due.stream().mapToLong(Channel::wantedBytes).sorted().toArray();
+        long left = budget;
+        int served = 0;
+        for (; served < wanted.length - 1 && wanted[served] <= left / (wanted.length - served); served++) {
+            left -= wanted[served];
+        }
+        return left / Math.max(1, wanted.length - served);
+    }
+
+    private void topUp(Draft draft, long maxBytes, boolean onlySmall, Now now) {
+        for (Channel channel : channels.values()) {
+            if (channel.hasNewSeries() && draft.room() > 0) {
+                // What cannot fit anyway begins with a few groups, so that the other views' answers do not wait for it.
+                channel.topUp(List.of(), channel.openingBytes() > maxBytes ? 0 : draft.room(), draft, now);
+            }
+        }
+        List<Errand> errands = errands();
+        backlogBytes = errands.stream().mapToLong(Errand::bytes).sum();
+        // Replies that a hub awaits, and the next round of them, would queue behind a long tail.
+        boolean makesWay = channels.values().stream().anyMatch(channel -> channel.isAwaited(now));
+        for (Errand errand : errands) {
+            boolean isOpen = !errand.outbox().isSealed();
+            boolean hasRoom = pace.hasRoom() && (!isOpen || openPace.hasRoom());
+            if (errand.urgentBytes() == 0 && (!hasRoom || (makesWay && errand.bytes() > MAKING_WAY_BYTES))) {
+                continue;
+            }
+            long portion = errand.portion(maxBytes);
+            if (draft.room() == 0
+                    || (!draft.isEmpty() && portion > draft.room())
+                    || (onlySmall && portion > maxBytes / 4)) {
+                return;
+            }
+            if (errand.outbox().backlog() > 0) {
+                long wanted = portion < errand.bytes() ? portion : draft.room();
+                long bytes = makesWay ? Math.min(wanted, MAKING_WAY_BYTES) : wanted;
+                bytes = isOpen ? Math.min(bytes, openPace.frameBytes()) : bytes;
+                long spent = errand.channel().topUp(List.of(errand.outbox()), bytes, draft, now);
+                pace.spend(spent);
+                openPace.spend(isOpen ? spent : 0);
+            }
+            backlogBytes -= errand.bytes() - errand.channel().backlogBytes(errand.outbox());
+        }
+    }
+
+    private List<Errand> errands() {
+        var errands = new ArrayList<Errand>();
+        for (Channel channel : channels.values()) {
+            for (Outbox outbox : channel.windows().all()) {
+                long bytes = channel.backlogBytes(outbox);
+                if (bytes > 0) {
+                    errands.add(new Errand(channel, outbox, bytes, channel.urgentBytes(outbox)));
+                }
+            }
+        }
+        errands.sort(Comparator.comparingLong(Errand::rank));
+        return errands;
+    }
+
+    /** A sixth of a second on a good link, for a tenfold drop may come; up to half a second on one that has dropped. */
+    private static long reportBytes(long bytesPerSecond) {
+        return Math.clamp(bytesPerSecond / 6, Math.min(100_000, bytesPerSecond / 2), 500_000);
+    }
+
+    private void withView(long view, Consumer<Windows> action) {
+        Channel channel = channels.get(view);
+        if (channel != null) {
+            action.accept(channel.windows());
+        }
+    }
+}

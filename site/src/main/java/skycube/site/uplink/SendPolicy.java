@@ -1,0 +1,59 @@
+package skycube.site.uplink;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import skycube.cube.Demand;
+import skycube.cube.Name;
+import skycube.wire.Message.Steer;
+import skycube.wire.SendThreshold;
+
+/** What is wanted of one view's windows of one length: first by the queries' demands, then as the hub steers. */
+final class SendPolicy {
+    private static final int MAX_WATCHED = 20_000;
+
+    private final Set<Name> watched = new LinkedHashSet<>();
+    private List<SendThreshold> sieves = List.of();
+    private boolean whole;
+    private boolean listsAll;
+    private int depth;
+
+    void demand(List<Demand> demands) {
+        whole = demands.stream().anyMatch(Demand::whole);
+        listsAll = demands.stream().anyMatch(Demand::listsAll);
+        depth = demands.stream().mapToInt(Demand::depth).max().orElse(0);
+    }
+
+    void steer(Steer steer) {
+        sieves = steer.sieves();
+        if (steer.anew() || watched.size() > MAX_WATCHED) {
+            watched.clear();
+        }
+        Set<Integer> tags = Set.copyOf(steer.unwatch());
+        if (!tags.isEmpty()) {
+            watched.removeIf(group -> tags.contains(Steer.tagOf(group)));
+        }
+        watched.addAll(steer.watch());
+    }
+
+    /** Empty if nobody has said. */
+    List<SendThreshold> sieves(boolean sealed) {
+        return whole || (sealed && listsAll) ? List.of(SendThreshold.OPEN) : sieves;
+    }
+
+    /** The hub's send thresholds, with that one in place of what the queries demand. */
+    List<SendThreshold> sievesWith(SendThreshold own) {
+        return Stream.concat(sieves.stream(), Stream.of(own)).toList();
+    }
+
+    Collection<Name> watched() {
+        return watched;
+    }
+
+    /** How many of the largest groups to send when there is no send threshold. */
+    int guess() {
+        return (int) Math.min(Integer.MAX_VALUE, (long) depth + Math.clamp(depth, 16, 200));
+    }
+}

@@ -1,0 +1,84 @@
+package skycube.site.log.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skycube.cube.Disk;
+
+class RollbackGuardTest {
+    private static final EntryId LAST = new EntryId(4, 100);
+    private static final Mark SHOWN = new Mark(5, LAST);
+
+    @TempDir
+    Path folder;
+
+    private boolean hasAllRecords = true;
+
+    @Test
+    void withoutAFloorItAdmitsNobody() throws IOException {
+        RollbackGuard gate = start();
+        assertThat(gate.admitsLeader(9)).isFalse();
+        assertThat(gate.admitsCandidate(9, new EntryId(8, 900), true)).isFalse();
+    }
+
+    @Test
+    void afterARestartItKeepsEveryPromiseThatWasShown() throws IOException {
+        showAndRestart();
+        RollbackGuard gate = start();
+
+        assertThat(gate.admitsLeader(4)).as("a deposed leader").isFalse();
+        assertThat(gate.admitsLeader(5)).isTrue();
+        assertThat(gate.admitsCandidate(5, LAST, false))
+                .as("a second vote in a term")
+                .isFalse();
+        assertThat(gate.admitsCandidate(6, new EntryId(4, 99), false))
+                .as("a shorter log")
+                .isFalse();
+        assertThat(gate.admitsCandidate(6, new EntryId(3, 200), false))
+                .as("an older log")
+                .isFalse();
+        assertThat(gate.admitsCandidate(6, LAST, false)).isTrue();
+    }
+
+    @Test
+    void aNodeThatLacksRecordsFollowsButDoesNotVote() throws IOException {
+        RollbackGuard gate = showAndRestart();
+        hasAllRecords = false;
+        assertThat(gate.admitsLeader(5)).isTrue();
+        assertThat(gate.admitsCandidate(6, LAST, false)).isFalse();
+    }
+
+    @Test
+    void aHintDoesNotCountForAFolderThatHasRunElsewhereSince() throws IOException {
+        showAndRestart();
+        new RollbackGuard(new Hint(folder.resolve("another machine"), folder), () -> true).setFloor(SHOWN);
+        assertThat(start().floor()).isEmpty();
+    }
+
+    @Test
+    void aDamagedHintCountsAsNone() throws IOException {
+        showAndRestart();
+        Path file = Disk.list(folder.resolve("hints")).getFirst();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[32] ^= 4;
+        Files.write(file, bytes);
+        assertThat(start().floor()).isEmpty();
+    }
+
+    private RollbackGuard showAndRestart() throws IOException {
+        RollbackGuard before = start();
+        before.setFloor(Mark.NONE);
+        before.willShow(SHOWN);
+        return start();
+    }
+
+    private RollbackGuard start() throws IOException {
+        var gate = new RollbackGuard(new Hint(folder.resolve("hints"), folder), () -> hasAllRecords);
+        gate.beforeStart();
+        return gate;
+    }
+}

@@ -1,0 +1,223 @@
+package skycube.site.uplink;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import skycube.cube.Now;
+import skycube.wire.Catalog;
+import skycube.wire.Chain;
+import skycube.wire.Connection;
+import skycube.wire.LinkBudget;
+import skycube.wire.LogHistory;
+import skycube.wire.Message;
+import skycube.wire.Session;
+
+final class HubConnectionTest implements Connection {
+    private static final Message.Origin ORIGIN =
+            new Message.Origin(0, LogHistory.EMPTY.with(new LogHistory.Epoch(1, 0, 0, 0, false)), 0);
+    private static final Chain CHAIN = new Chain(1, 0);
+
+    private final LinkBudget budget = new LinkBudget();
+    private final long firstRate = budget.bytesPerSecond();
+    private final HubConnection line = new HubConnection("fra", "east", _ -> this, new TreeMap<>(), budget);
+    private long time;
+    private long waitAtHub;
+    private long sentAt;
+
+    @BeforeEach
+    void greet() {
+        turn(0);
+        requireNonNull(line.dialing().sessionOn(this)).handle(new Message.Hello("east", 0, 0, 0, false));
+        turn(0);
+    }
+
+    @Test
+    void aSlowLinkLowersTheRate() {
+        sendFrames(0, 2_000, 0);
+
+        assertThat(budget.bytesPerSecond()).isLessThan(firstRate / 10);
+    }
+
+    @Test
+    void theTimeThatTheSiteTookOverAFrameIsNotTheLinks() {
+        sendFrames(2_000, 100, 0);
+
+        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+    }
+
+    @Test
+    void norIsTheTimeForWhichAnAcknowledgementLayUnread() {
+        sendFrames(0, 100, 2_000);
+
+        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+    }
+
+    @Test
+    void norIsTheTimeThatAFrameWaitedAtTheHub() {
+        waitAtHub = 3_400;
+        sendFrames(0, 3_500, 0);
+
+        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+    }
+
+    @Test
+    void aRateThatFellWhileTheHubKeptAFrameComesBack() {
+        line.send(frame(0), now());
+        for (int turn = 0; turn < 160; turn++) {
+            turn(50);
+        }
+        assertThat(budget.bytesPerSecond()).isLessThan(firstRate / 10);
+
+        line.onDelivered(CHAIN, 1, 7_900, now());
+        assertThat(budget.bytesPerSecond()).isGreaterThanOrEqualTo(firstRate);
+    }
+
+    @Test
+    void aFrameThatWaitsAtTheHubIsNotAheadOfTheNextOnTheLink() {
+        for (int number = 0; number < 20; number += 2) {
+            line.send(frame(number), now());
+            turn(50);
+            turn(50);
+            line.send(
+                    new Message.EncodedFrame(
+                            CHAIN,
+                            number + 1,
+                            Message.Role.LEAD,
+                            new Message.Progress(0, 0, 0, 0, 0, 0),
+                            Optional.of(ORIGIN),
+                            new byte[10]),
+                    now());
+            turn(50);
+            line.onDelivered(CHAIN, number + 1, 95, now());
+            line.onDelivered(CHAIN, number + 2, 45, now());
+        }
+
+        assertThat(budget.bytesPerSecond()).isEqualTo(firstRate);
+    }
+
+    @Test
+    void aBusyHubDoesNotHideASlowLink() {
+        waitAtHub = 500;
+        sendFrames(0, 2_500, 0);
+
+        assertThat(budget.bytesPerSecond()).isLessThan(firstRate / 10);
+    }
+
+    @Test
+    void framesThatGoAgainForTheOtherHubTakeUpTheLinkAndDoNotRaiseItsRate() {
+        sendFrames(0, 2_000, 0);
+        long rate = budget.bytesPerSecond();
+
+        for (int number = 5; number < 10; number++) {
+            line.send(frame(number), now());
+            turn(10);
+            line.onDelivered(CHAIN, 10, 0, now());
+        }
+
+        assertThat(budget.bytesPerSecond()).isEqualTo(rate);
+        assertThat(budget.hasRoom()).isFalse();
+        turn(600_000 * 1_000L / rate);
+        assertThat(budget.hasRoom()).isTrue();
+    }
+
+    @Test
+    void aHubThatComesUpLongAfterTheOtherIsGivenTimeToCatchUp() {
+        HubConnection together = upAfter(1_000);
+        assertThat(together.hasJustReturned(line)).isFalse();
+
+        HubConnection late = upAfter(60_000);
+        assertThat(late.hasJustReturned(line)).isTrue();
+        assertThat(line.hasJustReturned(late)).isFalse();
+
+        time += 30_000;
+        late.poll(1, Catalog.EMPTY, false, now());
+        assertThat(late.hasJustReturned(line)).isFalse();
+    }
+
+    @Test
+    void onlyAReplyAfterASealShowsThatTheSiteHasTheCatalogOfThatTime() {
+        Session session = requireNonNull(line.session());
+        line.onOutlook(session, new Message.FlowControl(true, 0, true, 1, 1, List.of()));
+
+        session.handle(new Message.Pulse());
+        assertThat(line.confirmCatalog(5_000, now())).isZero();
+        session.handle(new Message.ChangesSent(5_000));
+        assertThat(line.confirmCatalog(10_000, now())).isEqualTo(5_000);
+    }
+
+    /** The hub hangs up after 7.5 s of silence, and a report that is due after 5 s may take seconds to build. */
+    @Test
+    void theHubHasJustHeardTheSiteWhenItsNextReportIsBegun() {
+        line.send(frame(0), now());
+        while (time < 5_000) {
+            turn(50);
+        }
+
+        assertThat(time - sentAt).isLessThanOrEqualTo(1_000);
+    }
+
+    private HubConnection upAfter(long millis) {
+        turn(millis);
+        var other = new HubConnection("fra", "west", _ -> this, new TreeMap<>(), budget);
+        other.poll(1, Catalog.EMPTY, false, now());
+        requireNonNull(other.dialing().sessionOn(this)).handle(new Message.Hello("west", 0, 0, 0, false));
+        other.poll(1, Catalog.EMPTY, false, now());
+        return other;
+    }
+
+    private void sendFrames(long buildMillis, long linkMillis, long unreadMillis) {
+
+        for (int number = 0; number < 10; number++) {
+            line.send(frame(number), now());
+            turn(buildMillis);
+            for (long waited = 0; waited < linkMillis; waited += 50) {
+                turn(50);
+            }
+            time += unreadMillis;
+            line.onDelivered(CHAIN, number + 1, waitAtHub, now());
+            turn(0);
+        }
+    }
+
+    private static Message frame(int number) {
+        return new Message.EncodedFrame(
+                CHAIN,
+                number,
+                Message.Role.LEAD,
+                new Message.Progress(0, 0, 0, 0, 0, 0),
+                Optional.of(ORIGIN),
+                new byte[100_000]);
+    }
+
+    private void turn(long afterMillis) {
+        time += afterMillis;
+        line.poll(1, Catalog.EMPTY, false, now());
+    }
+
+    private Now now() {
+        return new Now(time, time);
+    }
+
+    @Override
+    public String peer() {
+        return "east";
+    }
+
+    @Override
+    public void send(byte[] message) {
+        sentAt = time;
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public long heardAt() {
+        return time;
+    }
+}
