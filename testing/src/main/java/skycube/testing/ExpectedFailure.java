@@ -32,6 +32,6 @@ final class ExpectedFailure implements InvocationInterceptor {
             throw failure;
         }
         throw new AssertionError(
-                "this test passes now, so remove its @KnownBug and the README's entry: " + bug.value());
+                "this test passes now, so remove its @KnownBug and its entry in docs/known-issues.md: " + bug.value());
     }
 }

@@ -7,10 +7,10 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test that states the right behaviour, and fails because of a bug in the README's "Known issues".
+ * Marks a test that states the right behaviour, and fails because of a bug in docs/known-issues.md.
  *
  * <p>The test still runs. If an assertion fails, it is reported as skipped. If it passes, it is reported as failed, so
- * that whoever mends the bug also removes the mark and the README's entry. Any other exception is an ordinary failure.
+ * that whoever mends the bug also removes the mark and its entry in docs/known-issues.md. Any other exception is an ordinary failure.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)

@@ -12,7 +12,7 @@ import skycube.hub.Hub;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
 
-/** Those of the README's known issues that a simulated cluster shows. Each test states what should happen, and fails. */
+/** Those of the known issues that a simulated cluster shows. Each test states what should happen, and fails. */
 @Execution(CONCURRENT)
 class OpenBugsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
