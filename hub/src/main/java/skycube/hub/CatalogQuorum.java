@@ -9,6 +9,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.links.DiskLosses;
 import skycube.hub.links.Links;
+import skycube.hub.model.Store;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.Session;

@@ -5,6 +5,7 @@ import skycube.cube.Now;
 import skycube.hub.answers.FleetCertainty;
 import skycube.hub.fleet.FleetKeeper;
 import skycube.hub.links.Links;
+import skycube.hub.model.CatalogKeys;
 
 /**
  * Decides when a hub may serve after a start or a pause. A disk may be old without showing it, so every start waits for the

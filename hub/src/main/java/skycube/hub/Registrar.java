@@ -12,17 +12,17 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
-import skycube.hub.Hub.Deletion;
-import skycube.hub.Hub.Lookup;
-import skycube.hub.Hub.NameTaken;
-import skycube.hub.Hub.Parts;
-import skycube.hub.Hub.Registered;
-import skycube.hub.Hub.Registration;
-import skycube.hub.Hub.Request;
-import skycube.hub.Hub.Standing;
-import skycube.hub.Hub.Unconfirmed;
 import skycube.hub.answers.Answers;
 import skycube.hub.links.Links;
+import skycube.hub.model.Deletion;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Registration;
+import skycube.hub.model.Registration.NameTaken;
+import skycube.hub.model.Registration.Registered;
+import skycube.hub.model.Registration.Unconfirmed;
+import skycube.hub.model.StandingQuery;
 import skycube.sql.ConditionBudget;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
@@ -42,7 +42,7 @@ final class Registrar {
     /** The newest deletions keep their tombstones, by which a repeated DELETE is told from a new one. */
     private static final int TOMBSTONES_KEPT = 1_000;
 
-    private final Parts parts;
+    private final HubParts parts;
     private final Registry registry;
     private final Links links;
     private final Answers answers;
@@ -56,7 +56,7 @@ final class Registrar {
     private long nextId;
 
     /** @param polledAt the time of the hub's latest turn */
-    Registrar(Parts parts, Registry registry, Links links, Answers answers, Supplier<Now> polledAt) {
+    Registrar(HubParts parts, Registry registry, Links links, Answers answers, Supplier<Now> polledAt) {
         this.parts = parts;
         this.registry = registry;
         this.links = links;
@@ -99,7 +99,7 @@ final class Registrar {
         waits.poll(now);
     }
 
-    CompletableFuture<Registration> register(Request request, Now now) {
+    CompletableFuture<Registration> register(QueryRequest request, Now now) {
         Plan.compile(parts.layout().schema(), request.sql());
         if (links.time().hasSecondClock(now) || registry.byName().containsKey(request.name())) {
             // The query that has the name may just have been deleted at the other hub.
@@ -116,14 +116,14 @@ final class Registrar {
                         : CompletableFuture.completedFuture(new Unconfirmed()));
     }
 
-    private CompletableFuture<Registration> register(Request request, long confirmMillis, Now now) {
+    private CompletableFuture<Registration> register(QueryRequest request, long confirmMillis, Now now) {
         Definition wanted = draft(request);
         Definition holder = registry.byName().getOrDefault(request.name(), wanted);
         if (!isSame(holder, wanted, request.since().isPresent())) {
             return CompletableFuture.completedFuture(new NameTaken(standing(request.name(), holder)));
         }
         if (holder == wanted && tryAdd(wanted).orElse(null) instanceof String refusal) {
-            return CompletableFuture.completedFuture(new Hub.CatalogFull(refusal));
+            return CompletableFuture.completedFuture(new Registration.CatalogFull(refusal));
         }
         // The second machine may know more than this hub did: that the holder is deleted, or that an older one has the
         // name.
@@ -225,7 +225,7 @@ final class Registrar {
         var once = new Definition(
                 nextId, Definition.LOOK_BACK, sql, Series.once(span), Span.SLICE_MILLIS, false, "", time(), false);
         if (tryAdd(once).orElse(null) instanceof String refusal) {
-            return CompletableFuture.completedFuture(new Hub.NotYet(refusal));
+            return CompletableFuture.completedFuture(new Lookup.NotYet(refusal));
         }
         return waits.await(() -> answers.isOver(once) || isAbandoned.getAsBoolean(), timeoutMillis, now)
                 .thenCompose(_ -> answers.read(once, span.start(), null, polledAt.get()))
@@ -233,7 +233,7 @@ final class Registrar {
                         waits.await(() -> true, 0, polledAt.get()).thenRun(() -> learn(List.of(DeletedIds.of(once)))));
     }
 
-    Standing standing(String name, Definition definition) {
+    StandingQuery standing(String name, Definition definition) {
         Optional<Plan> plan = answers.planOf(definition);
         long view = plan.map(found -> found.view().id()).orElse(0L);
         Set<Long> reportedAs = answers.viewsOf(definition);
@@ -246,7 +246,7 @@ final class Registrar {
                         reportedAs.stream()
                                 .mapToLong(id -> line.bytesPerMinute(id, polledAt.get()))
                                 .sum()));
-        return new Standing(
+        return new StandingQuery(
                 name,
                 definition,
                 plan.map(found -> found.view().canonical()).orElse(""),
@@ -256,7 +256,7 @@ final class Registrar {
     }
 
     /** Says why the request would be refused if its name were free, if it would be. */
-    Optional<String> lackOfRoom(Request request) {
+    Optional<String> lackOfRoom(QueryRequest request) {
         return lackOfRoom(draft(request));
     }
 
@@ -265,7 +265,7 @@ final class Registrar {
     }
 
     /** The definition that the request would become now. */
-    private Definition draft(Request request) {
+    private Definition draft(QueryRequest request) {
         long slide = request.slideMillis();
         long next = Math.ceilDiv(time(), slide) * slide;
         long from = Math.min(next, Math.floorDiv(request.since().orElse(next), slide) * slide);

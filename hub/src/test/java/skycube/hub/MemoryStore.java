@@ -6,6 +6,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import skycube.hub.model.Store;
 
 /** A store that can lose all that was not synced. */
 public final class MemoryStore implements Store {

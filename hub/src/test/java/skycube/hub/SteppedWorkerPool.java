@@ -3,6 +3,7 @@ package skycube.hub;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import skycube.cube.Now;
+import skycube.hub.model.WorkerPool;
 
 /** A worker pool whose background work is done only when a test says so. */
 public final class SteppedWorkerPool {

@@ -21,7 +21,7 @@ import skycube.app.http.Metrics;
 import skycube.app.http.Problem;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.sql.Plan;
 import skycube.sql.Rows;
 

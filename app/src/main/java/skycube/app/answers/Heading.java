@@ -13,7 +13,7 @@ import skycube.app.http.Json;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Span;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.sql.Row;
 
 /**

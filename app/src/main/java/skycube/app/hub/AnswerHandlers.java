@@ -20,8 +20,9 @@ import skycube.app.http.Problem;
 import skycube.app.http.SiteHeader;
 import skycube.cube.Schema;
 import skycube.cube.Series;
-import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
 import skycube.sql.Plan;
 import skycube.wire.Definition;
 
@@ -117,12 +118,12 @@ final class AnswerHandlers {
         Series windows = definition.windows();
         long latestStart = hubCaller.ask(Hub::time) - (which.equals("open") ? 0 : windows.length());
         long start = windows.first() + Math.floorDiv(latestStart - windows.first(), windows.slide()) * windows.slide();
-        Hub.Lookup lookup = hubCaller.await((hub, now) -> {
+        Lookup lookup = hubCaller.await((hub, now) -> {
             // The labels and the window come from that definition, so the answer must too.
             QueryHandlers.requireId(hub, name, OptionalLong.of(definition.id()));
             return hub.answer(name, start, null, now);
         });
-        if (lookup instanceof Hub.NotFound) {
+        if (lookup instanceof Lookup.NotFound) {
             call.reply(200, Metrics.CONTENT_TYPE, new byte[0]);
         } else {
             scrape(
@@ -189,12 +190,12 @@ final class AnswerHandlers {
         return after == null ? question.get() : Problem.ifInvalid(question);
     }
 
-    private static Answer found(Hub.Lookup lookup) {
+    private static Answer found(Lookup lookup) {
         return switch (lookup) {
-            case Hub.Found(Answer answer) -> answer;
-            case Hub.NotFound(String detail) -> throw new Problem(404, detail);
-            case Hub.Expired(String detail) -> throw new Problem(410, detail);
-            case Hub.NotYet(String detail) -> throw new Problem(503, detail);
+            case Lookup.Found(Answer answer) -> answer;
+            case Lookup.NotFound(String detail) -> throw new Problem(404, detail);
+            case Lookup.Expired(String detail) -> throw new Problem(410, detail);
+            case Lookup.NotYet(String detail) -> throw new Problem(503, detail);
         };
     }
 }

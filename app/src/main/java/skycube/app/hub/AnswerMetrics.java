@@ -9,7 +9,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Metrics;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.sql.Row;
 
 /**

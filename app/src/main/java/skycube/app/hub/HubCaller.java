@@ -10,8 +10,8 @@ import skycube.app.Clock;
 import skycube.app.http.Problem;
 import skycube.app.link.LinkLoop;
 import skycube.cube.Now;
-import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.hub.model.Answer;
 import skycube.sql.SqlException;
 
 /** Where requests put questions to the hub. A question runs on the loop's thread, while the request's own waits. */

@@ -4,8 +4,10 @@ import java.util.Locale;
 import java.util.Optional;
 import skycube.app.http.Metrics;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.HubStatus;
+import skycube.hub.model.SiteStatus;
+import skycube.hub.model.StandingQuery;
 
 /** The hub's view of the cluster, for Prometheus. It needs no token, so it holds nothing from any record. */
 final class HubMetrics {
@@ -16,12 +18,12 @@ final class HubMetrics {
     static void report(HubCaller hubCaller, HubMonitor monitor, Metrics metrics) {
         boolean isPaused = hubCaller.reserve().shortage().isPresent();
         metrics.flag("skycube_hub_disk_full", "Whether the hub is paused until its disk has room.", isPaused);
-        Optional<Hub.Status> reading = hubCaller.standstill().isPresent() ? Optional.empty() : monitor.statusIfRead();
+        Optional<HubStatus> reading = hubCaller.standstill().isPresent() ? Optional.empty() : monitor.statusIfRead();
         if (reading.isEmpty()) {
             metrics.flag("skycube_hub_serving", SERVING, false);
             return;
         }
-        Hub.Status status = reading.get();
+        HubStatus status = reading.get();
         metrics.flag("skycube_hub_serving", SERVING, status.waitingFor().isEmpty());
         if (status.peer().isPresent()) {
             metrics.flag("skycube_hub_peer_reachable", "Whether the other hub is in reach.", status.peerReachable());
@@ -50,7 +52,7 @@ final class HubMetrics {
         monitor.queries().forEach(query -> report(query, metrics));
     }
 
-    private static void report(Hub.SiteStatus site, Metrics metrics) {
+    private static void report(SiteStatus site, Metrics metrics) {
         String[] labels = {"site", site.site(), "region", site.region()};
         metrics.flag(
                 "skycube_site_reachable",
@@ -92,7 +94,7 @@ final class HubMetrics {
         }
     }
 
-    static void reportDoubt(Hub.SiteStatus site, Metrics metrics) {
+    static void reportDoubt(SiteStatus site, Metrics metrics) {
         Span span = site.finalsInDoubt().orElse(new Span(0, 0));
         String[] labels = {"site", site.site(), "region", site.region()};
         metrics.gauge(
@@ -107,7 +109,7 @@ final class HubMetrics {
                 labels);
     }
 
-    private static void report(Hub.Standing query, Metrics metrics) {
+    private static void report(StandingQuery query, Metrics metrics) {
         query.bytesPerMinute()
                 .forEach((site, bytes) -> metrics.gauge(
                         "skycube_query_bytes_per_minute",

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import skycube.app.http.Problem;
 import skycube.cube.Now;
 import skycube.hub.Hub;
+import skycube.hub.model.HubStatus;
+import skycube.hub.model.StandingQuery;
 
 /**
  * Gives {@code /metrics} and {@code /v1/status} the hub's state in time. Only the hub's thread may read that, and in a flood
@@ -47,8 +49,8 @@ final class HubMonitor {
     }
 
     private final HubCaller hubCaller;
-    private final Reading<Hub.Status> status;
-    private final Reading<List<Hub.Standing>> queries;
+    private final Reading<HubStatus> status;
+    private final Reading<List<StandingQuery>> queries;
 
     private HubMonitor(HubCaller hubCaller) {
         this.hubCaller = hubCaller;
@@ -64,19 +66,19 @@ final class HubMonitor {
     }
 
     /** The one question that a hub answers while it is catching up. */
-    Hub.Status status() {
+    HubStatus status() {
         hubCaller.requireRunning();
         return statusIfRead()
                 .orElseThrow(() -> new Problem(503, "this hub is starting; ask again, or ask the other hub"));
     }
 
     /** Empty until the hub's thread has had its first turn. */
-    Optional<Hub.Status> statusIfRead() {
+    Optional<HubStatus> statusIfRead() {
         return status.newest();
     }
 
     /** Empty while the hub does not serve. */
-    List<Hub.Standing> queries() {
+    List<StandingQuery> queries() {
         return queries.newest().orElse(List.of());
     }
 

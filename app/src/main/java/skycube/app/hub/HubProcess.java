@@ -22,7 +22,9 @@ import skycube.app.link.LinkLoop;
 import skycube.app.security.HubKeys;
 import skycube.cube.CorruptException;
 import skycube.hub.Hub;
-import skycube.hub.Store;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.Store;
 import skycube.wire.TopologyRefusedException;
 import skycube.wire.codec.DecodingLimit;
 import skycube.wire.codec.LearningCodec;
@@ -89,9 +91,9 @@ record HubProcess(HttpServer http) {
         }
     }
 
-    static Hub.Parts parts(Node node, LinkLoop loop, Store store) {
+    static HubParts parts(Node node, LinkLoop loop, Store store) {
         var runtime = Runtime.getRuntime();
-        return new Hub.Parts(
+        return new HubParts(
                 node.topology().layout(),
                 node.name(),
                 store,
@@ -101,7 +103,7 @@ record HubProcess(HttpServer http) {
                 threadsNamed("answers-"),
                 new SplittableRandom(new SecureRandom().nextLong()),
                 runtime.maxMemory() / 4,
-                Hub.Capacity.USUAL.within(runtime.maxMemory()),
+                Capacity.USUAL.within(runtime.maxMemory()),
                 node.topology().retention().finalsMillis(),
                 wakingUp(loop, threadsNamed("decoder-")));
     }

@@ -9,14 +9,14 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
 
 /**
  * What one stream has yet to send: the newest revision of each window, in the order in which the windows changed. So a
  * slow reader skips revisions, but no final one, since nothing follows that. One that falls far behind is cut off.
  */
-final class Mailbox implements Hub.Follower {
+final class Mailbox implements Follower {
     static final long MAX_LAG_MILLIS = 60_000;
 
     /** @param since when its window began to wait, whatever revisions came later */

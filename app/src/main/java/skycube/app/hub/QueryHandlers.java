@@ -17,6 +17,12 @@ import skycube.app.topology.Times;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.Hub;
+import skycube.hub.model.Deletion;
+import skycube.hub.model.Explanation;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Registration;
+import skycube.hub.model.StandingQuery;
+import skycube.hub.model.Suspension;
 import skycube.sql.Plan;
 import skycube.wire.Definition;
 
@@ -31,17 +37,18 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
 
     void put(Call call) throws IOException {
         Setting body = call.json(KEYS);
-        Hub.Request request =
+        QueryRequest request =
                 Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
         Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
-        switch (hubCaller.<Hub.Registration>await((hub, now) -> hub.register(request, now))) {
-            case Hub.Registered(Hub.Standing query, boolean isNew) -> call.reply(isNew ? 201 : 200, json(query));
-            case Hub.NameTaken(Hub.Standing holder) ->
+        switch (hubCaller.<Registration>await((hub, now) -> hub.register(request, now))) {
+            case Registration.Registered(StandingQuery query, boolean isNew) ->
+                call.reply(isNew ? 201 : 200, json(query));
+            case Registration.NameTaken(StandingQuery holder) ->
                 throw new Problem(409, "another definition has that name; delete it first, or choose another name")
                         .with("existing", json(holder));
-            case Hub.CatalogFull(String detail) ->
+            case Registration.CatalogFull(String detail) ->
                 throw new Problem(422, "the catalog is full: " + detail + ". Delete queries that are no longer needed");
-            case Hub.Unconfirmed() -> throw new Problem(503, UNCONFIRMED + MAY_BE_DELETED);
+            case Registration.Unconfirmed() -> throw new Problem(503, UNCONFIRMED + MAY_BE_DELETED);
         }
     }
 
@@ -60,8 +67,8 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
         String name = call.segment("name");
         String bearer = call.bearer();
         OptionalLong id = id(call);
-        Hub.Deletion deletion = hubCaller.await((hub, now) -> {
-            Optional<Hub.Standing> target = id.isEmpty()
+        Deletion deletion = hubCaller.await((hub, now) -> {
+            Optional<StandingQuery> target = id.isEmpty()
                     ? hub.query(name)
                     : hub.queries().stream()
                             .filter(query -> query.definition().id() == id.getAsLong())
@@ -97,10 +104,10 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
 
     void explain(Call call) throws IOException {
         Setting body = call.json(KEYS);
-        Hub.Request request = Problem.ifInvalid(() -> request("", body, call.bearer()));
+        QueryRequest request = Problem.ifInvalid(() -> request("", body, call.bearer()));
         Plan plan = Plan.compile(schema, request.sql());
         call.reply(200, hubCaller.<JsonNode>ask((hub, _) -> {
-            Hub.Explanation explanation = hub.explain(request);
+            Explanation explanation = hub.explain(request);
             Long cost = explanation.sharedWith().stream()
                     .findFirst()
                     .flatMap(hub::query)
@@ -117,7 +124,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
         }));
     }
 
-    static Hub.Standing find(Hub hub, String name) {
+    static StandingQuery find(Hub hub, String name) {
         return hub.query(name).orElseThrow(() -> unknown(name));
     }
 
@@ -132,7 +139,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
         return new Problem(404, "there is no query named \"" + name + "\"; GET /v1/queries lists those there are");
     }
 
-    private static Hub.Request request(String name, Setting body, String owner) {
+    private static QueryRequest request(String name, Setting body, String owner) {
         long window = body.get("window").as(Times::duration, Times.duration("1m"));
         body.get("window")
                 .require(
@@ -152,7 +159,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
         body.get("live").require(live.equals("exact") || live.equals("bounded"), "expected \"exact\" or \"bounded\"");
         var since = body.get("since").as(text -> OptionalLong.of(Times.instant(text)), OptionalLong.empty());
         body.get("since").require(since.orElse(0) >= 0, "must not be before 1970");
-        return new Hub.Request(
+        return new QueryRequest(
                 name, body.get("sql").text(), window, slide, refresh, live.equals("bounded"), since, owner);
     }
 
@@ -160,13 +167,13 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
         return millis > 0 && millis % Span.SLICE_MILLIS == 0;
     }
 
-    private static long cost(Hub.Standing query) {
+    private static long cost(StandingQuery query) {
         return query.bytesPerMinute().values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
     }
 
-    private static ObjectNode json(Hub.Standing query) {
+    private static ObjectNode json(StandingQuery query) {
         Definition definition = query.definition();
         return Json.object()
                 .put("name", query.name())
@@ -189,6 +196,6 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
                                 .orElse("running"))
                 .putPOJO(
                         "lacking_windows",
-                        query.suspension().map(Hub.Suspension::lackingWindows).orElse(List.of()));
+                        query.suspension().map(Suspension::lackingWindows).orElse(List.of()));
     }
 }

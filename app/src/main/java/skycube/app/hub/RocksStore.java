@@ -31,7 +31,7 @@ import org.rocksdb.WriteOptions;
 import skycube.app.Clock;
 import skycube.cube.CorruptException;
 import skycube.cube.HintFolder;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 
 /**
  * A hub's store on RocksDB, in about 100 MB of memory. Damage shows as a {@link CorruptException}, and so does a gap,

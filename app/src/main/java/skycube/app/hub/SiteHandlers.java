@@ -18,14 +18,15 @@ import skycube.app.topology.Times;
 import skycube.cube.Column;
 import skycube.cube.Now;
 import skycube.cube.Schema;
-import skycube.hub.Hub;
 import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.model.HubStatus;
+import skycube.hub.model.SiteStatus;
 import skycube.wire.FleetSite;
 
 /** What the hub knows of the sites, and what an operator can do about a site that has lost data. */
 record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node) {
     void status(Call call) throws IOException {
-        Hub.Status status = monitor.status();
+        HubStatus status = monitor.status();
         Schema schema = node.topology().schema();
         ObjectNode reply = Json.object()
                 .put("hub", node.name())
@@ -47,7 +48,7 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node) {
         call.reply(200, reply);
     }
 
-    private static List<String> warningsOf(Hub.Status status) {
+    private static List<String> warningsOf(HubStatus status) {
         var warnings = new ArrayList<>(status.warnings());
         warnings.addAll(status.unprovedCatalogs());
         if (status.waitingFor().isEmpty() && status.isCopyingFinals()) {
@@ -121,7 +122,7 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node) {
         return millis < 0 || millis > -Now.LONG_AGO / 2 ? null : millis;
     }
 
-    private ObjectNode json(Hub.SiteStatus site) {
+    private ObjectNode json(SiteStatus site) {
         FleetSite member = site.member();
         return Json.object()
                 .put("site", site.site())

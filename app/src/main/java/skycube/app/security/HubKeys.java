@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import skycube.cube.Digest;
-import skycube.hub.CatalogKeys;
+import skycube.hub.model.CatalogKeys;
 import skycube.wire.Catalog;
 import skycube.wire.Proof;
 import skycube.wire.SignedEntry;

@@ -22,7 +22,7 @@ import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Binding;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.site.RecordsBehindException;
 import skycube.site.log.state.FleetNews;
 import skycube.site.views.ExpiredException;

@@ -26,7 +26,7 @@ import skycube.app.Web;
 import skycube.app.http.Problem;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.testing.KnownBug;

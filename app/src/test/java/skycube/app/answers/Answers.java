@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Span;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.sql.Row;
 import skycube.sql.Rows;
 

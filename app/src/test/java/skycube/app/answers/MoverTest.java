@@ -36,7 +36,7 @@ import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.sql.Groups;
 import skycube.sql.ListedRows;
 import skycube.sql.Plan;

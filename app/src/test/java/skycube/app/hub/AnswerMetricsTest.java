@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import skycube.app.answers.Answers;
 import skycube.app.http.Metrics;
 import skycube.cube.Span;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.sql.Row;
 
 class AnswerMetricsTest {

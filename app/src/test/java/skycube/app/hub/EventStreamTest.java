@@ -27,7 +27,7 @@ import skycube.app.answers.Answers;
 import skycube.app.http.HttpServer;
 import skycube.app.http.Problem;
 import skycube.app.http.Routes;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 
 @Timeout(60)
 class EventStreamTest {

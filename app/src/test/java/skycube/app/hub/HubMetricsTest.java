@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 import skycube.app.http.Metrics;
 import skycube.cube.Place;
 import skycube.cube.Span;
-import skycube.hub.Hub;
+import skycube.hub.model.Keeping;
+import skycube.hub.model.SiteStatus;
 import skycube.wire.FleetSite;
 import skycube.wire.Layout;
 
@@ -20,7 +21,7 @@ class HubMetricsTest {
     void theSpanOfFinalsThatMayDifferIsGivenInSecondsBySite() {
         var member = FleetSite.of(new Layout.Site(new Place("fra", "europe"), "east"));
         Optional<Span> inDoubt = Optional.of(new Span(60_000, 120_000));
-        var site = new Hub.SiteStatus(
+        var site = new SiteStatus(
                 member,
                 "",
                 true,
@@ -37,7 +38,7 @@ class HubMetricsTest {
                 0,
                 0,
                 0,
-                new Hub.Keeping(0, List.of(), false));
+                new Keeping(0, List.of(), false));
         var metrics = new Metrics();
 
         HubMetrics.reportDoubt(site, metrics);

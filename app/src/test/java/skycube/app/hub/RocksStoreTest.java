@@ -29,7 +29,7 @@ import skycube.app.DataFolder;
 import skycube.app.Failure;
 import skycube.cube.CorruptException;
 import skycube.cube.Disk;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 
 class RocksStoreTest {
     private StoreFolder folder;

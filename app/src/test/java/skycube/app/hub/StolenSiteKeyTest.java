@@ -25,6 +25,7 @@ import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.hub.Hub;
+import skycube.hub.model.StandingQuery;
 import skycube.wire.Catalog;
 import skycube.wire.Connection;
 import skycube.wire.Definition;
@@ -163,7 +164,7 @@ class StolenSiteKeyTest {
     }
 
     private Optional<Definition> query() {
-        return hubLoop.submit(_ -> hub.query("hits").map(Hub.Standing::definition))
+        return hubLoop.submit(_ -> hub.query("hits").map(StandingQuery::definition))
                 .join();
     }
 

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import skycube.cube.Now;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 
 /**
  * The answers that a followed query has lately shown, for readers on other threads. Sixty sites' frames keep the hub's

@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.Hub;
 import skycube.hub.links.Links;
+import skycube.hub.model.Lookup;
 import skycube.wire.Definition;
 
 /** Finds one window's answer for a reader: in the stored finals, or in the window's question, which it opens if need be. */
@@ -25,26 +25,25 @@ final class AnswerReader {
         this.links = links;
     }
 
-    CompletableFuture<Hub.Lookup> read(
-            Definition definition, long start, @Nullable Revision revision, long time, Now now) {
+    CompletableFuture<Lookup> read(Definition definition, long start, @Nullable Revision revision, long time, Now now) {
         Query query = sharedPlans.query(definition).orElse(null);
         Span window = definition.windows().window(start);
         if (query == null || !definition.windows().has(window)) {
-            return CompletableFuture.completedFuture(new Hub.NotFound(
+            return CompletableFuture.completedFuture(new Lookup.NotFound(
                     "the query's windows start at " + definition.windows().first() + " and then every "
                             + definition.windows().slide() + " ms"));
         }
-        if (expiry.verdictOn(query, window).orElse(null) instanceof Hub.Expired verdict) {
+        if (expiry.verdictOn(query, window).orElse(null) instanceof Lookup.Expired verdict) {
             return CompletableFuture.completedFuture(verdict);
         }
         PendingAnswer question = query.sharedPlan().questions().get(window);
-        Optional<Hub.Lookup> known = question != null ? Optional.empty() : lookUp(query, window, revision, time, now);
+        Optional<Lookup> known = question != null ? Optional.empty() : lookUp(query, window, revision, time, now);
         return known.map(CompletableFuture::completedFuture)
                 .orElseGet(() -> requireNonNull(query.open(window)).read(revision, now));
     }
 
     /** For a window that has not expired and is no question: empty if it should be one. */
-    private Optional<Hub.Lookup> lookUp(Query query, Span window, @Nullable Revision after, long time, Now now) {
+    private Optional<Lookup> lookUp(Query query, Span window, @Nullable Revision after, long time, Now now) {
         query.holdFinal(window);
         return query.sharedPlan()
                 .finalAnswer(window, finals)
@@ -53,8 +52,8 @@ final class AnswerReader {
                     if (window.start() > time) {
                         return Optional.of(
                                 after == null && window.start() > links.time().latest(now)
-                                        ? new Hub.NotFound("that window has not begun")
-                                        : new Hub.NotYet("that window has not begun here"));
+                                        ? new Lookup.NotFound("that window has not begun")
+                                        : new Lookup.NotYet("that window has not begun here"));
                     }
                     return Optional.empty();
                 });

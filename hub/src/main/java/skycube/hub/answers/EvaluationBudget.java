@@ -8,10 +8,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Keys;
 import skycube.cube.Now;
-import skycube.hub.Hub;
 import skycube.hub.asks.Focus;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
+import skycube.hub.model.Capacity;
 
 /**
  * Bounds the heap that evaluations take. Each makes arrays as long as its board, which unlike the board cannot spill to
@@ -39,7 +39,7 @@ final class EvaluationBudget {
     private final Map<PendingAnswer, Long> inWork = new HashMap<>();
     private long bytesInWork;
 
-    EvaluationBudget(Hub.Capacity capacity) {
+    EvaluationBudget(Capacity capacity) {
         workBytes = capacity.heapBytes() / 6;
         keptBytes = capacity.heapBytes() / 4;
         mergesAtOnce = Math.clamp(capacity.heapBytes() / HEAP_BYTES_PER_MERGE, 1, MOST_MERGES);

@@ -14,7 +14,7 @@ import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 
 /**
  * Decides when stored finals are deleted. They expire by the hour of their window's end. Each hour that has any is

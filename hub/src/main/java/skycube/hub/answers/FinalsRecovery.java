@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
-import skycube.hub.Store;
 import skycube.hub.links.Links;
+import skycube.hub.model.Store;
 import skycube.wire.Message;
 import skycube.wire.Session;
 

@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
-import skycube.hub.Store;
 import skycube.hub.links.Announcement;
 import skycube.hub.links.MissedReports;
 import skycube.hub.links.Peer;
+import skycube.hub.model.Store;
 import skycube.wire.Message.ForgottenUpTo;
 
 /**

@@ -18,12 +18,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import skycube.hub.Answer.Coverage;
-import skycube.hub.Store;
-import skycube.hub.WorkerPool;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
+import skycube.hub.model.Answer.Coverage;
+import skycube.hub.model.Store;
+import skycube.hub.model.WorkerPool;
 import skycube.sql.Rows;
 
 /**

@@ -14,11 +14,11 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.Hub;
 import skycube.hub.asks.Focus.Blur;
 import skycube.hub.asks.Steering.Haste;
 import skycube.hub.ledger.Source;
 import skycube.hub.ledger.WindowId;
+import skycube.hub.model.Lookup;
 import skycube.wire.Message.Ask;
 
 /** One window of one plan, until its answer is final: when to evaluate it, what was last shown, and who waits. */
@@ -40,8 +40,8 @@ final class PendingAnswer {
     /** A reader waits this long for an answer that is kept back, which covers the sites' next reports or a copy. */
     private static final long READER_WAIT_MILLIS = 5_000;
 
-    private static final Hub.NotYet EVALUATION_FAILED =
-            new Hub.NotYet("this hub failed to evaluate that window, as its log tells; ask the other hub");
+    private static final Lookup.NotYet EVALUATION_FAILED =
+            new Lookup.NotYet("this hub failed to evaluate that window, as its log tells; ask the other hub");
 
     /** An ask, and when it was first wanted and last sent. */
     static final class Want {
@@ -55,7 +55,7 @@ final class PendingAnswer {
         }
     }
 
-    private record Reader(@Nullable Revision after, long since, CompletableFuture<Hub.Lookup> reply) {}
+    private record Reader(@Nullable Revision after, long since, CompletableFuture<Lookup> reply) {}
 
     private final SharedPlan sharedPlan;
     private final Span window;
@@ -353,7 +353,7 @@ final class PendingAnswer {
     void onAnswerWithheld(String reason, Now now) {
         rest(workMillis, now);
         evictAnswer(now);
-        close(new Hub.NotYet(reason));
+        close(new Lookup.NotYet(reason));
     }
 
     /** @param workMillis about how long it took */
@@ -391,7 +391,7 @@ final class PendingAnswer {
         }
         nameOverdueSites(now);
         while (objection != null && hasReaders() && now.since(readers.getFirst().since) >= READER_WAIT_MILLIS) {
-            readers.removeFirst().reply.complete(new Hub.NotYet(objection));
+            readers.removeFirst().reply.complete(new Lookup.NotYet(objection));
         }
         if (holding != null && (holding.isOver(now) || (shown == null && hasReaders() && holding.hasWaited(now)))) {
             release(now);
@@ -405,7 +405,7 @@ final class PendingAnswer {
     }
 
     /** A followed answer is kept fresh, so a reader need not wait for a new one. */
-    CompletableFuture<Hub.Lookup> read(@Nullable Revision after, Now now) {
+    CompletableFuture<Lookup> read(@Nullable Revision after, Now now) {
         if (evaluationFailures.lastingCause().isPresent()) {
             return CompletableFuture.completedFuture(EVALUATION_FAILED);
         }
@@ -529,7 +529,7 @@ final class PendingAnswer {
         readers.clear();
     }
 
-    void close(Hub.Lookup outcome) {
+    void close(Lookup outcome) {
         readers.forEach(reader -> reader.reply.complete(outcome));
         readers.clear();
     }
@@ -588,10 +588,10 @@ final class PendingAnswer {
 
     private void reply(Reader reader, Shown result, Now now) {
         if (result.follows(reader.after)) {
-            reader.reply.complete(new Hub.Found(result.answer()));
+            reader.reply.complete(new Lookup.Found(result.answer()));
         } else {
             await(requireNonNull(reader.after), now);
-            reader.reply.complete(new Hub.NotYet("this hub has not yet caught up with that revision"));
+            reader.reply.complete(new Lookup.NotYet("this hub has not yet caught up with that revision"));
         }
     }
 }

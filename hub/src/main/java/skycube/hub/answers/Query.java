@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
+import skycube.hub.model.Suspension;
 import skycube.wire.Definition;
 
 /** One live definition: which of its windows have been opened as questions, and who follows it. */
@@ -44,7 +45,7 @@ final class Query {
     private static final long LOOK_BACK_KEPT_MILLIS = 7_200_000;
 
     private final class Subscription {
-        final Hub.Follower follower;
+        final Follower follower;
         /** It is shown no window that starts earlier. */
         final long from;
         /** The windows that it has yet to be shown the present answer of, up to those that had begun when it came. */
@@ -55,7 +56,7 @@ final class Query {
         @Nullable
         Revision after;
 
-        Subscription(Hub.Follower follower, OptionalLong from, long time, @Nullable Revision after) {
+        Subscription(Follower follower, OptionalLong from, long time, @Nullable Revision after) {
             this.follower = follower;
             this.from = from.orElse(Long.MIN_VALUE);
             owed = windows().startingFrom(from.orElse(time + 1));
@@ -139,15 +140,15 @@ final class Query {
     }
 
     /** Present while any of its windows is suspended. */
-    Optional<Hub.Suspension> suspension() {
+    Optional<Suspension> suspension() {
         List<PendingAnswer> suspended = questions()
                 .filter(question -> question.suspension().isPresent())
-                .limit(Hub.Suspension.MOST_WINDOWS)
+                .limit(Suspension.MOST_WINDOWS)
                 .toList();
         return suspended.stream()
                 .findFirst()
                 .flatMap(PendingAnswer::suspension)
-                .map(cause -> new Hub.Suspension(
+                .map(cause -> new Suspension(
                         "this hub fails to evaluate it, which is a bug: " + cause,
                         suspended.stream()
                                 .map(question -> question.window().start())
@@ -267,7 +268,7 @@ final class Query {
                 .computeIfAbsent(window, _ -> isOver(window) ? null : new PendingAnswer(sharedPlan, window));
     }
 
-    void follow(Hub.Follower follower, OptionalLong from, @Nullable Revision after, long time) {
+    void follow(Follower follower, OptionalLong from, @Nullable Revision after, long time) {
         var subscription = new Subscription(follower, from, time, after);
         subscriptions.add(subscription);
         follower.onBegin(neededFrom());

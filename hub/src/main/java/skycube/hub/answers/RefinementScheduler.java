@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.hub.WorkerPool;
 import skycube.hub.asks.OrderBook;
 import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.WindowId;
@@ -12,6 +11,7 @@ import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
 import skycube.hub.links.Links;
 import skycube.hub.links.SiteReceiver;
+import skycube.hub.model.WorkerPool;
 import skycube.wire.Message.Ask;
 import skycube.wire.SendThreshold;
 

@@ -15,11 +15,11 @@ import java.util.function.ToLongFunction;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.aggregate.ExactValues;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
 import skycube.hub.evidence.BoundsMerger;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
@@ -299,7 +299,7 @@ final class SharedPlan {
         for (PendingAnswer question : List.copyOf(questions.values())) {
             if (question.window().start() > time) {
                 questions.remove(question.window());
-                question.close(new Hub.NotYet("that window has not begun here"));
+                question.close(new Lookup.NotYet("that window has not begun here"));
             }
         }
     }

@@ -21,10 +21,11 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.Span;
-import skycube.hub.Hub;
-import skycube.hub.Store;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.KnownViews;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.Store;
+import skycube.hub.model.Suspension;
 import skycube.sql.Plan;
 import skycube.wire.Definition;
 import skycube.wire.Fleet;
@@ -95,9 +96,9 @@ final class SharedPlans implements KnownViews {
         return Optional.ofNullable(queries.get(definition.id()));
     }
 
-    Optional<Hub.Suspension> suspensionOf(Definition definition) {
+    Optional<Suspension> suspensionOf(Definition definition) {
         return unfit.contains(definition.id())
-                ? Optional.of(new Hub.Suspension("this hub cannot compile it, as its log tells", List.of()))
+                ? Optional.of(new Suspension("this hub cannot compile it, as its log tells", List.of()))
                 : query(definition).flatMap(Query::suspension);
     }
 
@@ -235,7 +236,7 @@ final class SharedPlans implements KnownViews {
         for (PendingAnswer question : List.copyOf(sharedPlan.questions().values())) {
             if (sharedPlan.queries().stream().noneMatch(other -> other.windows().has(question.window()))) {
                 sharedPlan.questions().remove(question.window());
-                question.close(new Hub.NotFound("the query has been deleted"));
+                question.close(new Lookup.NotFound("the query has been deleted"));
             }
         }
         if (sharedPlan.queries().isEmpty()) {

@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Keys;
 import skycube.cube.Now;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
 import skycube.sql.Listing;
 
 /**
@@ -59,11 +59,12 @@ record Shown(Answer answer, Revision revision, boolean rowsExact, long staleSinc
     }
 
     /** The reply to a reader of this final answer who has seen that revision. */
-    Hub.Lookup asFinalAfter(@Nullable Revision after) {
+    Lookup asFinalAfter(@Nullable Revision after) {
         return follows(after)
-                ? new Hub.Found(answer)
-                : new Hub.NotYet("that revision was made under another fleet, or from another history of a site's log."
-                        + " The final answer falls short of it, and is given only without `after`");
+                ? new Lookup.Found(answer)
+                : new Lookup.NotYet(
+                        "that revision was made under another fleet, or from another history of a site's log."
+                                + " The final answer falls short of it, and is given only without `after`");
     }
 
     /** Whether this final answer has all the records of that revision, or says why it does not. */

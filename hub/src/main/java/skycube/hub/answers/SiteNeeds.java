@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import skycube.cube.Now;
-import skycube.hub.Hub;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.Backlog;
 import skycube.hub.links.Links;
 import skycube.hub.links.SiteReceiver;
+import skycube.hub.model.Keeping;
 import skycube.wire.FleetSite;
 
 /** Says what the windows that are not final still need of each site: what it must keep, and what it has yet to send. */
@@ -39,14 +39,14 @@ final class SiteNeeds {
         return Math.floorDiv(neededFrom.getOrDefault(site, 0L), NEEDED_STEP_MILLIS) * NEEDED_STEP_MILLIS;
     }
 
-    Hub.Keeping keepingOf(SiteReceiver site, long time, Now now) {
+    Keeping keepingOf(SiteReceiver site, long time, Now now) {
         List<FleetSite> absent = links.activeLines().stream()
                 .filter(line -> !line.isReachable(now))
                 .map(SiteReceiver::site)
                 .toList();
         var awaited = new ArrayList<>(sharedPlans.awaitedWith(site.site(), absent, time));
         links.peer().name().filter(_ -> !links.peer().isUp()).ifPresent(awaited::add);
-        return new Hub.Keeping(
+        return new Keeping(
                 neededFrom(site.site().name()), awaited, !site.isReachable(now) || !links.hasAllQueries(now));
     }
 

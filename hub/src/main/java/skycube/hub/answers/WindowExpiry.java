@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
 import skycube.hub.links.Links;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
 
 /**
  * The one place where a hub decides that a window has expired. A window that is open does so only if it can never be final:
@@ -15,12 +15,12 @@ import skycube.hub.links.Links;
  * answer from the other hub does.
  */
 final class WindowExpiry {
-    private static final Hub.Expired GONE =
-            new Hub.Expired("the sites no longer keep that window's records, or its final answer"
+    private static final Lookup.Expired GONE =
+            new Lookup.Expired("the sites no longer keep that window's records, or its final answer"
                     + " may have been lost with a hub's disk and cannot be made the same again");
 
-    private static final Hub.Expired DELETED =
-            new Hub.Expired("that window has expired, and a longer retention does not bring it back");
+    private static final Lookup.Expired DELETED =
+            new Lookup.Expired("that window has expired, and a longer retention does not bring it back");
 
     private final SharedPlans sharedPlans;
     private final Finals finals;
@@ -35,7 +35,7 @@ final class WindowExpiry {
     }
 
     /** Empty if the query has that window, or still owes it. */
-    Optional<Hub.Expired> verdictOn(Query query, Span window) {
+    Optional<Lookup.Expired> verdictOn(Query query, Span window) {
         if (!query.sharedPlan().questions().containsKey(window) && query.expiresAt(window) <= sealed()) {
             return Optional.of(tooOld(query.sharedPlan()));
         }
@@ -155,7 +155,7 @@ final class WindowExpiry {
                 .anyMatch(site -> !links.line(site.name()).isReachable(now));
     }
 
-    private void giveUp(List<PendingAnswer> questions, Hub.Expired verdict) {
+    private void giveUp(List<PendingAnswer> questions, Lookup.Expired verdict) {
         if (!questions.isEmpty()) {
             questions.forEach(question -> question.sharedPlan().giveUp(question.window()));
             finals.sync();
@@ -167,7 +167,7 @@ final class WindowExpiry {
         return links.time().sealed();
     }
 
-    private static Hub.Expired tooOld(SharedPlan sharedPlan) {
-        return new Hub.Expired("final answers are kept for " + sharedPlan.finalsMillis() + " ms");
+    private static Lookup.Expired tooOld(SharedPlan sharedPlan) {
+        return new Lookup.Expired("final answers are kept for " + sharedPlan.finalsMillis() + " ms");
     }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 
 /**
  * The windows of which a removed hub may have given other finals than the cluster has.

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 
 /**
  * Changes of any size that reach the store all or none, in bounded memory. Those that outgrow it are staged on the disk, and take

@@ -8,7 +8,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 import skycube.wire.Chain;
 import skycube.wire.Plain;
 import skycube.wire.Report;

@@ -7,7 +7,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Keys;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 
 /**
  * A {@link WindowTotals} on disk.

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 
 /**
  * Counts what each site's facts take, and says when one site has so much that the hub would soon stop. A site that heeds the

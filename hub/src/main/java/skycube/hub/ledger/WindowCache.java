@@ -21,8 +21,8 @@ import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Shape;
-import skycube.hub.Store;
-import skycube.hub.WorkerPool;
+import skycube.hub.model.Store;
+import skycube.hub.model.WorkerPool;
 import skycube.wire.Plain;
 
 /**

@@ -27,9 +27,9 @@ import skycube.cube.Now;
 import skycube.cube.Place;
 import skycube.cube.Series;
 import skycube.cube.Span;
-import skycube.hub.Hub;
-import skycube.hub.Store;
-import skycube.hub.WorkerPool;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.Store;
+import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
@@ -81,7 +81,7 @@ public final class WindowStore {
     private final Map<String, KnownLog> logs = new TreeMap<>();
     private final Map<String, Long> seals = new TreeMap<>();
 
-    public WindowStore(Store store, WorkerPool workerPool, Hub.Capacity capacity, Now now) {
+    public WindowStore(Store store, WorkerPool workerPool, Capacity capacity, Now now) {
         this.store = store;
         this.workerPool = workerPool;
         heapBytes = Math.max(LEAST_HEAP_BYTES, capacity.heapBytes());

@@ -17,9 +17,9 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Keys;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
-import skycube.hub.Store;
-import skycube.hub.WorkerPool;
 import skycube.hub.ledger.Entries.Entry;
+import skycube.hub.model.Store;
+import skycube.hub.model.WorkerPool;
 import skycube.wire.Report.Status;
 import skycube.wire.Report.Withheld;
 

@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import skycube.hub.Hub;
-import skycube.hub.Store;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.Store;
 
 /**
  * Decides which boards are <em>full</em>. Sites withhold the small groups of a full board while its window is open, and
@@ -28,12 +28,12 @@ final class WindowTotalsBudget {
     /** Withholding from a smaller board would save nothing worth having. */
     private static final long SMALL_BYTES = 1 << 18;
 
-    private final Hub.Capacity capacity;
+    private final Capacity capacity;
     private final Store store;
     private final WindowCache windowCache;
     private final Set<WindowId> full = new TreeSet<>();
 
-    WindowTotalsBudget(Hub.Capacity capacity, Store store, WindowCache windowCache) {
+    WindowTotalsBudget(Capacity capacity, Store store, WindowCache windowCache) {
         this.capacity = capacity;
         this.store = store;
         this.windowCache = windowCache;

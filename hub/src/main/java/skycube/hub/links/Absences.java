@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 import skycube.wire.Dialing;
 
 /**

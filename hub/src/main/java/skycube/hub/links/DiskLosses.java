@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 import skycube.wire.Message.DiskLostAt;
 
 /**

@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 import skycube.wire.Message.LostWhileHidden;
 import skycube.wire.Message.LostWithSite;
 

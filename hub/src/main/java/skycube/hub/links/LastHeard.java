@@ -5,7 +5,7 @@ import java.util.List;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 
 /**
  * Stores when each site was last heard, so that a restart of the hub does not make a silent site look reachable. The time is

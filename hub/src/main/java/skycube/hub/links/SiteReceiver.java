@@ -23,14 +23,15 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
 import skycube.hub.asks.OrderBook;
 import skycube.hub.ledger.KnownLog;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.FrameInbox.Decoded;
 import skycube.hub.links.FrameInbox.Waiting;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Keeping;
+import skycube.hub.model.SiteStatus;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
@@ -285,19 +286,19 @@ public final class SiteReceiver {
         return leaderChangedAt;
     }
 
-    /** {@link Hub.SiteStatus} explains the parameters. */
-    public Hub.SiteStatus status(
+    /** {@link SiteStatus} explains the parameters. */
+    public SiteStatus status(
             String hub,
             String otherHub,
             Backlog.Debt debt,
             boolean isRetired,
             Optional<Span> finalsInDoubt,
             OptionalLong finalsHeldAfter,
-            Hub.Keeping keeping,
+            Keeping keeping,
             Now now) {
         String route = !isSpeaking(now) ? "" : relayed ? otherHub : hub;
         Set<Answer.Degradation> degradedBy = now.since(degradedAt) < UNREACHABLE_MILLIS ? degradations : Set.of();
-        return new Hub.SiteStatus(
+        return new SiteStatus(
                 site,
                 route,
                 isSpeaking(now) && refusal == null,

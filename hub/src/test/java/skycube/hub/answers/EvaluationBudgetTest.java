@@ -12,13 +12,13 @@ import skycube.cube.Now;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
-import skycube.hub.WorkerPool;
 import skycube.hub.asks.Focus.Blur;
 import skycube.hub.asks.Steering.Haste;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.WorkerPool;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.Layout;
@@ -28,7 +28,7 @@ import skycube.wire.Message.Ask;
 final class EvaluationBudgetTest {
     private static final Plan PLAN = Plan.compile(
             Schema.CDN, "SELECT path, count(*) AS n FROM requests GROUP BY path ORDER BY n DESC LIMIT 100");
-    private static final Hub.Capacity CAPACITY = Hub.Capacity.USUAL.within(16 << 20);
+    private static final Capacity CAPACITY = Capacity.USUAL.within(16 << 20);
     private static final Now NOW = new Now(0, 0);
     private static final int NAMES = 15;
     private static final int NAME_BYTES = 16_000;

@@ -29,12 +29,12 @@ import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Shape;
 import skycube.cube.Span;
-import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
 import skycube.hub.SteppedWorkerPool;
 import skycube.hub.ledger.SiteContribution;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
+import skycube.hub.model.Capacity;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.sql.Rows;
@@ -366,7 +366,7 @@ final class LargeFinalBuilderTest {
     /** Its boards are full from their first group on. */
     private void start() {
         workerPool = new SteppedWorkerPool();
-        windowStore = new WindowStore(store, workerPool.workerPool(), new Hub.Capacity(0, 0), NOW);
+        windowStore = new WindowStore(store, workerPool.workerPool(), new Capacity(0, 0), NOW);
         largeFinalBuilder =
                 new LargeFinalBuilder(windowStore, workerPool.workerPool(), finals, 2, _ -> isDisputed, finished::add);
     }

@@ -9,10 +9,10 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.Answer.Coverage;
-import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
 import skycube.hub.ledger.SiteContribution;
+import skycube.hub.model.Answer.Coverage;
+import skycube.hub.model.Lookup;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
@@ -50,11 +50,11 @@ final class OtherFleetTest {
         Shown answer =
                 Shown.ofFinal(sharedPlan.finalAnswer(AFTER_WRITE_OFF, finals).orElseThrow());
 
-        assertThat(answer.asFinalAfter(revision("fra", 9))).isInstanceOf(Hub.Found.class);
-        assertThat(answer.asFinalAfter(revision("syd", 9))).isInstanceOf(Hub.Found.class);
+        assertThat(answer.asFinalAfter(revision("fra", 9))).isInstanceOf(Lookup.Found.class);
+        assertThat(answer.asFinalAfter(revision("syd", 9))).isInstanceOf(Lookup.Found.class);
 
-        assertThat(answer.asFinalAfter(revision("fra", 10))).isInstanceOf(Hub.NotYet.class);
-        assertThat(answer.asFinalAfter(revision("ams", 9))).isInstanceOf(Hub.NotYet.class);
+        assertThat(answer.asFinalAfter(revision("fra", 10))).isInstanceOf(Lookup.NotYet.class);
+        assertThat(answer.asFinalAfter(revision("ams", 9))).isInstanceOf(Lookup.NotYet.class);
     }
 
     private static Revision revision(String site, long through) {

@@ -8,12 +8,12 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
-import skycube.hub.WorkerPool;
 import skycube.hub.ledger.IncomingSiteTotals;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.WorkerPool;
 import skycube.sql.Plan;
 import skycube.wire.Fleet;
 import skycube.wire.Layout;
@@ -76,7 +76,6 @@ final class SiteTotalsCopierTest {
     }
 
     private static WindowStore newLedger() {
-        return new WindowStore(
-                new MemoryStore(), WorkerPool.NONE, Hub.Capacity.USUAL.within(HEAP_BYTES), new Now(0, 0));
+        return new WindowStore(new MemoryStore(), WorkerPool.NONE, Capacity.USUAL.within(HEAP_BYTES), new Now(0, 0));
     }
 }

@@ -1,6 +1,6 @@
 package skycube.hub.answers;
 
-import skycube.hub.CatalogKeys;
+import skycube.hub.model.CatalogKeys;
 import skycube.wire.Catalog;
 import skycube.wire.SignedEntry;
 

@@ -15,10 +15,10 @@ import skycube.cube.Now;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
-import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
-import skycube.hub.Store;
-import skycube.hub.WorkerPool;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.Store;
+import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.Frame;
 import skycube.wire.Message;
@@ -106,7 +106,7 @@ final class LargeFrameTest {
     }
 
     private static WindowStore ledgerOn(Store store) {
-        return new WindowStore(store, WorkerPool.NONE, Hub.Capacity.USUAL.within(HEAP_BYTES), START);
+        return new WindowStore(store, WorkerPool.NONE, Capacity.USUAL.within(HEAP_BYTES), START);
     }
 
     private long largestWriteBytes() {

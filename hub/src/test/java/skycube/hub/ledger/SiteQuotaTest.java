@@ -20,9 +20,9 @@ import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.Split;
-import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
-import skycube.hub.WorkerPool;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.Frame;
@@ -36,7 +36,7 @@ import skycube.wire.Report;
 class SiteQuotaTest {
     private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 1);
     private static final Now START = new Now(0, 0);
-    private static final Hub.Capacity CAPACITY = new Hub.Capacity(6_000_000, 0, 16 << 20);
+    private static final Capacity CAPACITY = new Capacity(6_000_000, 0, 16 << 20);
 
     private final MemoryStore store = new MemoryStore();
     private final WindowStore windowStore = new WindowStore(store, WorkerPool.NONE, CAPACITY, START);

@@ -13,9 +13,9 @@ import skycube.cube.Partial;
 import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.Span;
-import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
-import skycube.hub.WorkerPool;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.Frame;
 import skycube.wire.Message;
@@ -30,7 +30,7 @@ final class WindowTotalsBudgetTest {
 
     private final MemoryStore store = new MemoryStore();
     private final WindowStore windowStore =
-            new WindowStore(store, WorkerPool.NONE, new Hub.Capacity(6_000_000, 0, HEAP_BYTES), new Now(0, 0));
+            new WindowStore(store, WorkerPool.NONE, new Capacity(6_000_000, 0, HEAP_BYTES), new Now(0, 0));
 
     @Test
     void aBoardThatFitsIsNotFull() {

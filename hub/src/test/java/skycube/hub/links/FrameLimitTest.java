@@ -13,10 +13,10 @@ import skycube.cube.Now;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
-import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
-import skycube.hub.WorkerPool;
 import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.WorkerPool;
 import skycube.wire.Frame;
 import skycube.wire.Report;
 
@@ -24,7 +24,7 @@ class FrameLimitTest {
     private static final Shape SHAPE = new Shape(List.of(Column.Type.TEXT), List.of(Fold.COUNT), 0);
 
     private final MemoryStore store = new MemoryStore();
-    private final WindowStore windowStore = new WindowStore(store, WorkerPool.NONE, Hub.Capacity.USUAL, new Now(0, 0));
+    private final WindowStore windowStore = new WindowStore(store, WorkerPool.NONE, Capacity.USUAL, new Now(0, 0));
 
     @Test
     void aSoundSitesLongNamesInManyWindowsAreTaken() {

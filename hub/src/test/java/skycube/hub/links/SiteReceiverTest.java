@@ -9,10 +9,10 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
 import skycube.cube.Place;
 import skycube.cube.Shape;
-import skycube.hub.Hub;
 import skycube.hub.MemoryStore;
-import skycube.hub.WorkerPool;
 import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
 import skycube.wire.FrameCodec;
@@ -40,8 +40,7 @@ class SiteReceiverTest {
         var later = new Now(3_000, 0);
         IntStream.range(0, 3)
                 .forEach(number -> line.onFacts(facts(0, number, encoder.finish()), false, 0, 1_000L * number, later));
-        var limit =
-                new FrameLimit(1 << 30, new WindowStore(new MemoryStore(), WorkerPool.NONE, Hub.Capacity.USUAL, NOW));
+        var limit = new FrameLimit(1 << 30, new WindowStore(new MemoryStore(), WorkerPool.NONE, Capacity.USUAL, NOW));
 
         assertThat(line.decoding(Runnable::run)).isDone();
         assertThat(line.takeDecoded(new NoViews(), limit, later)).hasSize(3);

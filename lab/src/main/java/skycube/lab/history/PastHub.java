@@ -19,7 +19,10 @@ import skycube.app.security.Tokens;
 import skycube.app.topology.Topology;
 import skycube.cube.Now;
 import skycube.hub.Hub;
-import skycube.hub.Store;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Store;
 import skycube.lab.traffic.Query;
 import skycube.wire.FrameCodec;
 
@@ -38,7 +41,7 @@ final class PastHub implements AutoCloseable {
         endpoint = requireNonNull(hubs.get(name));
         store = RocksStore.open(data.resolve(name));
         hub = new Hub(
-                new Hub.Parts(
+                new HubParts(
                         topology.layout(),
                         name,
                         new UnsyncedStore(store),
@@ -48,7 +51,7 @@ final class PastHub implements AutoCloseable {
                         Runnable::run,
                         new SplittableRandom(name.hashCode()),
                         MEMORY_BYTES,
-                        Hub.Capacity.USUAL,
+                        Capacity.USUAL,
                         topology.retention().finalsMillis()),
                 start);
     }
@@ -63,7 +66,7 @@ final class PastHub implements AutoCloseable {
 
     void register(Query query, Now now) {
         var _ = hub.register(
-                new Hub.Request(
+                new QueryRequest(
                         query.name(),
                         query.sql(),
                         1_000L * query.windowSeconds(),

@@ -3,8 +3,8 @@ package skycube.lab.sim;
 import java.util.List;
 import java.util.SplittableRandom;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
 import skycube.lab.sim.judge.Oracle;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Question;
@@ -58,8 +58,8 @@ final class Historian {
                         }));
     }
 
-    private void check(Question question, Span span, Hub.Lookup lookup, long askedAt) {
-        boolean isFinal = lookup instanceof Hub.Found(Answer answer)
+    private void check(Question question, Span span, Lookup lookup, long askedAt) {
+        boolean isFinal = lookup instanceof Lookup.Found(Answer answer)
                 && new Oracle(question, simulation.histories(), simulation.judge())
                         .check(answer, false, world.timeline().now())
                         .answer()

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import skycube.hub.Hub;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.StandingQuery;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.World;
@@ -40,7 +42,7 @@ final class NameClash {
         for (int i = 0; i < TEXTS.size(); i++) {
             SimulatedHub at = world.hubs().get(i);
             Hub hub = at.serving().orElseThrow();
-            var request = new Hub.Request(
+            var request = new QueryRequest(
                     NAME, TEXTS.get(i), 30_000, 30_000, 10_000, false, OptionalLong.empty(), "simulator");
             var _ = hub.register(request, at.machine().now());
             hub.query(NAME).ifPresent(query -> queries.add(query.definition()));
@@ -53,7 +55,7 @@ final class NameClash {
         SimulatedHub at = world.hubs().get(random.nextInt(2));
         at.serving()
                 .flatMap(hub -> hub.query(NAME))
-                .map(Hub.Standing::definition)
+                .map(StandingQuery::definition)
                 .ifPresent(target -> {
                     int disksLost = at.disksLost();
                     var _ = at.serving()

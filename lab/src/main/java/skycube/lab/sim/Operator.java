@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.Hub;
+import skycube.hub.model.Deletion;
+import skycube.hub.model.Registration;
 import skycube.lab.sim.judge.Oracle;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Violation;
@@ -139,7 +141,7 @@ final class Operator {
 
     private void onReply(Object reply) {
         nextTryAt = world.timeline().now() + RETRY_MILLIS;
-        if (reply instanceof Hub.Registered registered) {
+        if (reply instanceof Registration.Registered registered) {
             enter(Stage.STANDING);
             definition = registered.query().definition();
             requirePrompt(definition);
@@ -152,9 +154,9 @@ final class Operator {
             IntStream.range(0, 2).forEach(hub -> readers.add(new Reader(standing, hub)));
             roamer = new Roamer(standing);
             watched = standing;
-        } else if (reply == Hub.Deletion.DELETED) {
+        } else if (reply == Deletion.DELETED) {
             enter(Stage.DELETED);
-        } else if (reply == Hub.Deletion.UNKNOWN
+        } else if (reply == Deletion.UNKNOWN
                 && world.sites().stream().anyMatch(site -> site.catalog().has(lastChange()))) {
             // An earlier try took effect, though it was never confirmed.
             enter(Stage.DELETED);

@@ -9,8 +9,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import skycube.cube.Span;
-import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
+import skycube.hub.model.Lookup;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Revision;
 import skycube.lab.sim.judge.Violation;
@@ -118,7 +120,7 @@ final class Reader {
                         lookup -> {
                             if (isCurrent(askedIn)) {
                                 asked.remove(window);
-                                if (lookup instanceof Hub.Found(Answer answer)) {
+                                if (lookup instanceof Lookup.Found(Answer answer)) {
                                     accept(answer, now);
                                 }
                                 deadlines.check(window, latest.get(window), now);
@@ -154,7 +156,7 @@ final class Reader {
         return !stopped && askedIn == hub.machine().life();
     }
 
-    private final class Subscription implements Hub.Follower {
+    private final class Subscription implements Follower {
         private final int openedIn;
 
         Subscription(int openedIn) {

@@ -1,7 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.List;
-import skycube.hub.Hub;
+import skycube.hub.model.SiteStatus;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Setting;
 import skycube.lab.sim.world.SimulatedHub;
@@ -175,7 +175,7 @@ final class Restores {
     }
 
     private boolean isRefusedAt(SimulatedHub hub, Producer site) {
-        return tools.status(hub, site).flatMap(Hub.SiteStatus::refusal).isPresent();
+        return tools.status(hub, site).flatMap(SiteStatus::refusal).isPresent();
     }
 
     private int lossesOf(Producer site) {

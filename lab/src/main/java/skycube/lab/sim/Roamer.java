@@ -4,8 +4,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
-import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.judge.Revision;
 import skycube.lab.sim.world.World;
@@ -56,7 +57,7 @@ final class Roamer {
                 after,
                 world.hubs().get(hub).machine().now());
         watched.simulation().whenDone(reply, lookup -> {
-            if (request == requests && lookup instanceof Hub.Found(Answer answer)) {
+            if (request == requests && lookup instanceof Lookup.Found(Answer answer)) {
                 boolean wasFinal = seen != null && seen.answer().isFinal();
                 moveOn(watched.check(answer, hub, seen));
                 window = wasFinal || random.nextInt(15) == 0 ? null : asked;

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import skycube.app.Failure;
 import skycube.app.Subcommand;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.lab.client.Folders;
 import skycube.lab.sim.judge.Violation;
 import skycube.lab.sim.world.Seams;

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skycube.cube.Span;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.lab.sim.judge.FleetJudge;
 import skycube.lab.sim.judge.History;
 import skycube.lab.sim.judge.Promise;

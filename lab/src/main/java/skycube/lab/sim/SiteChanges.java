@@ -6,8 +6,9 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import skycube.cube.Place;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.SiteStatus;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.Timeline;
@@ -119,7 +120,7 @@ final class SiteChanges {
     }
 
     private boolean isRetiredAt(SimulatedHub hub, Producer site) {
-        return tools.status(hub, site).filter(Hub.SiteStatus::isRetired).isPresent();
+        return tools.status(hub, site).filter(SiteStatus::isRetired).isPresent();
     }
 
     private void stopRetired(Producer site) {
@@ -142,17 +143,17 @@ final class SiteChanges {
     }
 
     private static void requireFinal(Watched query, Span window, SimulatedHub hub) {
-        Hub.Lookup lookup = hub.serving()
+        Lookup lookup = hub.serving()
                 .orElseThrow()
                 .answer(
                         query.definition().name(),
                         window.start(),
                         null,
                         hub.machine().now())
-                .getNow(new Hub.NotYet("it is being evaluated"));
+                .getNow(new Lookup.NotYet("it is being evaluated"));
         Promise.RETIRED_SITES_ARE_NOT_NEEDED.require(
-                (lookup instanceof Hub.Found(Answer answer) && answer.isFinal())
-                        || (lookup instanceof Hub.Expired && query.mayBeForgotten(window)),
+                (lookup instanceof Lookup.Found(Answer answer) && answer.isFinal())
+                        || (lookup instanceof Lookup.Expired && query.mayBeForgotten(window)),
                 "%s from %s is not final at %s",
                 query.definition().name(),
                 Timeline.format(window.start()),

@@ -1,7 +1,7 @@
 package skycube.lab.sim;
 
 import java.util.OptionalLong;
-import skycube.hub.Hub;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.world.Timeline;
 
@@ -45,8 +45,8 @@ public record StandingQuery(
                 question, windowMillis, slideMillis, seconds * 1_000L, bounded, putAt, since, deleteAt, streamed);
     }
 
-    Hub.Request request(String name) {
-        return new Hub.Request(
+    QueryRequest request(String name) {
+        return new QueryRequest(
                 name, question.sql(), windowMillis, slideMillis, refreshMillis, bounded, since, "simulator");
     }
 

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import skycube.hub.Hub;
+import skycube.hub.model.SiteStatus;
 import skycube.lab.sim.judge.FleetJudge;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
@@ -96,7 +96,7 @@ final class Tools {
     }
 
     /** What {@code skycube status} shows of the site at that hub, if the hub answers and lists it. */
-    Optional<Hub.SiteStatus> status(SimulatedHub hub, Producer site) {
+    Optional<SiteStatus> status(SimulatedHub hub, Producer site) {
         return hub.serving().stream()
                 .flatMap(serving -> serving.status(hub.machine().now()).sites().stream())
                 .filter(status -> status.site().equals(site.history().name()))

@@ -4,8 +4,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
 import skycube.lab.sim.judge.Oracle;
 import skycube.lab.sim.judge.Revision;
 import skycube.lab.sim.judge.Violation;
@@ -77,7 +77,7 @@ record Watched(Simulation simulation, StandingQuery query, Definition definition
                                         null,
                                         hub.machine().now())
                                 .getNow(null))
-                        .filter(Hub.Expired.class::isInstance)
+                        .filter(Lookup.Expired.class::isInstance)
                         .isPresent();
     }
 

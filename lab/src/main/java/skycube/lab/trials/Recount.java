@@ -15,7 +15,7 @@ import skycube.cube.Key;
 import skycube.cube.Keys;
 import skycube.cube.Partial;
 import skycube.cube.Place;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.sql.Groups;
 import skycube.sql.LargeSums;
 import skycube.sql.Plan;

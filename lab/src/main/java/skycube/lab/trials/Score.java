@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
-import skycube.hub.Hub;
+import skycube.hub.model.SiteStatus;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.World;
 import skycube.wire.Layout;
@@ -35,9 +35,9 @@ final class Score {
             long betweenHubs,
             long queueBytes,
             long stalestMillis,
-            Optional<Hub.SiteStatus> status) {
+            Optional<SiteStatus> status) {
         long rate() {
-            return status.map(Hub.SiteStatus::linkRate).orElse(0L);
+            return status.map(SiteStatus::linkRate).orElse(0L);
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import skycube.cube.Demand;
 import skycube.hub.Hub;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.audit.Findings;
 import skycube.lab.light.LightCube;
 import skycube.lab.sim.world.Seams;
@@ -93,7 +94,7 @@ final class Trial implements Seams {
 
     private void register(SimulatedHub at) {
         for (Query query : setup.queries()) {
-            var request = new Hub.Request(
+            var request = new QueryRequest(
                     query.name(),
                     query.sql(),
                     1_000L * query.windowSeconds(),

@@ -9,8 +9,8 @@ import java.util.Set;
 import org.HdrHistogram.Histogram;
 import skycube.cube.Series;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
 import skycube.lab.audit.Findings;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.Timeline;
@@ -60,8 +60,8 @@ final class Watch {
         }
     }
 
-    Hub.Follower follower(SimulatedHub hub, Query query, Plan plan) {
-        return new Hub.Follower() {
+    Follower follower(SimulatedHub hub, Query query, Plan plan) {
+        return new Follower() {
             @Override
             public void onAnswer(Answer answer) {
                 timeline.after(0, () -> accept(new Reading(hub.name(), query.name(), answer.window()), plan, answer));

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Bottleneck;
 import skycube.lab.sim.world.Disk;
 import skycube.testing.KnownBug;
@@ -235,13 +235,13 @@ class AbsentHubTest {
     void aOneTimeQuestionStillGetsThatWindow() {
         norIfWestWasOnlyRestarted();
 
-        Hub.Lookup found = hubs.call(WEST, (hub, now) -> hub.lookBack(COUNT, new Span(at(30), at(35)), 10_000, now));
+        Lookup found = hubs.call(WEST, (hub, now) -> hub.lookBack(COUNT, new Span(at(30), at(35)), 10_000, now));
 
-        assertThat(found).isInstanceOfSatisfying(Hub.Found.class, it -> {
+        assertThat(found).isInstanceOfSatisfying(Lookup.Found.class, it -> {
             assertThat(it.answer().exact()).isTrue();
             assertThat(it.answer().sites()).hasSize(2).allMatch(Answer.Coverage::complete);
         });
-        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Hub.Expired.class);
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Lookup.Expired.class);
     }
 
     private void hideEastWithS1() {
@@ -262,7 +262,7 @@ class AbsentHubTest {
         hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
         hubs.run(30);
         for (int hub : List.of(EAST, WEST)) {
-            assertThat(hubs.read(hub, "s1", 50)).as("the final").isInstanceOf(Hub.Expired.class);
+            assertThat(hubs.read(hub, "s1", 50)).as("the final").isInstanceOf(Lookup.Expired.class);
             assertThat(hubs.answer(hub, "s1", 100).isFinal())
                     .as("a window after the loss")
                     .isTrue();
@@ -285,7 +285,7 @@ class AbsentHubTest {
         hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
         hubs.run(30);
         for (int hub : List.of(EAST, WEST)) {
-            assertThat(hubs.read(hub, "all", 30)).as("the final").isInstanceOf(Hub.Expired.class);
+            assertThat(hubs.read(hub, "all", 30)).as("the final").isInstanceOf(Lookup.Expired.class);
         }
     }
 }

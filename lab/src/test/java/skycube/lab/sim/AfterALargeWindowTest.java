@@ -6,7 +6,8 @@ import static skycube.lab.sim.TwoHubs.WEST;
 
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import skycube.hub.Hub;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
@@ -40,13 +41,13 @@ class AfterALargeWindowTest {
         hubs.world().network().setRate("s0", "east", 125_000);
         String sql = "SELECT domain, count(*) AS n FROM requests GROUP BY domain";
         var request =
-                new Hub.Request("q", sql, WINDOW_MILLIS, WINDOW_MILLIS, 5_000, false, OptionalLong.of(start), "test");
+                new QueryRequest("q", sql, WINDOW_MILLIS, WINDOW_MILLIS, 5_000, false, OptionalLong.of(start), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
         hubs.producer(0).setFlood(500);
         hubs.run(75);
         hubs.producer(0).setFlood(0);
         hubs.run(10);
-        var found = (Hub.Found) hubs.call(EAST, (hub, now) -> hub.answer("q", start, null, now));
+        var found = (Lookup.Found) hubs.call(EAST, (hub, now) -> hub.answer("q", start, null, now));
         return found.answer().revision();
     }
 
@@ -65,6 +66,6 @@ class AfterALargeWindowTest {
     }
 
     private boolean answersAtWestAfter(String revision) {
-        return hubs.call(WEST, (hub, now) -> hub.answer("q", start, revision, now)) instanceof Hub.Found;
+        return hubs.call(WEST, (hub, now) -> hub.answer("q", start, revision, now)) instanceof Lookup.Found;
     }
 }

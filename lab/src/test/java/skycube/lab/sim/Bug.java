@@ -24,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.Hub;
-import skycube.hub.Store;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.Store;
 import skycube.lab.sim.Fault.Kind;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.world.Seams;
@@ -80,7 +80,7 @@ enum Bug implements Seams {
     },
     A_BLOCK_IS_APPLIED_TWICE(EXACT_IS_THE_TRUTH) {
         @Override
-        public Hub.Parts hub(Hub.Parts parts) {
+        public HubParts hub(HubParts parts) {
             return decoding(
                     parts,
                     report -> report.position() % 50 != 0
@@ -96,7 +96,7 @@ enum Bug implements Seams {
     },
     A_CAP_IS_ONE_TOO_LOW(BOUNDS_HOLD, Kind.STARVE) {
         @Override
-        public Hub.Parts hub(Hub.Parts parts) {
+        public HubParts hub(HubParts parts) {
             return decoding(
                     parts,
                     report -> with(
@@ -113,7 +113,7 @@ enum Bug implements Seams {
     },
     A_HUB_NEVER_SYNCS(REVISIONS_NEVER_REGRESS, Kind.KILL_HUB) {
         @Override
-        public Hub.Parts hub(Hub.Parts parts) {
+        public HubParts hub(HubParts parts) {
             return replace(parts, Store.class, around(Store.class, parts.store(), "sync", (_, _) -> null));
         }
     },

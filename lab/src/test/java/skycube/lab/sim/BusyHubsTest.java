@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
-import skycube.hub.Hub;
+import skycube.hub.model.HubParts;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
@@ -40,11 +40,11 @@ class BusyHubsTest implements Seams {
     }
 
     @Override
-    public Hub.Parts hub(Hub.Parts parts) {
+    public HubParts hub(HubParts parts) {
         var decoder = new SlowDecoder();
         decoders.add(decoder);
-        Hub.Parts charged = Tampering.decodingFrames(parts, decoder::charge);
-        return new Hub.Parts(
+        HubParts charged = Tampering.decodingFrames(parts, decoder::charge);
+        return new HubParts(
                 parts.layout(),
                 parts.name(),
                 parts.store(),

@@ -17,7 +17,11 @@ import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
-import skycube.hub.Hub;
+import skycube.hub.model.Deletion;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Registration;
+import skycube.hub.model.StandingQuery;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedKeys;
@@ -42,13 +46,13 @@ class CatalogBoundsTest {
         assertThat(taken).isEqualTo(2 * 139);
         assertThat(names(EAST)).isEqualTo(names(WEST)).hasSize(taken);
         assertThat(site(0).catalog().live()).hasSize(taken);
-        assertThat(hubs.put(WEST, "one-more", COUNT)).isInstanceOf(Hub.CatalogFull.class);
-        assertThat(hubs.put(WEST, "e0", LONG)).isInstanceOf(Hub.Registered.class);
-        assertThat(hubs.<Hub.Lookup>call(WEST, (hub, now) -> hub.lookBack(COUNT, pastSpan(), 10_000, now)))
-                .isInstanceOf(Hub.Found.class);
+        assertThat(hubs.put(WEST, "one-more", COUNT)).isInstanceOf(Registration.CatalogFull.class);
+        assertThat(hubs.put(WEST, "e0", LONG)).isInstanceOf(Registration.Registered.class);
+        assertThat(hubs.<Lookup>call(WEST, (hub, now) -> hub.lookBack(COUNT, pastSpan(), 10_000, now)))
+                .isInstanceOf(Lookup.Found.class);
 
         names(WEST).stream().limit(140).forEach(name -> delete(WEST, name));
-        assertThat(hubs.put(WEST, "one-more", LONG)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(WEST, "one-more", LONG)).isInstanceOf(Registration.Registered.class);
     }
 
     @Test
@@ -64,13 +68,13 @@ class CatalogBoundsTest {
             hubs.run(1);
         }
 
-        assertThat(hubs.put(EAST, "last", COUNT)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(EAST, "last", COUNT)).isInstanceOf(Registration.Registered.class);
         assertThat(hubs.put(EAST, "one-more", COUNT))
                 .isInstanceOfSatisfying(
-                        Hub.CatalogFull.class,
+                        Registration.CatalogFull.class,
                         full -> assertThat(full.detail()).contains("there are 20000 standing queries"));
         delete(EAST, "q1");
-        assertThat(hubs.put(EAST, "one-more", COUNT)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(EAST, "one-more", COUNT)).isInstanceOf(Registration.Registered.class);
     }
 
     @Test
@@ -118,7 +122,7 @@ class CatalogBoundsTest {
             var _ = hubs.hub(EAST).lookBack(COUNT, pastSpan(), 5_000, now(EAST));
         }
         assertThat(hubs.hub(EAST).lookBack(COUNT, pastSpan(), 5_000, now(EAST)).getNow(null))
-                .isInstanceOf(Hub.NotYet.class);
+                .isInstanceOf(Lookup.NotYet.class);
         hubs.run(15);
 
         assertThat(site(0).catalog().withoutFleet()).hasSize(1);
@@ -153,7 +157,8 @@ class CatalogBoundsTest {
 
     private int fill(int hub, String prefix) {
         int taken = 0;
-        while (taken < 1_000 && !(register(hub, prefix + taken, LONG).getNow(null) instanceof Hub.CatalogFull)) {
+        while (taken < 1_000
+                && !(register(hub, prefix + taken, LONG).getNow(null) instanceof Registration.CatalogFull)) {
             taken++;
         }
         return taken;
@@ -168,18 +173,18 @@ class CatalogBoundsTest {
         hubs.run(70);
     }
 
-    private CompletableFuture<Hub.Registration> register(int hub, String name, String sql) {
-        var request = new Hub.Request(name, sql, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
+    private CompletableFuture<Registration> register(int hub, String name, String sql) {
+        var request = new QueryRequest(name, sql, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
         return hubs.hub(hub).register(request, now(hub));
     }
 
     private void delete(int at, String name) {
-        assertThat(hubs.<Hub.Deletion>call(at, (hub, now) -> hub.delete(name, OptionalLong.empty(), now)))
-                .isEqualTo(Hub.Deletion.DELETED);
+        assertThat(hubs.<Deletion>call(at, (hub, now) -> hub.delete(name, OptionalLong.empty(), now)))
+                .isEqualTo(Deletion.DELETED);
     }
 
     private List<String> names(int hub) {
-        return hubs.hub(hub).queries().stream().map(Hub.Standing::name).toList();
+        return hubs.hub(hub).queries().stream().map(StandingQuery::name).toList();
     }
 
     private Span pastSpan() {
@@ -201,12 +206,12 @@ class CatalogBoundsTest {
         hubs.world().sites().forEach(site -> site.nodes().forEach(node -> node.kill()));
         String costly = "SELECT count(*) AS n FROM requests WHERE path LIKE '%%" + "a_".repeat(4_000) + "%d%%'";
 
-        List<Hub.Registration> replies = IntStream.range(0, 200)
+        List<Registration> replies = IntStream.range(0, 200)
                 .mapToObj(n -> hubs.put(EAST, "q" + n, costly.formatted(n)))
                 .toList();
 
         assertThat(replies.stream()
-                        .filter(reply -> !(reply instanceof Hub.Registered))
+                        .filter(reply -> !(reply instanceof Registration.Registered))
                         .count())
                 .as("queries refused, of 200 that each need 126 passes over every path")
                 .isPositive();

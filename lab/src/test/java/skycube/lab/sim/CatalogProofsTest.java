@@ -11,10 +11,12 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.ByteWriter;
-import skycube.hub.CatalogKeys;
-import skycube.hub.Hub;
-import skycube.hub.Store;
 import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.model.CatalogKeys;
+import skycube.hub.model.Deletion;
+import skycube.hub.model.Registration;
+import skycube.hub.model.StandingQuery;
+import skycube.hub.model.Store;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedKeys;
@@ -39,7 +41,7 @@ class CatalogProofsTest {
 
     private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
     private final Definition query =
-            ((Hub.Registered) hubs.put(EAST, "q", COUNT)).query().definition();
+            ((Registration.Registered) hubs.put(EAST, "q", COUNT)).query().definition();
 
     @Test
     void aSiteCannotDeleteAQuery() {
@@ -52,7 +54,7 @@ class CatalogProofsTest {
     void aSiteCannotDeleteFutureQueries() {
         forge(ALL_IDS);
 
-        assertThat(hubs.put(WEST, "later", COUNT)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(WEST, "later", COUNT)).isInstanceOf(Registration.Registered.class);
         assertThatAllGoOnWith("later", "q");
     }
 
@@ -176,7 +178,7 @@ class CatalogProofsTest {
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.cut(WEST, "s0");
         hubs.run(20);
-        assertThat(hubs.put(EAST, "rare", COUNT)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(EAST, "rare", COUNT)).isInstanceOf(Registration.Registered.class);
         restartBoth(NEW_WITHOUT_FORMER, false);
         hubs.restartOn(EAST, new Disk());
         hubs.join("east", "west", "s1", "s2");
@@ -196,7 +198,7 @@ class CatalogProofsTest {
         hubs.run(5);
         List<SignedEntry> recorded = site(0).catalog().signedEntries();
         hubs.put(EAST, "other", COUNT);
-        hubs.<Hub.Deletion>call(EAST, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
+        hubs.<Deletion>call(EAST, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
         hubs.run(5);
         restartBoth(SimulatedKeys.FIRST, true);
         emptyCatalogOf(0);
@@ -335,7 +337,7 @@ class CatalogProofsTest {
     }
 
     private List<String> names(int hub) {
-        return hubs.hub(hub).queries().stream().map(Hub.Standing::name).toList();
+        return hubs.hub(hub).queries().stream().map(StandingQuery::name).toList();
     }
 
     private SimulatedSite site(int index) {

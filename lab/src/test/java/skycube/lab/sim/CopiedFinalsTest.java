@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Span;
-import skycube.hub.Hub;
+import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
@@ -72,9 +72,9 @@ class CopiedFinalsTest implements Seams {
         hubs.run(300);
         return LongStream.iterate(FIRST, start -> start < KEPT_FROM, start -> start + 5_000)
                 .filter(start -> switch (hubs.call(WEST, (hub, now) -> hub.answer("q", start, null, now))) {
-                    case Hub.Found found when found.answer().isFinal() -> false;
-                    case Hub.Expired _ -> true;
-                    case Hub.Lookup other -> throw new AssertionError(Timeline.format(start) + " is " + other);
+                    case Lookup.Found found when found.answer().isFinal() -> false;
+                    case Lookup.Expired _ -> true;
+                    case Lookup other -> throw new AssertionError(Timeline.format(start) + " is " + other);
                 })
                 .boxed()
                 .toList();

@@ -16,8 +16,10 @@ import skycube.cube.Batch;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.SiteStatus;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedLog;
@@ -73,7 +75,7 @@ class DataLossTest {
     void onCopiedFoldersASiteHasNoFinalUntilTheOtherHubHasCheckedItsLog() {
         Answer atEast = restoreWhileBothHubsAreDown(true);
 
-        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Hub.NotYet.class);
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Lookup.NotYet.class);
         assertThat(answer(WEST, 70).isFinal()).isFalse();
         assertThat(entry(answer(WEST, 70)).complete()).isTrue();
         assertThat(status(WEST).finalsHeldAfter()).isPresent();
@@ -107,7 +109,7 @@ class DataLossTest {
         hubs.restartOn(WEST, new Disk());
         runUntil(140);
 
-        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Hub.NotYet.class);
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Lookup.NotYet.class);
         assertThat(answer(WEST, 120).isFinal()).isFalse();
     }
 
@@ -170,7 +172,7 @@ class DataLossTest {
 
         hubs.machine(WEST).start();
         hubs.run(30);
-        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Hub.NotYet.class);
+        assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Lookup.NotYet.class);
         hubs.machine(EAST).start();
         hubs.run(30);
         assertThat(status(EAST).refusal()).isPresent();
@@ -388,7 +390,7 @@ class DataLossTest {
 
     private List<Answer> follow(int hub, int fromSecond) {
         var shown = new ArrayList<Answer>();
-        Hub.Follower follower = new Hub.Follower() {
+        Follower follower = new Follower() {
             @Override
             public void onAnswer(Answer answer) {
                 shown.add(answer);
@@ -455,12 +457,12 @@ class DataLossTest {
         return hubs.world().sites().get(1);
     }
 
-    private Hub.SiteStatus status(int hub) {
+    private SiteStatus status(int hub) {
         return hubs.hub(hub).status(hubs.machine(hub).machine().now()).sites().get(1);
     }
 
     private Answer answer(int hub, int second) {
-        return ((Hub.Found) hubs.call(hub, (it, now) -> it.answer("all", at(second), null, now))).answer();
+        return ((Lookup.Found) hubs.call(hub, (it, now) -> it.answer("all", at(second), null, now))).answer();
     }
 
     private void runUntil(int second) {

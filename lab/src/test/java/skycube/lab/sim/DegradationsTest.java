@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
-import skycube.hub.Answer;
-import skycube.hub.Answer.Degradation;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Answer.Degradation;
+import skycube.hub.model.HubParts;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
@@ -78,7 +78,7 @@ class DegradationsTest {
         var top = Recording.of(
                 Scenario.calm(LOAD, StandingQuery.of(bytes.first(10, Question.Order.DESC), 30)), new Seams() {
                     @Override
-                    public Hub.Parts hub(Hub.Parts parts) {
+                    public HubParts hub(HubParts parts) {
                         return Tampering.decoding(parts, report -> {
                             statuses.addAll(report.statuses());
                             return report;

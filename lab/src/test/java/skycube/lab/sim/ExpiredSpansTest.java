@@ -8,7 +8,7 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Span;
-import skycube.hub.Hub;
+import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.site.Cube;
@@ -26,15 +26,15 @@ class ExpiredSpansTest implements Seams {
         hubs.put(EAST, "q", COUNT);
         hubs.run(180);
 
-        assertThat(lookBack(hubs, EXPIRED)).isInstanceOf(Hub.Expired.class);
+        assertThat(lookBack(hubs, EXPIRED)).isInstanceOf(Lookup.Expired.class);
         assertThat(lookBack(hubs, new Span(Timeline.EPOCH, Timeline.EPOCH + 120_000)))
                 .isInstanceOfSatisfying(
-                        Hub.Found.class,
+                        Lookup.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
-        assertThat(lookBack(hubs, EXPIRED)).isInstanceOf(Hub.Expired.class);
+        assertThat(lookBack(hubs, EXPIRED)).isInstanceOf(Lookup.Expired.class);
     }
 
-    private static Hub.Lookup lookBack(TwoHubs hubs, Span span) {
+    private static Lookup lookBack(TwoHubs hubs, Span span) {
         return hubs.call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now));
     }
 

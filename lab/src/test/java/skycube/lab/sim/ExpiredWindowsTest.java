@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Registration;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
@@ -46,7 +48,7 @@ class ExpiredWindowsTest {
 
         restartEastAlone();
 
-        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
     }
 
     @Test
@@ -62,7 +64,7 @@ class ExpiredWindowsTest {
         hubs.keepFinalsFor(Duration.ofMinutes(5));
         forgetful.expireAfter(BRIEF);
         hubs.run(1_000);
-        var request = new Hub.Request(
+        var request = new QueryRequest(
                 "q",
                 "SELECT count(*) AS n FROM requests",
                 MINUTE,
@@ -74,7 +76,7 @@ class ExpiredWindowsTest {
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
         read(EAST, "q", START + 30_000);
         hubs.run(15);
-        assertThat(read(EAST, "q", START + 30_000)).isInstanceOf(Hub.Expired.class);
+        assertThat(read(EAST, "q", START + 30_000)).isInstanceOf(Lookup.Expired.class);
 
         read(EAST, "q");
         hubs.run(15);
@@ -87,12 +89,12 @@ class ExpiredWindowsTest {
         hubs.keepFinalsFor(Duration.ofSeconds(30));
         put("q", MINUTE);
         hubs.run(150);
-        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
 
         east.machine().setClockOff(-2 * MINUTE);
         restartEastAlone();
 
-        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
     }
 
     @Test
@@ -102,16 +104,16 @@ class ExpiredWindowsTest {
         hubs.run(150);
         hubs.setAllClocksOff(120 * MINUTE);
         hubs.run(60);
-        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
 
         hubs.keepFinalsFor(Duration.ofDays(1));
-        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
 
         east.kill();
         east.replaceDisk(new Disk());
         east.start();
         hubs.run(20);
-        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
 
         assertOnlyALaterQueryGetsTheWindow();
     }
@@ -145,8 +147,8 @@ class ExpiredWindowsTest {
         forgetful.nodes().forEach(SimulatedNode::start);
         hubs.run(30);
 
-        assertThat(read(EAST, "q")).isInstanceOf(Hub.Found.class);
-        assertThat(read(WEST, "q")).isInstanceOf(Hub.Found.class);
+        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Found.class);
+        assertThat(read(WEST, "q")).isInstanceOf(Lookup.Found.class);
     }
 
     private void giveUpTheFirstWindow() {
@@ -154,7 +156,7 @@ class ExpiredWindowsTest {
         hubs.run(660);
         put("q", MINUTE);
         hubs.run(30);
-        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
     }
 
     /** Its final may differ from one that the first query has shown. */
@@ -167,7 +169,7 @@ class ExpiredWindowsTest {
         hubs.run(2);
 
         assertIsFinal(read(EAST, "later"));
-        assertThat(read(EAST, "q")).isInstanceOf(Hub.Expired.class);
+        assertThat(read(EAST, "q")).isInstanceOf(Lookup.Expired.class);
         assertThat(followedBefore)
                 .isNotEmpty()
                 .noneMatch(answer -> answer.window().start() == START);
@@ -190,23 +192,23 @@ class ExpiredWindowsTest {
 
     private void put(String name, long windowMillis) {
         var request =
-                new Hub.Request(name, BY_PATH, windowMillis, MINUTE, 5_000, false, OptionalLong.of(START), "test");
-        assertThat(hubs.<Hub.Registration>call(EAST, (hub, now) -> hub.register(request, now)))
-                .isInstanceOf(Hub.Registered.class);
+                new QueryRequest(name, BY_PATH, windowMillis, MINUTE, 5_000, false, OptionalLong.of(START), "test");
+        assertThat(hubs.<Registration>call(EAST, (hub, now) -> hub.register(request, now)))
+                .isInstanceOf(Registration.Registered.class);
     }
 
-    private Hub.Lookup read(int hub, String name) {
+    private Lookup read(int hub, String name) {
         return read(hub, name, START);
     }
 
-    private Hub.Lookup read(int hub, String name, long start) {
+    private Lookup read(int hub, String name, long start) {
         return hubs.call(hub, (it, now) -> it.answer(name, start, null, now));
     }
 
-    private static void assertIsFinal(Hub.Lookup lookup) {
+    private static void assertIsFinal(Lookup lookup) {
         assertThat(lookup)
                 .isInstanceOfSatisfying(
-                        Hub.Found.class,
+                        Lookup.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 }

@@ -30,8 +30,9 @@ import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.cube.Shape;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.Lookup;
 import skycube.sql.Plan;
 import skycube.sql.Row;
 import skycube.wire.Report;
@@ -153,7 +154,7 @@ class FalseReportsTest {
                 .mapToObj(n -> new Span(5_000L * n, 5_000L * n + 5_000))
                 .toList();
         var block = new Report.Block(windows, Partial.empty(OTHER_SHAPE));
-        liar.changeHubs(parts -> Tampering.replace(parts, Hub.Capacity.class, Hub.Capacity.USUAL.within(256 << 20)));
+        liar.changeHubs(parts -> Tampering.replace(parts, Capacity.class, Capacity.USUAL.within(256 << 20)));
         hubs.machine(WEST).kill();
         hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
         hubs.run(20);
@@ -169,7 +170,7 @@ class FalseReportsTest {
     @Test
     void aSiteThatSendsWindowsWithoutEndIsRefusedAndTheOthersGoOn() {
         hubs.put(EAST, "all", COUNT);
-        liar.changeHubs(parts -> Tampering.replace(parts, Hub.Capacity.class, Hub.Capacity.USUAL.within(16 << 20)));
+        liar.changeHubs(parts -> Tampering.replace(parts, Capacity.class, Capacity.USUAL.within(16 << 20)));
         hubs.machine(WEST).kill();
         hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
         var views = new AtomicLong();
@@ -215,8 +216,8 @@ class FalseReportsTest {
     @Test
     void norDoThoseOfAOneTimeQuestionThatEndsFarAhead() {
         var span = new Span(at(0), at(100_000_000));
-        assertThat(hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now)))
-                .isInstanceOf(Hub.Found.class);
+        assertThat(hubs.<Lookup>call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now)))
+                .isInstanceOf(Lookup.Found.class);
         assertThat(storedEntriesOf(span)).isPositive();
         hubs.run(40);
 

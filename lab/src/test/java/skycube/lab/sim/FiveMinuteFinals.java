@@ -1,13 +1,13 @@
 package skycube.lab.sim;
 
-import skycube.hub.Hub;
+import skycube.hub.model.HubParts;
 import skycube.lab.sim.world.Seams;
 
 /** Makes the hubs keep their finals for five minutes only. */
 final class FiveMinuteFinals implements Seams {
     @Override
-    public Hub.Parts hub(Hub.Parts parts) {
-        return new Hub.Parts(
+    public HubParts hub(HubParts parts) {
+        return new HubParts(
                 parts.layout(),
                 parts.name(),
                 parts.store(),

@@ -4,8 +4,8 @@ import static skycube.lab.sim.judge.Promise.ANSWERS_MIX_NOTHING;
 import static skycube.lab.sim.judge.Promise.FINALS_ARE_EQUAL;
 
 import java.util.List;
-import skycube.hub.Hub;
-import skycube.hub.Store;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.Store;
 import skycube.lab.sim.Action.Kind;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.world.Seams;
@@ -40,7 +40,7 @@ enum FleetBug implements Seams {
     /** It then makes them again, and after a write-off they come out otherwise. */
     A_HUB_FORGETS_ITS_FINALS_AT_A_RESTART(FINALS_ARE_EQUAL, Kind.WRITE_OFF) {
         @Override
-        public Hub.Parts hub(Hub.Parts parts) {
+        public HubParts hub(HubParts parts) {
             parts.store().write(List.of(new Store.Delete(new byte[] {'f'}), new Store.Delete(new byte[] {'p'})));
             return parts;
         }

@@ -18,9 +18,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Place;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
 import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.SiteStatus;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
@@ -61,7 +63,7 @@ class FleetChangesTest {
 
     @Test
     void aSiteIsNotRetiredWhileAWindowWithItIsOpen() {
-        var minute = new Hub.Request("minute", COUNT, 60_000, 60_000, 5_000, false, OptionalLong.empty(), "test");
+        var minute = new QueryRequest("minute", COUNT, 60_000, 60_000, 5_000, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(minute, now));
         restart(EAST, file -> Topologies.withUntil(file, "s1", at(65)));
 
@@ -351,7 +353,7 @@ class FleetChangesTest {
         runUntil(130);
 
         for (int hub : List.of(EAST, WEST)) {
-            assertThat(hubs.read(hub, "all", 25)).isInstanceOf(Hub.Expired.class);
+            assertThat(hubs.read(hub, "all", 25)).isInstanceOf(Lookup.Expired.class);
         }
         assertThat(sitesOfFinal(WEST, 90)).isEqualTo(sitesOfFinal(EAST, 90)).doesNotContain("s1");
     }
@@ -364,7 +366,7 @@ class FleetChangesTest {
 
         for (int second = 42; second < 70; second++) {
             runUntil(second);
-            Hub.SiteStatus site = status(WEST, "s1");
+            SiteStatus site = status(WEST, "s1");
             assertThat(site.reachable() && site.refusal().isPresent())
                     .as("at %d s", second)
                     .isFalse();
@@ -491,7 +493,7 @@ class FleetChangesTest {
         return hubs.world().sites().get(number);
     }
 
-    private Hub.SiteStatus status(int hub, String site) {
+    private SiteStatus status(int hub, String site) {
         return hubs.hub(hub).status(hubs.machine(hub).machine().now()).sites().stream()
                 .filter(status -> status.site().equals(site))
                 .findFirst()
@@ -499,7 +501,7 @@ class FleetChangesTest {
     }
 
     private Answer answer(int hub, String query, int second) {
-        return ((Hub.Found) hubs.call(hub, (it, now) -> it.answer(query, at(second), null, now))).answer();
+        return ((Lookup.Found) hubs.call(hub, (it, now) -> it.answer(query, at(second), null, now))).answer();
     }
 
     private List<String> sitesOfFinal(int hub, int second) {

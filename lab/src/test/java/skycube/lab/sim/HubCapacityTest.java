@@ -13,10 +13,11 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
-import skycube.hub.Store;
-import skycube.hub.WorkerPool;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.Store;
+import skycube.hub.model.WorkerPool;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
@@ -32,8 +33,7 @@ class HubCapacityTest {
     private static final int EARLY_ROWS = 16_000;
 
     private static final Question LISTING = Question.by("domain", Value.HITS, Value.ERROR_RATE);
-    private static final Seams SMALL_BOARDS =
-            hubsOf(new Hub.Capacity(BOARD_KEYS, Hub.Capacity.USUAL.backlogBytesPerSecond()));
+    private static final Seams SMALL_BOARDS = hubsOf(new Capacity(BOARD_KEYS, Capacity.USUAL.backlogBytesPerSecond()));
 
     @Test
     @Execution(CONCURRENT)
@@ -78,7 +78,7 @@ class HubCapacityTest {
     @Test
     @Execution(CONCURRENT)
     void sitesKeepTheirBacklogsToTheHubsPaceAndTheirRefreshesDoNotWaitForIt() {
-        var run = Recording.of(flooded(StandingQuery.of(LISTING, 60)), hubsOf(new Hub.Capacity(BOARD_KEYS, 15_000)));
+        var run = Recording.of(flooded(StandingQuery.of(LISTING, 60)), hubsOf(new Capacity(BOARD_KEYS, 15_000)));
 
         // About 1 MB is left at second 120. A link would carry that in under a second.
         long finalAt = run.seen().stream()
@@ -114,7 +114,7 @@ class HubCapacityTest {
             scenario = scenario.with(FLOOD, site, 70, 50, 100).with(STARVE, site, 70, 50, 5_000);
         }
 
-        var run = Recording.of(scenario, hubsOf(new Hub.Capacity(1_000_000, 15_000)));
+        var run = Recording.of(scenario, hubsOf(new Capacity(1_000_000, 15_000)));
 
         assertThat(run.seen().stream()
                         .filter(seen -> seen.answer().window().start() == Timeline.EPOCH + 60_000
@@ -134,7 +134,7 @@ class HubCapacityTest {
                 .with(FLOOD, 1, 20, 10, 3_000)
                 .with(OUTAGE, 2, 21, 14, 0);
 
-        var run = Recording.of(scenario, hubsOf(new Hub.Capacity(BOARD_KEYS, 9_000)));
+        var run = Recording.of(scenario, hubsOf(new Capacity(BOARD_KEYS, 9_000)));
 
         List<Answer> waiting = run.seen().stream()
                 .filter(seen -> seen.second() > 45 && !seen.answer().isFinal())
@@ -153,7 +153,7 @@ class HubCapacityTest {
         var readAlone = new AtomicInteger();
         var seams = new Seams() {
             @Override
-            public Hub.Parts hub(Hub.Parts parts) {
+            public HubParts hub(HubParts parts) {
                 Store counting = Tampering.around(Store.class, parts.store(), "scan", (_, scan) -> {
                     readAlone.addAndGet(isInCrew() ? 0 : 1);
                     return scan.get();
@@ -183,11 +183,11 @@ class HubCapacityTest {
                 .count();
     }
 
-    private static Seams hubsOf(Hub.Capacity capacity) {
+    private static Seams hubsOf(Capacity capacity) {
         return new Seams() {
             @Override
-            public Hub.Parts hub(Hub.Parts parts) {
-                return Tampering.replace(parts, Hub.Capacity.class, capacity);
+            public HubParts hub(HubParts parts) {
+                return Tampering.replace(parts, Capacity.class, capacity);
             }
         };
     }

@@ -18,9 +18,12 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Place;
-import skycube.hub.Answer;
 import skycube.hub.Hub;
 import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
@@ -386,8 +389,8 @@ class HubMembershipTest {
         assertThat(fleet.hubNames()).containsExactly("east");
     }
 
-    private static Hub.Follower onRemoval(AtomicBoolean flag) {
-        return new Hub.Follower() {
+    private static Follower onRemoval(AtomicBoolean flag) {
+        return new Follower() {
             @Override
             public void onAnswer(Answer answer) {}
 
@@ -427,7 +430,7 @@ class HubMembershipTest {
     }
 
     private void putMinutes() {
-        var minute = new Hub.Request("minute", COUNT, 60_000, 60_000, 5_000, false, OptionalLong.empty(), "test");
+        var minute = new QueryRequest("minute", COUNT, 60_000, 60_000, 5_000, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(minute, now));
     }
 
@@ -457,7 +460,7 @@ class HubMembershipTest {
     }
 
     private Answer answer(int hub, String query, int second) {
-        return ((Hub.Found) hubs.call(hub, (it, now) -> it.answer(query, at(second), null, now))).answer();
+        return ((Lookup.Found) hubs.call(hub, (it, now) -> it.answer(query, at(second), null, now))).answer();
     }
 
     private static List<String> sitesOf(Answer answer) {

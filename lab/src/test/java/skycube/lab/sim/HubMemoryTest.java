@@ -21,9 +21,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Keys;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
-import skycube.hub.Store;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Store;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
@@ -41,8 +44,8 @@ class HubMemoryTest {
     private static final Question LISTING = Question.by("domain", Value.HITS, Value.ERROR_RATE);
     private static final Question HAVING = LISTING.havingAtLeast(1);
     private static final Question PERCENTILES = Question.by("domain", Value.P99, Value.P50, Value.P90_ERROR_BYTES);
-    private static final Hub.Capacity FEW_GROUPS = new Hub.Capacity(5_000, 2_000_000);
-    private static final Hub.Capacity NO_BOARD_FITS = new Hub.Capacity(6_000_000, 2_000_000, 600);
+    private static final Capacity FEW_GROUPS = new Capacity(5_000, 2_000_000);
+    private static final Capacity NO_BOARD_FITS = new Capacity(6_000_000, 2_000_000, 600);
 
     static Stream<Question> plans() {
         return Stream.of(
@@ -71,7 +74,7 @@ class HubMemoryTest {
                 .with(KILL_LEADER, 0, 135, 5, 0)
                 .with(KILL_HUB, 0, 140, 5, 0);
 
-        var run = Recording.of(scenario, hubsOf(new Hub.Capacity(5_000, 6_000)));
+        var run = Recording.of(scenario, hubsOf(new Capacity(5_000, 6_000)));
 
         assertThat(mostFinalRows(run)).isGreaterThan(FLOOD_NAMES * 9 / 10);
     }
@@ -81,7 +84,7 @@ class HubMemoryTest {
     @Execution(CONCURRENT)
     void aBoardIsFullBeforeItIsTooLargeToEvaluateSoItsAnswersOnlyDegrade() {
         var run = Recording.of(
-                flooded(StandingQuery.of(HAVING, 60)), hubsOf(new Hub.Capacity(6_000_000, 2_000_000, 6 << 20)));
+                flooded(StandingQuery.of(HAVING, 60)), hubsOf(new Capacity(6_000_000, 2_000_000, 6 << 20)));
 
         assertThat(run.live("q0", 112, 120)).isNotEmpty();
         assertThat(mostFinalRows(run)).isGreaterThan(FLOOD_NAMES * 9 / 10);
@@ -91,22 +94,22 @@ class HubMemoryTest {
     @ParameterizedTest
     @ValueSource(strings = {"count(*)", "percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes)"})
     void aHubThatStartsOnABoardTooLargeToEvaluateRefusesThatWindowUntilItHasMergedIt(String value) {
-        var capacity = new AtomicReference<>(Hub.Capacity.USUAL);
-        var hubs = new TwoHubs(hubs(parts -> Tampering.replace(parts, Hub.Capacity.class, capacity.get())));
+        var capacity = new AtomicReference<>(Capacity.USUAL);
+        var hubs = new TwoHubs(hubs(parts -> Tampering.replace(parts, Capacity.class, capacity.get())));
         String sql = "SELECT domain, " + value + " AS v FROM requests GROUP BY domain ORDER BY v";
         putByTheMinute(hubs, sql);
         hubs.run(10);
-        assertThat(read(hubs, TwoHubs.EAST)).isInstanceOf(Hub.Found.class);
+        assertThat(read(hubs, TwoHubs.EAST)).isInstanceOf(Lookup.Found.class);
 
         capacity.set(NO_BOARD_FITS);
         hubs.machine(TwoHubs.EAST).kill();
         hubs.machine(TwoHubs.EAST).start();
         hubs.run(15);
-        assertThat(read(hubs, TwoHubs.EAST)).isInstanceOf(Hub.NotYet.class);
+        assertThat(read(hubs, TwoHubs.EAST)).isInstanceOf(Lookup.NotYet.class);
 
         hubs.run(40); // Less than it takes to ask the other hub for a copy.
-        Answer merged = ((Hub.Found) read(hubs, TwoHubs.EAST)).answer();
-        Answer evaluated = ((Hub.Found) read(hubs, TwoHubs.WEST)).answer();
+        Answer merged = ((Lookup.Found) read(hubs, TwoHubs.EAST)).answer();
+        Answer evaluated = ((Lookup.Found) read(hubs, TwoHubs.WEST)).answer();
         assertThat(merged.isFinal()).isTrue();
         assertThat(merged.rows().page(0, 10))
                 .isNotEmpty()
@@ -116,8 +119,8 @@ class HubMemoryTest {
     @Test
     void theTimeToFinalCountsAMergeThatIsStillUnderWay() {
         Executor neverDone = _ -> {};
-        var hubs = new TwoHubs(hubs(parts -> Tampering.replace(
-                Tampering.replace(parts, Hub.Capacity.class, NO_BOARD_FITS), Executor.class, neverDone)));
+        var hubs = new TwoHubs(hubs(parts ->
+                Tampering.replace(Tampering.replace(parts, Capacity.class, NO_BOARD_FITS), Executor.class, neverDone)));
         putByTheMinute(hubs, "SELECT domain, count(*) FROM requests GROUP BY domain");
 
         hubs.runUntil(95);
@@ -138,7 +141,7 @@ class HubMemoryTest {
                 }
                 return get.get();
             });
-            return Tampering.replace(Tampering.replace(parts, Store.class, store), Hub.Capacity.class, NO_BOARD_FITS);
+            return Tampering.replace(Tampering.replace(parts, Store.class, store), Capacity.class, NO_BOARD_FITS);
         }));
         hubs.world().hubs().forEach(hub -> hub.onWindowFailure((_, _) -> {}));
         putByTheMinute(hubs, "SELECT domain, count(*) AS n FROM requests GROUP BY domain ORDER BY n");
@@ -159,11 +162,11 @@ class HubMemoryTest {
     }
 
     private static void putByTheMinute(TwoHubs hubs, String sql) {
-        var request = new Hub.Request("q", sql, 60_000, 60_000, 5_000, false, OptionalLong.of(Timeline.EPOCH), "test");
+        var request = new QueryRequest("q", sql, 60_000, 60_000, 5_000, false, OptionalLong.of(Timeline.EPOCH), "test");
         hubs.call(TwoHubs.EAST, (hub, now) -> hub.register(request, now));
     }
 
-    private static Hub.Lookup read(TwoHubs hubs, int at) {
+    private static Lookup read(TwoHubs hubs, int at) {
         return hubs.call(at, (hub, now) -> hub.answer("q", Timeline.EPOCH, null, now));
     }
 
@@ -174,14 +177,14 @@ class HubMemoryTest {
                 .with(FLOOD, 2, 60, 60, 100);
     }
 
-    private static Seams hubsOf(Hub.Capacity capacity) {
-        return hubs(parts -> Tampering.replace(parts, Hub.Capacity.class, capacity));
+    private static Seams hubsOf(Capacity capacity) {
+        return hubs(parts -> Tampering.replace(parts, Capacity.class, capacity));
     }
 
-    private static Seams hubs(UnaryOperator<Hub.Parts> change) {
+    private static Seams hubs(UnaryOperator<HubParts> change) {
         return new Seams() {
             @Override
-            public Hub.Parts hub(Hub.Parts parts) {
+            public HubParts hub(HubParts parts) {
                 return change.apply(parts);
             }
         };

@@ -13,9 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
-import skycube.hub.Store;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Store;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
@@ -109,7 +110,7 @@ class KeptFinalsTest {
         hubs.restartOn(WEST, new Disk());
         hubs.restartOn(EAST, new Disk());
         hubs.run(60);
-        assertThat(hubs.read(EAST, "q", WINDOW_SECONDS)).isInstanceOf(Hub.Expired.class);
+        assertThat(hubs.read(EAST, "q", WINDOW_SECONDS)).isInstanceOf(Lookup.Expired.class);
 
         hubs.restartOn(WEST, own);
         hubs.run(30);
@@ -119,7 +120,7 @@ class KeptFinalsTest {
 
     @Test
     void aHubThatWasLongAwaySaysThatItIsCopyingUntilItHasTheFinalsThatItMissed() {
-        var request = new Hub.Request("q", COUNT, 5_000, 5_000, 5_000, false, OptionalLong.of(at(0)), "test");
+        var request = new QueryRequest("q", COUNT, 5_000, 5_000, 5_000, false, OptionalLong.of(at(0)), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
         hubs.machine(WEST).kill();
         leapTo(2 * HOUR);
@@ -136,7 +137,7 @@ class KeptFinalsTest {
         assertThat(hubs.status(WEST).isCopyingFinals()).isFalse();
         assertThat(hubs.read(WEST, "q", 0))
                 .isInstanceOfSatisfying(
-                        Hub.Found.class,
+                        Lookup.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 
@@ -159,7 +160,7 @@ class KeptFinalsTest {
 
         for (int hub : List.of(EAST, WEST)) {
             assertThat(hubs.hub(hub).fleet().finalsMillis()).isEqualTo(6_000L * HOUR);
-            assertThat(hubs.read(hub, "q", WINDOW_SECONDS)).isInstanceOf(Hub.Expired.class);
+            assertThat(hubs.read(hub, "q", WINDOW_SECONDS)).isInstanceOf(Lookup.Expired.class);
             assertThat(hubs.answer(hub, "q", 2 * HOUR + 600).isFinal()).isTrue();
         }
     }
@@ -176,7 +177,7 @@ class KeptFinalsTest {
 
     private void put(String name, String sql, int since) {
         long millis = 1_000L * WINDOW_SECONDS;
-        var request = new Hub.Request(name, sql, millis, millis, 5_000, false, OptionalLong.of(at(since)), "test");
+        var request = new QueryRequest(name, sql, millis, millis, 5_000, false, OptionalLong.of(at(since)), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
         hubs.run(2);
     }
@@ -194,7 +195,7 @@ class KeptFinalsTest {
             hubs.run(20);
             assertThat(hubs.read(hub, "q", WINDOW_SECONDS))
                     .isInstanceOfSatisfying(
-                            Hub.Found.class,
+                            Lookup.Found.class,
                             found -> assertThat(found.answer().sites()).isEqualTo(first.sites()));
         }
     }

@@ -10,8 +10,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skycube.cube.ByteWriter;
-import skycube.hub.Hub;
-import skycube.hub.Store;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.Store;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.sql.Row;
@@ -51,7 +51,7 @@ class LargeFinalPartTest implements Seams {
     }
 
     @Override
-    public Hub.Parts hub(Hub.Parts parts) {
+    public HubParts hub(HubParts parts) {
         Store store = Tampering.around(
                 Store.class,
                 parts.store(),

@@ -14,8 +14,9 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
-import skycube.hub.Hub;
 import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.Timeline;
@@ -76,7 +77,7 @@ class LeftoversTest {
 
     @Test
     void aDeletedQueryLeavesNoBookmarksInAViewThatLivesOn() {
-        var minute = new Hub.Request("minute", TOP, 60_000, 60_000, 5_000, false, OptionalLong.empty(), "test");
+        var minute = new QueryRequest("minute", TOP, 60_000, 60_000, 5_000, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(minute, now));
         hubs.run(90);
         hubs.call(EAST, (hub, now) -> hub.delete("minute", OptionalLong.empty(), now));
@@ -135,9 +136,9 @@ class LeftoversTest {
     }
 
     private void ask(String sql, Span span) {
-        assertThat(hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.lookBack(sql, span, 20_000, now)))
+        assertThat(hubs.<Lookup>call(EAST, (hub, now) -> hub.lookBack(sql, span, 20_000, now)))
                 .isInstanceOfSatisfying(
-                        Hub.Found.class,
+                        Lookup.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 

@@ -22,6 +22,10 @@ import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.Hub;
 import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.model.Keeping;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Registration;
 import skycube.lab.sim.judge.Hit;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
@@ -193,8 +197,8 @@ class LongAbsenceTest implements Seams {
     }
 
     /** Anything but a final answer comes back as it is, for the failure to show. */
-    private static Object finalRows(Hub.Lookup lookup) {
-        return lookup instanceof Hub.Found(var answer) && answer.isFinal()
+    private static Object finalRows(Lookup lookup) {
+        return lookup instanceof Lookup.Found(var answer) && answer.isFinal()
                 ? answer.rows().page(0, 100).stream()
                         .map(row -> row.values().stream()
                                 .map(value -> ((Row.Exact) value).value())
@@ -267,10 +271,10 @@ class LongAbsenceTest implements Seams {
 
     private void put(
             SimulatedHub hub, String name, String sql, Series windows, Function<List<Hit>, List<List<Object>>> oracle) {
-        var request = new Hub.Request(
+        var request = new QueryRequest(
                 name, sql, windows.length(), windows.slide(), 5_000, false, OptionalLong.of(windows.first()), "test");
-        Hub.Registration registration = call(hub, (it, now) -> it.register(request, now));
-        assertThat(registration).isInstanceOf(Hub.Registered.class);
+        Registration registration = call(hub, (it, now) -> it.register(request, now));
+        assertThat(registration).isInstanceOf(Registration.Registered.class);
         queries.add(new Query(name, windows, oracle));
     }
 
@@ -313,7 +317,7 @@ class LongAbsenceTest implements Seams {
                 .forEach(other -> world.network().mend(one, other)));
     }
 
-    private Hub.Keeping keeping(String site) {
+    private Keeping keeping(String site) {
         return east.serving().orElseThrow().status(east.machine().now()).sites().stream()
                 .filter(status -> status.site().equals(site))
                 .findFirst()

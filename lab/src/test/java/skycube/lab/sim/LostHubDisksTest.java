@@ -15,8 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.testing.KnownBug;
@@ -29,7 +30,7 @@ class LostHubDisksTest {
 
     @Test
     void hubsThatAreEmptiedInTurnKeepEveryFinalOfASiteThatIsAway() {
-        var since = new Hub.Request("old", COUNT, 5_000, 5_000, 5_000, false, OptionalLong.of(at(-7_200)), "test");
+        var since = new QueryRequest("old", COUNT, 5_000, 5_000, 5_000, false, OptionalLong.of(at(-7_200)), "test");
         hubs.call(EAST, (hub, now) -> hub.register(since, now));
         hubs.runUntil(150);
         assertThat(hubs.answer(EAST, "old", -7_200).isFinal()).isTrue();
@@ -128,7 +129,7 @@ class LostHubDisksTest {
         hubs.run(60);
 
         for (int hub : List.of(WEST, EAST)) {
-            assertThat(hubs.read(hub, "all", 30)).isInstanceOf(Hub.Expired.class);
+            assertThat(hubs.read(hub, "all", 30)).isInstanceOf(Lookup.Expired.class);
             assertThat(hubs.answer(hub, "all", 55).isFinal())
                     .as("s1 never sealed it")
                     .isTrue();
@@ -216,7 +217,7 @@ class LostHubDisksTest {
         hubs.run(60);
 
         assertThat(hubs.answer(EAST, "all", 55).isFinal()).isTrue();
-        assertThat(hubs.read(WEST, "all", 55)).as("the hubs' replies").isInstanceOf(Hub.Found.class);
+        assertThat(hubs.read(WEST, "all", 55)).as("the hubs' replies").isInstanceOf(Lookup.Found.class);
     }
 
     @Test
@@ -319,7 +320,7 @@ class LostHubDisksTest {
 
     @Test
     void soItDoesIfAQueryBeginsBeforeTheRetention() {
-        var since = new Hub.Request("old", COUNT, 3_600_000, 3_600_000, 5_000, false, OptionalLong.of(0), "test");
+        var since = new QueryRequest("old", COUNT, 3_600_000, 3_600_000, 5_000, false, OptionalLong.of(0), "test");
         hubs.call(EAST, (hub, now) -> hub.register(since, now));
 
         aHubThatHasOnlyRebootedRemovesTheOtherOnceTheSitesHaveFilledItsGap();
@@ -333,7 +334,7 @@ class LostHubDisksTest {
 
     private void assertOnlyLaterWindowsBecomeFinal(int... atHubs) {
         for (int hub : atHubs) {
-            assertThat(hubs.read(hub, "all", 30)).isInstanceOf(Hub.Expired.class);
+            assertThat(hubs.read(hub, "all", 30)).isInstanceOf(Lookup.Expired.class);
             assertThat(hubs.answer(hub, "all", 85).isFinal()).isTrue();
         }
     }

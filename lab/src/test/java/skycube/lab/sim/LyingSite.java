@@ -3,7 +3,7 @@ package skycube.lab.sim;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import skycube.hub.Hub;
+import skycube.hub.model.HubParts;
 import skycube.lab.sim.world.Seams;
 import skycube.site.uplink.Uplink;
 import skycube.wire.Connection;
@@ -19,7 +19,7 @@ final class LyingSite implements Seams {
 
     private Function<Report, List<Report>> reportLie = List::of;
     private Function<Message, List<Message>> messageLie = List::of;
-    private UnaryOperator<Hub.Parts> hubChange = UnaryOperator.identity();
+    private UnaryOperator<HubParts> hubChange = UnaryOperator.identity();
 
     /** From now on the site sends these reports in place of each of its own. */
     void replaceReports(Function<Report, List<Report>> lie) {
@@ -36,7 +36,7 @@ final class LyingSite implements Seams {
     }
 
     /** It holds for the hubs that start from now on. */
-    void changeHubs(UnaryOperator<Hub.Parts> change) {
+    void changeHubs(UnaryOperator<HubParts> change) {
         hubChange = change;
     }
 
@@ -46,7 +46,7 @@ final class LyingSite implements Seams {
     }
 
     @Override
-    public Hub.Parts hub(Hub.Parts parts) {
+    public HubParts hub(HubParts parts) {
         return hubChange.apply(parts);
     }
 

@@ -15,9 +15,9 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Place;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
 import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
@@ -87,7 +87,7 @@ class MissedChangeTest {
     @Test
     void itPutsNoSiteInARegionUntilItHasHeardEverySite() {
         restartBesideS1(new Disk());
-        assertThat(hubs.read(WEST, "regions", 50)).isInstanceOf(Hub.NotYet.class);
+        assertThat(hubs.read(WEST, "regions", 50)).isInstanceOf(Lookup.NotYet.class);
 
         hubs.join("west", "s0", "s2");
         hubs.run(40);

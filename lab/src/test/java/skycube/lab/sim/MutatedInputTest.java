@@ -17,8 +17,9 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skycube.cube.CorruptException;
-import skycube.hub.Hub;
-import skycube.hub.Store;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Store;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
@@ -91,9 +92,9 @@ class MutatedInputTest {
         hubs.run(40);
 
         assertThat(failures).hasSize(1);
-        assertThat(hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.answer("p90", start, null, now)))
+        assertThat(hubs.<Lookup>call(EAST, (hub, now) -> hub.answer("p90", start, null, now)))
                 .isInstanceOfSatisfying(
-                        Hub.Found.class,
+                        Lookup.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 
@@ -174,7 +175,7 @@ class MutatedInputTest {
 
     private static void putQueries(TwoHubs hubs, String prefix) {
         for (int i = 0; i < QUERIES.size(); i++) {
-            var request = new Hub.Request(
+            var request = new QueryRequest(
                     prefix + i, QUERIES.get(i), 10_000, 5_000, 1_000, false, OptionalLong.empty(), "test");
             var _ = hubs.hub(EAST)
                     .register(request, hubs.machine(EAST).machine().now());

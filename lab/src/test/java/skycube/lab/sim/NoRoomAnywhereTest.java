@@ -17,8 +17,10 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Now;
 import skycube.cube.SlabPlacement;
 import skycube.cube.Spill;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.judge.FleetJudge;
 import skycube.lab.sim.judge.History;
 import skycube.lab.sim.judge.Oracle;
@@ -62,7 +64,7 @@ class NoRoomAnywhereTest {
     @Test
     void everyAnswerIsTrueAndEveryWindowBecomesFinal() {
         for (int query = 0; query < QUESTIONS.size(); query++) {
-            Hub.Request request = StandingQuery.of(QUESTIONS.get(query), 10).request("q" + query);
+            QueryRequest request = StandingQuery.of(QUESTIONS.get(query), 10).request("q" + query);
             hubs.call(EAST, (hub, now) -> hub.register(request, now));
         }
         hubs.producer(0).setFlood(8);
@@ -107,7 +109,7 @@ class NoRoomAnywhereTest {
         for (int hub : List.of(EAST, WEST)) {
             for (int query = 0; query < QUESTIONS.size(); query++) {
                 if (hubs.machine(hub).serving().isPresent()
-                        && hubs.read(hub, "q" + query, second) instanceof Hub.Found(Answer answer)) {
+                        && hubs.read(hub, "q" + query, second) instanceof Lookup.Found(Answer answer)) {
                     Revision revision = new Oracle(QUESTIONS.get(query), histories, judge)
                             .check(answer, false, hubs.world().timeline().now());
                     if (latest.put(List.of(hub, query, second), revision) instanceof Revision earlier) {
@@ -125,7 +127,7 @@ class NoRoomAnywhereTest {
         private @Nullable String startingHub;
 
         @Override
-        public Hub.Parts hub(Hub.Parts parts) {
+        public HubParts hub(HubParts parts) {
             startingHub = parts.name();
             return parts;
         }

@@ -15,7 +15,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
 import skycube.hub.Hub;
-import skycube.hub.Store;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Store;
 import skycube.lab.sim.world.Machine;
 import skycube.lab.sim.world.Network;
 import skycube.lab.sim.world.Seams;
@@ -111,7 +113,7 @@ class NoWaitingTest implements Seams {
     private TreeMap<Long, Long> followCountBesideALargeListing(int hub) {
         hubs.producer(0).setFlood(400);
         put("count", "SELECT count(*) AS n FROM requests", 5_000);
-        var listing = new Hub.Request(
+        var listing = new QueryRequest(
                 "domains",
                 "SELECT domain, count(*) AS n FROM requests GROUP BY domain",
                 30_000,
@@ -132,7 +134,7 @@ class NoWaitingTest implements Seams {
     }
 
     private void put(String name, String sql, long refreshMillis) {
-        var request = new Hub.Request(
+        var request = new QueryRequest(
                 name, sql, WINDOW_MILLIS, WINDOW_MILLIS, refreshMillis, false, OptionalLong.of(timeline.now()), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
     }
@@ -166,7 +168,7 @@ class NoWaitingTest implements Seams {
     }
 
     @Override
-    public Hub.Parts hub(Hub.Parts parts) {
+    public HubParts hub(HubParts parts) {
         Store disk = Tampering.around(Store.class, parts.store(), "sync", (_, sync) -> {
             if (parts.name().equals(hubWithSlowDisk)) {
                 Machine machine =

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
-import skycube.hub.Hub;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Timeline;
 import skycube.sql.Row;
 
@@ -29,7 +30,7 @@ class OldQuestionsTest {
         hubs.run(150);
         expected = rowsOfFinal(read("early"));
         hubs.run(300);
-        assertThat(read("early")).isInstanceOf(Hub.Expired.class);
+        assertThat(read("early")).isInstanceOf(Lookup.Expired.class);
     }
 
     @Test
@@ -46,23 +47,23 @@ class OldQuestionsTest {
         assertThat(rowsOfFinal(read("late"))).isEqualTo(expected);
 
         hubs.run(300);
-        assertThat(read("late")).isInstanceOf(Hub.Expired.class);
+        assertThat(read("late")).isInstanceOf(Lookup.Expired.class);
     }
 
     private void register(String name, String sql) {
-        var request = new Hub.Request(name, sql, 60_000, 60_000, 5_000, false, OptionalLong.of(OLD.start()), "test");
+        var request = new QueryRequest(name, sql, 60_000, 60_000, 5_000, false, OptionalLong.of(OLD.start()), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
     }
 
-    private Hub.Lookup read(String name) {
+    private Lookup read(String name) {
         return hubs.call(EAST, (hub, now) -> hub.answer(name, OLD.start(), null, now));
     }
 
-    private static List<Row> rowsOfFinal(Hub.Lookup lookup) {
+    private static List<Row> rowsOfFinal(Lookup lookup) {
         assertThat(lookup)
                 .isInstanceOfSatisfying(
-                        Hub.Found.class,
+                        Lookup.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
-        return ((Hub.Found) lookup).answer().rows().page(0, 10);
+        return ((Lookup.Found) lookup).answer().rows().page(0, 10);
     }
 }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedNode;
 
@@ -71,7 +71,7 @@ class OldWindowStreamsTest {
 
     private void putSince(int second) {
         String sql = "SELECT count(*) AS n FROM requests";
-        var request = new Hub.Request("old", sql, 5_000, 5_000, 5_000, false, OptionalLong.of(at(second)), "test");
+        var request = new QueryRequest("old", sql, 5_000, 5_000, 5_000, false, OptionalLong.of(at(second)), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
     }
 }

@@ -8,7 +8,8 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
-import skycube.hub.Hub;
+import skycube.hub.model.Deletion;
+import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
 
@@ -39,7 +40,7 @@ class OpenBugsTest {
             hubs.machine(EAST).kill();
             hubs.machine(EAST).start();
             hubs.awaitServing(EAST);
-            hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now));
+            hubs.<Lookup>call(EAST, (hub, now) -> hub.lookBack(COUNT, span, 10_000, now));
             hubs.run(5);
         }
 
@@ -48,7 +49,7 @@ class OpenBugsTest {
                 .hasSizeLessThan(5);
     }
 
-    private static Hub.Deletion deleteByName(TwoHubs hubs) {
+    private static Deletion deleteByName(TwoHubs hubs) {
         return hubs.call(EAST, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
     }
 }

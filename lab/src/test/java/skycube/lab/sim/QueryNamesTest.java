@@ -1,10 +1,10 @@
 package skycube.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static skycube.hub.Hub.Deletion.AMBIGUOUS;
-import static skycube.hub.Hub.Deletion.DELETED;
-import static skycube.hub.Hub.Deletion.UNCONFIRMED;
-import static skycube.hub.Hub.Deletion.UNKNOWN;
+import static skycube.hub.model.Deletion.AMBIGUOUS;
+import static skycube.hub.model.Deletion.DELETED;
+import static skycube.hub.model.Deletion.UNCONFIRMED;
+import static skycube.hub.model.Deletion.UNKNOWN;
 import static skycube.lab.sim.TwoHubs.EAST;
 import static skycube.lab.sim.TwoHubs.WEST;
 
@@ -13,7 +13,9 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.hub.Hub;
+import skycube.hub.model.Deletion;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Registration;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
@@ -101,13 +103,13 @@ class QueryNamesTest {
         hubs.machine(EAST).start();
         hubs.run(10);
 
-        var request = new Hub.Request("q", FIRST, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
+        var request = new QueryRequest("q", FIRST, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
         var reply =
                 hubs.hub(EAST).register(request, hubs.machine(EAST).machine().now());
         hubs.reconnect(EAST);
 
-        assertThat(reply).isCompletedWithValue(new Hub.Unconfirmed());
-        assertThat(hubs.put(EAST, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+        assertThat(reply).isCompletedWithValue(new Registration.Unconfirmed());
+        assertThat(hubs.put(EAST, "q", FIRST)).isInstanceOf(Registration.Registered.class);
         assertBothList("q " + FIRST);
     }
 
@@ -134,7 +136,7 @@ class QueryNamesTest {
         hubs.run(20);
         assertThat(delete(EAST, "q")).isEqualTo(DELETED);
 
-        assertThat(hubs.put(WEST, "q", FIRST)).isEqualTo(new Hub.Unconfirmed());
+        assertThat(hubs.put(WEST, "q", FIRST)).isEqualTo(new Registration.Unconfirmed());
         hubs.reconnect(EAST);
         hubs.reconnect(WEST);
 
@@ -150,16 +152,16 @@ class QueryNamesTest {
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.cut(WEST, "s0");
         hubs.run(20);
-        assertThat(delete(EAST, "q")).isEqualTo(Hub.Deletion.DELETED);
+        assertThat(delete(EAST, "q")).isEqualTo(Deletion.DELETED);
         hubs.cut(EAST, "s0");
         hubs.join("east", "west", "s1", "s2");
         hubs.restartOn(EAST, new Disk());
         hubs.run(30);
 
-        assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Hub.Unconfirmed.class);
+        assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Registration.Unconfirmed.class);
         hubs.join("s0", "east", "west");
         hubs.run(30);
-        assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Registration.Registered.class);
 
         hubs.run(5);
         assertBothList("q " + FIRST);
@@ -171,7 +173,7 @@ class QueryNamesTest {
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.cut(WEST, "s0");
         hubs.run(20);
-        long id = ((Hub.Registered) hubs.put(EAST, "q", FIRST))
+        long id = ((Registration.Registered) hubs.put(EAST, "q", FIRST))
                 .query()
                 .definition()
                 .id();
@@ -180,13 +182,13 @@ class QueryNamesTest {
         hubs.restartOn(EAST, new Disk());
         hubs.run(30);
 
-        assertThat(delete(hub, "q", id)).isEqualTo(Hub.Deletion.UNCONFIRMED);
-        assertThat(delete(hub, "q")).isEqualTo(Hub.Deletion.UNCONFIRMED);
+        assertThat(delete(hub, "q", id)).isEqualTo(Deletion.UNCONFIRMED);
+        assertThat(delete(hub, "q")).isEqualTo(Deletion.UNCONFIRMED);
         hubs.join("s0", "east", "west");
         hubs.run(30);
 
-        assertThat(delete(hub, "q", id)).isEqualTo(Hub.Deletion.DELETED);
-        assertThat(delete(hub, "never")).isEqualTo(Hub.Deletion.UNKNOWN);
+        assertThat(delete(hub, "q", id)).isEqualTo(Deletion.DELETED);
+        assertThat(delete(hub, "never")).isEqualTo(Deletion.UNKNOWN);
         assertBothList();
     }
 
@@ -215,7 +217,7 @@ class QueryNamesTest {
         hubs.run(20);
         assertThat(delete(EAST, "q")).isEqualTo(DELETED);
         loseEastsDiskAndWriteOffS0();
-        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Registration.Registered.class);
 
         hubs.join("s0", "east", "west");
         hubs.run(30);
@@ -249,7 +251,7 @@ class QueryNamesTest {
         hubs.cut(EAST, "west", "s1", "s2");
         hubs.run(20);
 
-        assertThat(hubs.put(EAST, "q", FIRST)).isInstanceOf(Hub.Unconfirmed.class);
+        assertThat(hubs.put(EAST, "q", FIRST)).isInstanceOf(Registration.Unconfirmed.class);
     }
 
     @Test
@@ -286,7 +288,7 @@ class QueryNamesTest {
         hubs.restartOn(EAST, new Disk());
         hubs.run(20);
         hubs.put(EAST, "new", SECOND);
-        assertThat(hubs.put(WEST, "new", SECOND)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(WEST, "new", SECOND)).isInstanceOf(Registration.Registered.class);
 
         hubs.join("s0", "east", "west");
         hubs.run(20);
@@ -295,7 +297,7 @@ class QueryNamesTest {
         hubs.machine(WEST).start();
         hubs.run(20);
 
-        assertThat(hubs.put(WEST, "old", FIRST)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(WEST, "old", FIRST)).isInstanceOf(Registration.Registered.class);
     }
 
     @Test
@@ -305,10 +307,10 @@ class QueryNamesTest {
         long id = idAt(WEST);
 
         hubs.cut(WEST, "s0");
-        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Registration.Registered.class);
         hubs.reconnect(WEST);
         hubs.machine(EAST).kill();
-        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(WEST, "q", FIRST)).isInstanceOf(Registration.Registered.class);
 
         assertThat(idAt(WEST)).isEqualTo(id);
     }
@@ -324,15 +326,15 @@ class QueryNamesTest {
         hubs.put(EAST, "q", FIRST);
         hubs.run(5);
         assertThat(delete(EAST, "q")).isEqualTo(DELETED);
-        assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(Registration.Registered.class);
 
         assertBothList("q " + SECOND);
     }
 
     /** The first try may only find out that the query has been deleted. */
     private void putUntilAcknowledged(int hub) {
-        if (!(hubs.put(hub, "q", FIRST) instanceof Hub.Registered)) {
-            assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Hub.Registered.class);
+        if (!(hubs.put(hub, "q", FIRST) instanceof Registration.Registered)) {
+            assertThat(hubs.put(hub, "q", FIRST)).isInstanceOf(Registration.Registered.class);
         }
     }
 
@@ -341,18 +343,18 @@ class QueryNamesTest {
         hubs.cutOff(EAST);
         hubs.put(EAST, "q", FIRST);
         hubs.run(20);
-        assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(Hub.Registered.class);
+        assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(Registration.Registered.class);
     }
 
     private long idAt(int hub) {
         return hubs.hub(hub).query("q").orElseThrow().definition().id();
     }
 
-    private Hub.Deletion delete(int hub, String name) {
+    private Deletion delete(int hub, String name) {
         return hubs.call(hub, (it, now) -> it.delete(name, OptionalLong.empty(), now));
     }
 
-    private Hub.Deletion delete(int hub, String name, long id) {
+    private Deletion delete(int hub, String name, long id) {
         return hubs.call(hub, (it, now) -> it.delete(name, OptionalLong.of(id), now));
     }
 

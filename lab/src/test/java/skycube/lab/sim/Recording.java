@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 

@@ -13,8 +13,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
@@ -186,9 +187,9 @@ class RegionChangesTest {
                 .getFirst()
                 .from();
         assertThat(changes()).isEmpty();
-        assertThat(hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.answer("nowhere", from, null, now)))
+        assertThat(hubs.<Lookup>call(EAST, (hub, now) -> hub.answer("nowhere", from, null, now)))
                 .isInstanceOfSatisfying(
-                        Hub.Found.class,
+                        Lookup.Found.class,
                         found -> assertThat(found.answer().isFinal()).isFalse());
 
         others.forEach(other -> hubs.world().network().mend(other, "east"));
@@ -256,7 +257,7 @@ class RegionChangesTest {
     }
 
     private Answer answer(String query, long start) {
-        return ((Hub.Found) hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.answer(query, start, null, now))).answer();
+        return ((Lookup.Found) hubs.<Lookup>call(EAST, (hub, now) -> hub.answer(query, start, null, now))).answer();
     }
 
     /** Holds both hubs' finals against the count of a query that does not name the region. */
@@ -277,8 +278,8 @@ class RegionChangesTest {
         return rowsOf(hubs.call(hub, (it, now) -> it.answer(query, start, null, now)));
     }
 
-    private static List<List<Object>> rowsOf(Hub.Lookup lookup) {
-        Answer answer = ((Hub.Found) lookup).answer();
+    private static List<List<Object>> rowsOf(Lookup lookup) {
+        Answer answer = ((Lookup.Found) lookup).answer();
         assertThat(answer.isFinal()).as("%s is final", answer).isTrue();
         return answer.rows().page(0, 10).stream()
                 .map(row -> row.values().stream()
@@ -288,7 +289,7 @@ class RegionChangesTest {
     }
 
     private void put(String name, String sql, OptionalLong since) {
-        var request = new Hub.Request(name, sql, WINDOW_MILLIS, SLIDE_MILLIS, 5_000, false, since, "test");
+        var request = new QueryRequest(name, sql, WINDOW_MILLIS, SLIDE_MILLIS, 5_000, false, since, "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
     }
 

@@ -15,8 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Machine;
 import skycube.lab.sim.world.Seams;
@@ -36,7 +38,7 @@ class ReturningHubTest implements Seams {
     @BeforeEach
     void putQueries() {
         hubs.put(EAST, "short", COUNT);
-        var request = new Hub.Request("long", COUNT, 300_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
+        var request = new QueryRequest("long", COUNT, 300_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
         hubs.runUntil(40);
     }
@@ -135,8 +137,8 @@ class ReturningHubTest implements Seams {
         var early = hubs.hub(WEST).answer("long", at(30), null, west.now());
         hubs.run(4);
 
-        assertThat(hubs.read(WEST, "long", 30)).isInstanceOf(Hub.Found.class);
-        assertThat(early).isCompletedWithValueMatching(Hub.NotYet.class::isInstance);
+        assertThat(hubs.read(WEST, "long", 30)).isInstanceOf(Lookup.Found.class);
+        assertThat(early).isCompletedWithValueMatching(Lookup.NotYet.class::isInstance);
     }
 
     @Test
@@ -181,7 +183,7 @@ class ReturningHubTest implements Seams {
         west.resume();
         hubs.run(1);
 
-        assertThat(reply).isCompletedWithValueMatching(Hub.Found.class::isInstance);
+        assertThat(reply).isCompletedWithValueMatching(Lookup.Found.class::isInstance);
     }
 
     @Test
@@ -205,9 +207,12 @@ class ReturningHubTest implements Seams {
         var answers = new ArrayList<Answer>();
         for (long end = west.now().elapsed() + 10_000; west.now().elapsed() < end; ) {
             switch (hubs.read(WEST, query, second)) {
-                case Hub.Found(Answer answer) -> answers.add(answer);
-                case Hub.Lookup other ->
-                    assertThat(other).isInstanceOf(Hub.NotYet.class).asString().doesNotContain("not begun");
+                case Lookup.Found(Answer answer) -> answers.add(answer);
+                case Lookup other ->
+                    assertThat(other)
+                            .isInstanceOf(Lookup.NotYet.class)
+                            .asString()
+                            .doesNotContain("not begun");
             }
             hubs.world().timeline().runFor(50);
         }

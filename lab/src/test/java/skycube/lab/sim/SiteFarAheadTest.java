@@ -12,8 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
+import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Seams;
 import skycube.wire.Endpoint;
 import skycube.wire.Message;
@@ -65,9 +66,9 @@ class SiteFarAheadTest {
         hubs.run(20);
 
         assertThat(shown).hasSizeBetween(200, 300);
-        assertThat(hubs.<Hub.Lookup>call(EAST, (hub, now) -> hub.answer("all", finalStart, null, now)))
+        assertThat(hubs.<Lookup>call(EAST, (hub, now) -> hub.answer("all", finalStart, null, now)))
                 .isInstanceOfSatisfying(
-                        Hub.Found.class,
+                        Lookup.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 
@@ -90,7 +91,7 @@ class SiteFarAheadTest {
     }
 
     private void follow() {
-        var follower = new Hub.Follower() {
+        var follower = new Follower() {
             @Override
             public void onAnswer(Answer answer) {
                 shown.add(answer.window());

@@ -11,8 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
@@ -34,7 +35,7 @@ class SnapshotOrPowerCutTest {
     /** What is left when every machine is off, and what east last showed. */
     private record Past(Disk westsDisk, List<SimulatedLog> logs, Answer atEast) {}
 
-    private record Present(List<String> sentToWest, Hub.Lookup old, Answer live) {}
+    private record Present(List<String> sentToWest, Lookup old, Answer live) {}
 
     @Test
     void westGetsTheSameBytesAfterEitherAndKeepsOnlyItsLiveAnswersGoing() {
@@ -49,7 +50,7 @@ class SnapshotOrPowerCutTest {
         assertThat(powerCut.atEast.isFinal()).isFalse();
         assertThat(restore.atEast.isFinal()).isTrue();
         for (Present present : List.of(afterPowerCut, afterRestore)) {
-            assertThat(present.old).as("the window that east may have final").isInstanceOf(Hub.NotYet.class);
+            assertThat(present.old).as("the window that east may have final").isInstanceOf(Lookup.NotYet.class);
             assertThat(present.live.isFinal()).isFalse();
             assertThat(present.live.sites()).singleElement().matches(Answer.Coverage::complete);
         }
@@ -62,7 +63,7 @@ class SnapshotOrPowerCutTest {
         SimulatedSite site = world.sites().get(1);
         runUntil(world, 15);
         String sql = "SELECT count(*) AS n FROM requests WHERE site = 's1'";
-        var request = new Hub.Request("n", sql, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
+        var request = new QueryRequest("n", sql, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
         var _ = east.serving().orElseThrow().register(request, east.machine().now());
         runUntil(world, 20);
         west.kill();
@@ -78,7 +79,7 @@ class SnapshotOrPowerCutTest {
         batch.add(at(31), "example.org", "/", 200L, 1L, 1L);
         assertThat(site.save(null, batch.build()).isPresent()).isEqualTo(isRestored);
         runUntil(world, 44);
-        return new Past(westsDisk, logs, ((Hub.Found) read(world, east, WINDOW)).answer());
+        return new Past(westsDisk, logs, ((Lookup.Found) read(world, east, WINDOW)).answer());
     }
 
     /** A new world draws the same delays after either past, so only what the disks hold could make a difference. */
@@ -103,7 +104,7 @@ class SnapshotOrPowerCutTest {
         west.start();
         runUntil(world, 50 + 20 * 60);
         return new Present(
-                sentToWest, read(world, west, WINDOW), ((Hub.Found) read(world, west, at(20 * 60))).answer());
+                sentToWest, read(world, west, WINDOW), ((Lookup.Found) read(world, west, at(20 * 60))).answer());
     }
 
     private static World newWorld() {
@@ -121,8 +122,8 @@ class SnapshotOrPowerCutTest {
         return entries;
     }
 
-    private static Hub.Lookup read(World world, SimulatedHub hub, long start) {
-        CompletableFuture<Hub.Lookup> reply = hub.serving()
+    private static Lookup read(World world, SimulatedHub hub, long start) {
+        CompletableFuture<Lookup> reply = hub.serving()
                 .orElseThrow()
                 .answer("n", start, null, hub.machine().now());
         for (int second = 0; second < 10 && !reply.isDone(); second++) {

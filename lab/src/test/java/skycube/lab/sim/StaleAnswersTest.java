@@ -14,8 +14,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import skycube.cube.Now;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Machine;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
@@ -71,7 +72,7 @@ class StaleAnswersTest implements Seams {
 
         for (int second = 55; second <= 90; second += 5) {
             hubs.runUntil(second + 1);
-            assertThat(hubs.read(WEST, "short", second)).as("at %d s", second).isInstanceOf(Hub.Found.class);
+            assertThat(hubs.read(WEST, "short", second)).as("at %d s", second).isInstanceOf(Lookup.Found.class);
         }
     }
 
@@ -105,7 +106,7 @@ class StaleAnswersTest implements Seams {
             long askedAt = timeline.now();
             var answers = new ArrayList<Answer>();
             hubs.hub(WEST).peek("count", at(WINDOW_START), west.now()).ifPresent(answers::add);
-            if (hubs.read(WEST, "count", WINDOW_START) instanceof Hub.Found(Answer answer)) {
+            if (hubs.read(WEST, "count", WINDOW_START) instanceof Lookup.Found(Answer answer)) {
                 answers.add(answer);
                 answers.add(streamed.reversed().stream()
                         .filter(one -> one.window().equals(answer.window()))
@@ -128,7 +129,7 @@ class StaleAnswersTest implements Seams {
     }
 
     private void put(String name, String sql) {
-        var request = new Hub.Request(name, sql, 120_000, 20_000, 5_000, false, OptionalLong.empty(), "test");
+        var request = new QueryRequest(name, sql, 120_000, 20_000, 5_000, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
     }
 

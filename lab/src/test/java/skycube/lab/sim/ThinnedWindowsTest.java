@@ -6,8 +6,9 @@ import static skycube.lab.sim.TwoHubs.EAST;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
@@ -86,7 +87,7 @@ class ThinnedWindowsTest {
 
     private void start(OutboxBudget budget) {
         hubs = new TwoHubs(sitesWith(budget));
-        var request = new Hub.Request("sliding", SQL, MINUTE, 5_000, 5_000, false, OptionalLong.empty(), "test");
+        var request = new QueryRequest("sliding", SQL, MINUTE, 5_000, 5_000, false, OptionalLong.empty(), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
         hubs.put(EAST, "slices", "SELECT count(*) AS n FROM requests");
     }
@@ -115,6 +116,6 @@ class ThinnedWindowsTest {
     }
 
     private Answer read(String query, long start) {
-        return ((Hub.Found) hubs.call(EAST, (hub, now) -> hub.answer(query, start, null, now))).answer();
+        return ((Lookup.Found) hubs.call(EAST, (hub, now) -> hub.answer(query, start, null, now))).answer();
     }
 }

@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.HubParts;
 import skycube.lab.sim.judge.Question;
 import skycube.lab.sim.judge.Value;
 import skycube.lab.sim.world.Seams;
@@ -214,7 +214,7 @@ class ThreeFailuresTest {
         var openings = new ArrayList<Frame>();
         var seams = new Seams() {
             @Override
-            public Hub.Parts hub(Hub.Parts parts) {
+            public HubParts hub(HubParts parts) {
                 return Tampering.decodingFrames(parts, frame -> {
                     if (frame.reports().stream()
                             .flatMap(report -> report.statuses().stream())

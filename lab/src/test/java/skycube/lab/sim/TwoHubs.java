@@ -12,8 +12,13 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import skycube.cube.Now;
-import skycube.hub.Answer;
 import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
+import skycube.hub.model.HubStatus;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Registration;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
@@ -129,17 +134,17 @@ final class TwoHubs {
         world.sites().get(site).nodes().forEach(SimulatedNode::kill);
     }
 
-    Hub.Status status(int hub) {
+    HubStatus status(int hub) {
         return hub(hub).status(machine(hub).machine().now());
     }
 
     /** Reads the window that starts at that second. */
-    Hub.Lookup read(int hub, String query, int second) {
+    Lookup read(int hub, String query, int second) {
         return call(hub, (it, now) -> it.answer(query, at(second), null, now));
     }
 
     Answer answer(int hub, String query, int second) {
-        return ((Hub.Found) read(hub, query, second)).answer();
+        return ((Lookup.Found) read(hub, query, second)).answer();
     }
 
     /** Returns a list to which the stream's answers are added. */
@@ -150,7 +155,7 @@ final class TwoHubs {
     }
 
     void follow(int hub, String query, OptionalLong from, Consumer<Answer> reader) {
-        var follower = new Hub.Follower() {
+        var follower = new Follower() {
             @Override
             public void onAnswer(Answer answer) {
                 reader.accept(answer);
@@ -191,8 +196,8 @@ final class TwoHubs {
         return reply.getNow(null);
     }
 
-    Hub.Registration put(int hub, String name, String sql) {
-        var request = new Hub.Request(name, sql, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
+    Registration put(int hub, String name, String sql) {
+        var request = new QueryRequest(name, sql, 5_000, 5_000, 5_000, false, OptionalLong.empty(), "test");
         return call(hub, (it, now) -> it.register(request, now));
     }
 

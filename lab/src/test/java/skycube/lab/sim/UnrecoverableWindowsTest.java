@@ -6,7 +6,7 @@ import static skycube.lab.sim.TwoHubs.WEST;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import skycube.hub.Hub;
+import skycube.hub.model.SiteStatus;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
@@ -66,7 +66,7 @@ class UnrecoverableWindowsTest {
     private int windowsOwedAt(int hub) {
         return hubs.hub(hub).status(hubs.machine(hub).machine().now()).sites().stream()
                 .filter(site -> site.site().equals("s2"))
-                .mapToInt(Hub.SiteStatus::windowsOwed)
+                .mapToInt(SiteStatus::windowsOwed)
                 .sum();
     }
 }

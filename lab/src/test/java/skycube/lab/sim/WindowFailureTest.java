@@ -20,10 +20,14 @@ import skycube.cube.Cells;
 import skycube.cube.Fold;
 import skycube.cube.Partial;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
-import skycube.hub.Store;
 import skycube.hub.ledger.WindowTotals;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Follower;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Store;
+import skycube.hub.model.Suspension;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.Timeline;
 import skycube.sql.Row;
@@ -47,7 +51,7 @@ class WindowFailureTest {
 
     private final TwoHubs hubs = new TwoHubs(new Seams() {
         @Override
-        public Hub.Parts hub(Hub.Parts parts) {
+        public HubParts hub(HubParts parts) {
             Store store = Tampering.around(Store.class, parts.store(), "scan", (arguments, scan) -> {
                 boolean isOfOneWindow = ((byte[]) arguments[0]).length > 1;
                 if (doesReplayFail && isOfOneWindow) {
@@ -64,7 +68,7 @@ class WindowFailureTest {
     void aWindowWhoseStoredTotalsCannotBeEvaluatedIsRefusedAcrossARestartUntilTheOtherHubSuppliesIt() {
         begin(WindowFailureTest::withWideHistogram);
         hubs.run(28);
-        assertThat(read(EAST, spoilt.start())).isInstanceOf(Hub.NotYet.class);
+        assertThat(read(EAST, spoilt.start())).isInstanceOf(Lookup.NotYet.class);
         assertSameFinals(spoilt.end());
 
         failures.clear();
@@ -101,8 +105,8 @@ class WindowFailureTest {
         assertThat(failures).hasSizeBetween(1, 3);
         assertThat(suspension().orElseThrow().reason()).contains("Exception");
         assertThat(suspension().orElseThrow().lackingWindows()).containsExactly(spoilt.start());
-        assertThat(read(EAST, spoilt.start())).isInstanceOf(Hub.NotYet.class);
-        assertThat(((Hub.Found) read(EAST, spoilt.end())).answer().isFinal()).isTrue();
+        assertThat(read(EAST, spoilt.start())).isInstanceOf(Lookup.NotYet.class);
+        assertThat(((Lookup.Found) read(EAST, spoilt.end())).answer().isFinal()).isTrue();
     }
 
     @Test
@@ -119,7 +123,7 @@ class WindowFailureTest {
         assertSameFinals(spoilt.start());
     }
 
-    private Optional<Hub.Suspension> suspension() {
+    private Optional<Suspension> suspension() {
         return hubs.hub(EAST).query("p90").orElseThrow().suspension();
     }
 
@@ -153,7 +157,7 @@ class WindowFailureTest {
     void aStoredWindowThatCannotBeReplayedIsRefusedUntilItIsFinalAndCostsNothingElse() {
         begin(totals -> totals);
         long start = beginLongWindow();
-        Answer before = ((Hub.Found) read(EAST, spoilt.start())).answer();
+        Answer before = ((Lookup.Found) read(EAST, spoilt.start())).answer();
         List<Row> rows = before.rows().page(0, 1_000);
         hubs.machine(EAST).kill();
         doesReplayFail = true;
@@ -162,7 +166,7 @@ class WindowFailureTest {
         doesReplayFail = false;
         hubs.run(10);
 
-        assertThat(((Hub.Found) read(EAST, spoilt.start())).answer().rows().page(0, 1_000))
+        assertThat(((Lookup.Found) read(EAST, spoilt.start())).answer().rows().page(0, 1_000))
                 .isEqualTo(rows);
         assertIsRefusedUntilFinal(start);
     }
@@ -176,7 +180,7 @@ class WindowFailureTest {
         hubs.run(10);
 
         assertThat(failures).contains(spoilt);
-        assertThat(read(EAST, "long", start)).isInstanceOf(Hub.NotYet.class);
+        assertThat(read(EAST, "long", start)).isInstanceOf(Lookup.NotYet.class);
         hubs.machine(EAST).kill();
         hubs.machine(EAST).start();
         hubs.run(10);
@@ -187,7 +191,7 @@ class WindowFailureTest {
     void aTableThatCannotSpillStopsTheHubAndCostsNoTotals() {
         begin(totals -> totals);
         long start = beginLongWindow();
-        Answer before = ((Hub.Found) read(EAST, "long", start)).answer();
+        Answer before = ((Lookup.Found) read(EAST, "long", start)).answer();
         spoilt = new Span(start, start + LONG_MILLIS);
         spoil = WindowFailureTest::failingToSpill;
 
@@ -198,13 +202,13 @@ class WindowFailureTest {
         hubs.run(10);
 
         assertThat(failures).isEmpty();
-        assertThat(((Hub.Found) read(EAST, "long", start)).answer().sites()).hasSameSizeAs(before.sites());
+        assertThat(((Lookup.Found) read(EAST, "long", start)).answer().sites()).hasSameSizeAs(before.sites());
     }
 
     @Test
     void aFailureInShowingOneQuerysOpenAnswersStopsNeitherTheHubNorItsFinals() {
         begin(totals -> totals);
-        var failing = new Hub.Follower() {
+        var failing = new Follower() {
             @Override
             public void onAnswer(Answer answer) {
                 if (!answer.isFinal() && answer.window().equals(spoilt)) {
@@ -256,17 +260,17 @@ class WindowFailureTest {
 
     /** Returns the start of a window of the query "long", which is open, and has all three sites in its answer. */
     private long beginLongWindow() {
-        var request = new Hub.Request(
+        var request = new QueryRequest(
                 "long", P90, LONG_MILLIS, LONG_MILLIS, 5_000, false, OptionalLong.of(Timeline.EPOCH), "test");
         hubs.call(EAST, (hub, now) -> hub.register(request, now));
         hubs.run(30);
-        assertThat(((Hub.Found) read(EAST, "long", Timeline.EPOCH)).answer().sites())
+        assertThat(((Lookup.Found) read(EAST, "long", Timeline.EPOCH)).answer().sites())
                 .hasSize(3);
         return Timeline.EPOCH;
     }
 
     private void assertIsRefusedUntilFinal(long start) {
-        assertThat(read(EAST, "long", start)).isInstanceOf(Hub.NotYet.class);
+        assertThat(read(EAST, "long", start)).isInstanceOf(Lookup.NotYet.class);
         hubs.run(90);
         assertSameFinals("long", start);
     }
@@ -319,19 +323,19 @@ class WindowFailureTest {
     }
 
     private void assertSameFinals(String query, long start) {
-        Answer east = ((Hub.Found) read(EAST, query, start)).answer();
-        Answer west = ((Hub.Found) read(WEST, query, start)).answer();
+        Answer east = ((Lookup.Found) read(EAST, query, start)).answer();
+        Answer west = ((Lookup.Found) read(WEST, query, start)).answer();
         assertThat(east.isFinal() && west.isFinal()).isTrue();
         assertThat(east.rows().page(0, 1_000))
                 .isNotEmpty()
                 .isEqualTo(west.rows().page(0, 1_000));
     }
 
-    private Hub.Lookup read(int at, long start) {
+    private Lookup read(int at, long start) {
         return read(at, "p90", start);
     }
 
-    private Hub.Lookup read(int at, String query, long start) {
+    private Lookup read(int at, String query, long start) {
         return hubs.call(at, (hub, now) -> hub.answer(query, start, null, now));
     }
 }

@@ -14,8 +14,9 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Span;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.Registration;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
@@ -81,7 +82,7 @@ class WrongClocksTest {
         hubs.run(25);
 
         assertTheFinalIsKept();
-        assertThat(read(Span.sliceOf(now()) + 10 * MINUTE)).isNotInstanceOf(Hub.Found.class);
+        assertThat(read(Span.sliceOf(now()) + 10 * MINUTE)).isNotInstanceOf(Lookup.Found.class);
     }
 
     @Test
@@ -89,13 +90,13 @@ class WrongClocksTest {
         hubs.cutOff(EAST);
         restartEast(YEAR);
         assertTheFinalIsKept();
-        assertThat(hubs.put(EAST, "new", COUNT)).isInstanceOf(Hub.Unconfirmed.class);
+        assertThat(hubs.put(EAST, "new", COUNT)).isInstanceOf(Registration.Unconfirmed.class);
         long openedTooSoon = Span.sliceOf(now()) + YEAR - MINUTE;
 
         hubs.reconnect(EAST);
 
         assertANewQueryBeginsNow(EAST, "new");
-        assertThat(read(openedTooSoon)).isNotInstanceOf(Hub.Found.class);
+        assertThat(read(openedTooSoon)).isNotInstanceOf(Lookup.Found.class);
     }
 
     @ParameterizedTest
@@ -162,7 +163,7 @@ class WrongClocksTest {
         east.start();
         hubs.run(20);
 
-        assertThat(read(finalStart)).isInstanceOfAny(Hub.Found.class, Hub.NotYet.class);
+        assertThat(read(finalStart)).isInstanceOfAny(Lookup.Found.class, Lookup.NotYet.class);
     }
 
     @Test
@@ -182,7 +183,7 @@ class WrongClocksTest {
     void aHubOnAWrongClockLeavesTheOtherHubsOneTimeQuestionAlone() {
         restartBothWithoutSites(DAY);
         var span = new Span(finalStart - 5_000, finalStart + 10_000);
-        CompletableFuture<Hub.Lookup> reply = hubs.hub(WEST)
+        CompletableFuture<Lookup> reply = hubs.hub(WEST)
                 .lookBack(COUNT, span, 2 * MINUTE, hubs.machine(WEST).machine().now());
         hubs.run(65);
         sites.forEach(site -> site.nodes().forEach(SimulatedNode::start));
@@ -213,7 +214,7 @@ class WrongClocksTest {
         long before = now();
         assertThat(hubs.put(hub, name, COUNT))
                 .isInstanceOfSatisfying(
-                        Hub.Registered.class,
+                        Registration.Registered.class,
                         added -> assertThat(added.query().definition().windows().first())
                                 .isBetween(before - 2_000, now() + 7_000));
     }
@@ -222,14 +223,14 @@ class WrongClocksTest {
         assertIsFinal(read(finalStart));
     }
 
-    private static void assertIsFinal(Hub.Lookup lookup) {
+    private static void assertIsFinal(Lookup lookup) {
         assertThat(lookup)
                 .isInstanceOfSatisfying(
-                        Hub.Found.class,
+                        Lookup.Found.class,
                         found -> assertThat(found.answer().isFinal()).isTrue());
     }
 
-    private Hub.Lookup read(long start) {
+    private Lookup read(long start) {
         return hubs.call(EAST, (hub, now) -> hub.answer("count", start, null, now));
     }
 

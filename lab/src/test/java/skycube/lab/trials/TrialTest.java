@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Cells;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.lab.audit.Findings;
 import skycube.lab.client.Fault;
 import skycube.lab.light.Reel;

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Place;
 import skycube.cube.Span;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 
 /** Holds one query's answers against the records. Which sites a final answer must have is for {@link FleetJudge}. */
 public final class Oracle {

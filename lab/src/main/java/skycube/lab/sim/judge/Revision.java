@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import skycube.hub.Answer;
+import skycube.hub.model.Answer;
 import skycube.sql.Row;
 
 /** An answer with all its pages read. */

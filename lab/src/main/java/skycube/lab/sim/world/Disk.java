@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 
 /** A hub's store that loses as much in a crash as {@link Store} allows. */
 public final class Disk implements Store {

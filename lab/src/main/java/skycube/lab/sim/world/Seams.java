@@ -2,7 +2,7 @@ package skycube.lab.sim.world;
 
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
-import skycube.hub.Hub;
+import skycube.hub.model.HubParts;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.SealPolicy;
 import skycube.site.uplink.Uplink;
@@ -12,7 +12,7 @@ import skycube.wire.Endpoint;
 public interface Seams extends Network.Tap {
     Seams UNTOUCHED = new Seams() {};
 
-    default Hub.Parts hub(Hub.Parts parts) {
+    default HubParts hub(HubParts parts) {
         return parts;
     }
 

@@ -8,8 +8,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.CatalogKeys;
 import skycube.hub.Hub;
+import skycube.hub.model.Capacity;
+import skycube.hub.model.CatalogKeys;
+import skycube.hub.model.HubParts;
 import skycube.wire.Connection;
 import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
@@ -98,7 +100,7 @@ public final class SimulatedHub {
         if (stops > 0) {
             return;
         }
-        var parts = new Hub.Parts(
+        var parts = new HubParts(
                 file,
                 name(),
                 disk,
@@ -108,7 +110,7 @@ public final class SimulatedHub {
                 machine.executor(),
                 random.split(),
                 memoryBytes,
-                Hub.Capacity.USUAL,
+                Capacity.USUAL,
                 finals.toMillis());
         try {
             machine.boot(() -> world.seams()

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import skycube.cube.Digest;
-import skycube.hub.CatalogKeys;
+import skycube.hub.model.CatalogKeys;
 import skycube.wire.Catalog;
 import skycube.wire.Proof;
 import skycube.wire.SignedEntry;

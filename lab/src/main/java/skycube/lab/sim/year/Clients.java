@@ -14,8 +14,11 @@ import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Binding;
-import skycube.hub.Answer;
-import skycube.hub.Hub;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Deletion;
+import skycube.hub.model.Lookup;
+import skycube.hub.model.QueryRequest;
+import skycube.hub.model.Registration;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.StoredSite;
 import skycube.site.Horizon;
@@ -39,7 +42,7 @@ final class Clients {
         }
     }
 
-    private record Asked(Select select, Span span, CompletableFuture<Hub.Lookup> reply) {}
+    private record Asked(Select select, Span span, CompletableFuture<Lookup> reply) {}
 
     private final Cluster cluster;
     private final Traffic traffic;
@@ -81,7 +84,7 @@ final class Clients {
                                     query.name,
                                     OptionalLong.empty(),
                                     hub.machine().now()));
-            if (outcome != Hub.Deletion.DELETED) {
+            if (outcome != Deletion.DELETED) {
                 throw new CheckFailedException("the deletion of " + query.name + " is " + outcome);
             }
         }
@@ -136,12 +139,12 @@ final class Clients {
 
     private Reading add(String name, Select select, long windowMillis, long slideMillis) {
         SimulatedHub hub = anyHub();
-        var request = new Hub.Request(
+        var request = new QueryRequest(
                 name, select.sql(), windowMillis, slideMillis, Span.SLICE_MILLIS, false, OptionalLong.empty(), "");
         var outcome = cluster.await(
                 "a new query",
                 cluster.serving(hub).register(request, hub.machine().now()));
-        if (!(outcome instanceof Hub.Registered registered)) {
+        if (!(outcome instanceof Registration.Registered registered)) {
             throw new CheckFailedException("the query " + name + " is " + outcome);
         }
         return new Reading(name, select, registered.query().definition().windows());
@@ -176,7 +179,7 @@ final class Clients {
 
     private void check(Asked asked) {
         String where = "a hub's answer about " + asked.span;
-        Hub.Lookup reply = cluster.await(where, asked.reply);
+        Lookup reply = cluster.await(where, asked.reply);
         Answer answer = finalIn(reply).orElseThrow(() -> new CheckFailedException(where + " is not final: " + reply));
         asked.select.check(answer.rows(), traffic.in(asked.span), where);
         questionsChecked++;
@@ -186,8 +189,10 @@ final class Clients {
         return cluster.hubs().get(random.nextInt(2));
     }
 
-    private static Optional<Answer> finalIn(Hub.Lookup lookup) {
-        return lookup instanceof Hub.Found(Answer answer) && answer.isFinal() ? Optional.of(answer) : Optional.empty();
+    private static Optional<Answer> finalIn(Lookup lookup) {
+        return lookup instanceof Lookup.Found(Answer answer) && answer.isFinal()
+                ? Optional.of(answer)
+                : Optional.empty();
     }
 
     private static Span first(Series windows) {

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import skycube.hub.Store;
+import skycube.hub.model.Store;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.StoredSite;
 

@@ -15,8 +15,8 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
-import skycube.hub.Hub;
-import skycube.hub.Store;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.Store;
 import skycube.lab.sim.world.Seams;
 import skycube.site.Horizon;
 import skycube.site.Retention;
@@ -44,8 +44,8 @@ class LongRunTest {
     void aHubThatNeverDeletesItsFinalsIsFound() throws IOException {
         var seams = new Seams() {
             @Override
-            public Hub.Parts hub(Hub.Parts parts) {
-                return new Hub.Parts(
+            public HubParts hub(HubParts parts) {
+                return new HubParts(
                         parts.layout(),
                         parts.name(),
                         new KeepingFinals(parts.store()),

@@ -1,4 +1,4 @@
-package skycube.hub;
+package skycube.hub.model;
 
 import java.util.List;
 import java.util.function.BiConsumer;

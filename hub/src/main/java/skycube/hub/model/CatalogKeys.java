@@ -1,4 +1,4 @@
-package skycube.hub;
+package skycube.hub.model;
 
 import skycube.wire.Catalog;
 import skycube.wire.Proof;

@@ -1,4 +1,4 @@
-package skycube.hub;
+package skycube.hub.model;
 
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
 
-/** Lends the hub's one thread more hands. Results come back to that thread, in an order that timing does not change. */
+/** Runs work for the hub's one thread on other threads. Results return to that thread, in an order that timing does not change. */
 public final class WorkerPool {
     /** The caller does all the work. */
     public static final WorkerPool NONE = new WorkerPool(Runnable::run);
@@ -39,7 +39,7 @@ public final class WorkerPool {
         List<CompletableFuture<R>> results =
                 Stream.generate(CompletableFuture<R>::new).limit(items.size()).toList();
         var next = new AtomicInteger();
-        Runnable hand = () -> {
+        Runnable worker = () -> {
             for (int item = next.getAndIncrement(); item < items.size(); item = next.getAndIncrement()) {
                 try {
                     results.get(item).complete(work.apply(items.get(item)));
@@ -49,9 +49,9 @@ public final class WorkerPool {
             }
         };
         for (int helper = 0; helper < Math.min(MOST_HELPERS, items.size() - 1); helper++) {
-            workers.execute(hand);
+            workers.execute(worker);
         }
-        hand.run();
+        worker.run();
         return results.stream().map(CompletableFuture::join).toList();
     }
 
@@ -112,11 +112,13 @@ public final class WorkerPool {
         onWindowFailure.accept(window, failure);
     }
 
-    void onWindowFailure(BiConsumer<Span, RuntimeException> listener) {
+    /** Sets where failures in the work on one window go. Without a listener they are thrown. */
+    public void onWindowFailure(BiConsumer<Span, RuntimeException> listener) {
         onWindowFailure = listener;
     }
 
-    void collect(Now now) {
+    /** Hands over the results of the background work that has finished. Only the hub's thread calls this. */
+    public void collect(Now now) {
         for (Consumer<Now> next = finished.poll(); next != null; next = finished.poll()) {
             next.accept(now);
         }

@@ -1,0 +1,48 @@
+package skycube.hub.model;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import skycube.cube.Span;
+import skycube.wire.FleetSite;
+
+/**
+ * What a hub knows of one site.
+ *
+ * @param route the hub that the site's frames come through, or empty if none do
+ * @param isRetired whether its nodes need not run: it has yet to begin, or has left and no window needs it
+ * @param refusal why this hub takes none of its frames
+ * @param finalsInDoubt the hubs have counted different histories of its log, so their finals of windows that end in
+ *     this span can differ. It is empty again once those have expired.
+ * @param finalsHeldAfter later windows stay open until the hubs agree on the history of its log
+ * @param silentMillis since it was last heard
+ * @param linkRate the site's estimate, in bytes a second
+ * @param windowsOwed windows, counted once for each plan, that wait for this site although they or its service have ended
+ * @param millisToFinal expected; -1 while no frames come
+ */
+public record SiteStatus(
+        FleetSite member,
+        String route,
+        boolean reachable,
+        boolean isRetired,
+        Optional<String> refusal,
+        Optional<Span> finalsInDoubt,
+        OptionalLong finalsHeldAfter,
+        long silentMillis,
+        long position,
+        long bytesReceived,
+        long bytesPerMinute,
+        long linkRate,
+        Set<Answer.Degradation> degradedBy,
+        long backlogBytes,
+        int windowsOwed,
+        long millisToFinal,
+        Keeping keeping) {
+    public String site() {
+        return member.name();
+    }
+
+    public String region() {
+        return member.place().region();
+    }
+}
