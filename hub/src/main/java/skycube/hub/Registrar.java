@@ -279,7 +279,8 @@ final class Registrar {
                 request.owner(),
                 registry.names().timeOfNextChange(request.name(), time()),
                 registry.names().deletionsOf(request.name()),
-                Definition.NEVER);
+                Definition.NEVER,
+                request.alert());
     }
 
     /** Adds a definition that has the next id, or says why there is no room for it. */
@@ -309,6 +310,7 @@ final class Registrar {
                 && held.windows().slide() == wanted.windows().slide()
                 && (!sinceCounts || held.windows().first() <= wanted.windows().first())
                 && held.refreshMillis() == wanted.refreshMillis()
-                && held.bounded() == wanted.bounded();
+                && held.bounded() == wanted.bounded()
+                && held.alert().equals(wanted.alert());
     }
 }

@@ -2,6 +2,7 @@ package skycube.wire;
 
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.Optional;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
@@ -18,6 +19,7 @@ import skycube.cube.Series;
  * @param createdAt of two definitions that had one name at the same time, the older keeps it
  * @param priorDeletions how many queries its hub knew to have been deleted under its name, when it was created
  * @param deletedAt {@link #NEVER} unless this is a tombstone
+ * @param alert present if each row of its answers is an alert
  */
 public record Definition(
         long id,
@@ -29,7 +31,8 @@ public record Definition(
         String owner,
         long createdAt,
         long priorDeletions,
-        long deletedAt)
+        long deletedAt,
+        Optional<AlertRule> alert)
         implements Catalog.Entry {
 
     public static final long NEVER = Long.MAX_VALUE;
@@ -50,6 +53,15 @@ public record Definition(
     /** The name of every look back: a query with one window, which lives only while someone waits for its answer. */
     public static final String LOOK_BACK = "~look-back";
 
+    /**
+     * The bits of the byte that says which optional parts follow it, in this order. A definition without the later parts
+     * has the bytes, and so the signature, that earlier releases gave it.
+     */
+    private static final int HAS_DELETION = 1;
+
+    private static final int HAS_ALERT = 2;
+    private static final int ALL_PARTS = HAS_DELETION | HAS_ALERT;
+
     /** A live definition, or the tombstone of one that was deleted as soon as it was made. */
     public Definition(
             long id,
@@ -61,7 +73,18 @@ public record Definition(
             String owner,
             long createdAt,
             boolean deleted) {
-        this(id, name, sql, windows, refreshMillis, bounded, owner, createdAt, 0, deleted ? createdAt : NEVER);
+        this(
+                id,
+                name,
+                sql,
+                windows,
+                refreshMillis,
+                bounded,
+                owner,
+                createdAt,
+                0,
+                deleted ? createdAt : NEVER,
+                Optional.empty());
     }
 
     public boolean deleted() {
@@ -74,7 +97,17 @@ public record Definition(
 
     public Definition tombstone(String deletedAs, long time) {
         return new Definition(
-                id, deletedAs, "", windows, refreshMillis, bounded, owner, createdAt, priorDeletions, time);
+                id,
+                deletedAs,
+                "",
+                windows,
+                refreshMillis,
+                bounded,
+                owner,
+                createdAt,
+                priorDeletions,
+                time,
+                Optional.empty());
     }
 
     public String idText() {
@@ -90,25 +123,29 @@ public record Definition(
                 .text(owner)
                 .varint(createdAt)
                 .varint(priorDeletions)
-                .flag(deleted());
+                .oneByte((deleted() ? HAS_DELETION : 0) | (alert.isPresent() ? HAS_ALERT : 0));
         if (deleted()) {
             out.varint(deletedAt);
         }
+        alert.ifPresent(rule -> rule.write(out));
     }
 
     /** @throws CorruptException also for durations that no hub accepts, since they could stop every node that has them */
     public static Definition read(ByteReader in) {
+        long id = in.fixed();
+        String name = in.text();
+        String sql = in.text();
+        Series windows = Plain.readSeries(in);
+        long refreshMillis = in.varint();
+        boolean bounded = in.flag();
+        String owner = in.text();
+        long createdAt = in.varint();
+        long priorDeletions = in.varint();
+        int parts = in.below(ALL_PARTS + 1);
+        long deletedAt = (parts & HAS_DELETION) != 0 ? in.varint() : NEVER;
+        Optional<AlertRule> alert = (parts & HAS_ALERT) != 0 ? Optional.of(AlertRule.read(in)) : Optional.empty();
         var definition = new Definition(
-                in.fixed(),
-                in.text(),
-                in.text(),
-                Plain.readSeries(in),
-                in.varint(),
-                in.flag(),
-                in.text(),
-                in.varint(),
-                in.varint(),
-                in.flag() ? in.varint() : NEVER);
+                id, name, sql, windows, refreshMillis, bounded, owner, createdAt, priorDeletions, deletedAt, alert);
         if (!definition.hasUsableTimes()) {
             throw new CorruptException("the query %s has the windows %s and a refresh of %d ms, which no hub accepts"
                     .formatted(definition.idText(), definition.windows, definition.refreshMillis));

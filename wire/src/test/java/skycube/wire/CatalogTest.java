@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +102,37 @@ final class CatalogTest {
             byte[] bytes = Messages.encode(new Message.Definitions(SignedEntry.unsigned(List.of(definition)), true));
             assertThatThrownBy(() -> Messages.decode(bytes)).isInstanceOf(CorruptException.class);
         }
+    }
+
+    @Test
+    void anAlertRuleTravelsWithItsDefinition() {
+        var rule = new AlertRule(120_000, new TreeMap<>(Map.of("severity", "page", "team", "édge")));
+        var definition = new Definition(
+                1,
+                "q",
+                "sql",
+                new Series(5_000, 5_000, 0),
+                5_000,
+                false,
+                "",
+                0,
+                0,
+                Definition.NEVER,
+                Optional.of(rule));
+        var message = new Message.Definitions(SignedEntry.unsigned(List.of(definition)), true);
+
+        assertThat(Messages.decode(Messages.encode(message))).isEqualTo(message);
+    }
+
+    @Test
+    void aDefinitionWithoutAnAlertHasTheBytesThatTheFirstReleaseSigned() {
+        var out = new ByteWriter();
+        definition(1, "sql").write(out);
+        definition(1, "sql").tombstone("q1", 7).write(out);
+
+        assertThat(HexFormat.of().formatHex(out.toArray()))
+                .isEqualTo(
+                        "00000000000000010271310373716c000100882700000000000000000000000001027131000001008827000000000107");
     }
 
     private static SignedEntry signed(Catalog.Entry entry, long authority) {
