@@ -54,16 +54,16 @@ final class CatalogQuorum {
 
     /** Call it when the entries that have arrived are stored. */
     void poll(Now now) {
-        long loss = links.diskLosses().atEitherHub();
+        long loss = links.membership().diskLosses().atEitherHub();
         if (loss == madeUpLoss || now.since(checkedAt) < CHECK_MILLIS) {
             return;
         }
         checkedAt = now.elapsed();
         if (loss != askedAfterLoss) {
             askedAfterLoss = loss;
-            requestAfterLoss = links.newRequest();
+            requestAfterLoss = links.connections().newRequest();
         }
-        if (links.hasAnySitesCatalog() && haveAllSitesReplied(requestAfterLoss)) {
+        if (links.catalogs().hasAnySitesCatalog() && haveAllSitesReplied(requestAfterLoss)) {
             madeUpLoss = loss;
             store.write(List.of(new Store.Put(KEY, new ByteWriter().signed(loss).toArray())));
         }
@@ -72,7 +72,7 @@ final class CatalogQuorum {
     /** Whether that query is on a second machine, from which it would not be given up. */
     boolean isStoredElsewhere(Definition query) {
         return peer().filter(session -> session.peerHasStored(query)).isPresent()
-                || links.sitesThatStored(query).anyMatch(site -> !isPassedOver(site));
+                || links.catalogs().sitesThatStored(query).anyMatch(site -> !isPassedOver(site));
     }
 
     /**
@@ -88,10 +88,10 @@ final class CatalogQuorum {
     /** Whether that deletion is stored where the other hub's {@link #inquire} would find it. */
     boolean isConfirmed(Definition tombstone) {
         if (isOnlyHub()) {
-            return links.isStoredElsewhere(tombstone);
+            return links.catalogs().isStoredElsewhere(tombstone);
         }
         return peer().filter(session -> session.peerHasStored(tombstone)).isPresent()
-                || links.sitesThatStored(tombstone).anyMatch(sitesInService()::contains);
+                || links.catalogs().sitesThatStored(tombstone).anyMatch(sitesInService()::contains);
     }
 
     /**
@@ -99,7 +99,7 @@ final class CatalogQuorum {
      * sends the request over each connection that has not had it, so it must be tested in every turn.
      */
     BooleanSupplier inquire(Now began) {
-        long request = links.newRequest();
+        long request = links.connections().newRequest();
         return () -> {
             boolean waitsForPeer = peer().isPresent() && polledAt.get().since(began.elapsed()) < PEER_REPLY_MILLIS;
             return isOnlyHub() || hasReplied(peer(), request) || (!waitsForPeer && haveAllSitesReplied(request));
@@ -114,19 +114,20 @@ final class CatalogQuorum {
 
     /** Whether a site that has yet to reply can have the only copy of a change that a hub made after that time. */
     boolean mayHaveLostChangeAfter(long time) {
-        long loss = links.diskLosses().atEitherHub();
+        long loss = links.membership().diskLosses().atEitherHub();
         return loss != madeUpLoss && time < loss && !sitesInService().isEmpty();
     }
 
     /** With no site in service, those that are written off are all that a hub has to go by. */
     private boolean isPassedOver(String site) {
-        return links.isWrittenOff(site, polledAt.get()) && !sitesInService().isEmpty();
+        return links.sites().isWrittenOff(site, polledAt.get())
+                && !sitesInService().isEmpty();
     }
 
     private boolean haveAllSitesReplied(long request) {
         boolean haveAll = true;
         for (String site : sitesInService()) {
-            haveAll &= hasReplied(links.sessionOf(site), request);
+            haveAll &= hasReplied(links.connections().sessionOf(site), request);
         }
         return haveAll;
     }
@@ -147,7 +148,7 @@ final class CatalogQuorum {
     }
 
     private List<String> sitesInService() {
-        return links.linesInService(polledAt.get()).stream()
+        return links.sites().inService(polledAt.get()).stream()
                 .map(line -> line.site().name())
                 .toList();
     }

@@ -54,7 +54,8 @@ final class CatchUp {
         startedAt = hasCatalog
                 ? Math.min(now.elapsed(), startedAt + Math.max(0, gapMillis - LONG_TURN_MILLIS))
                 : now.elapsed();
-        hasCatalog = hasCatalog || links.hasPeersCatalog() || links.hasAnySitesCatalog() || hasNobodyToHear(now);
+        hasCatalog =
+                hasCatalog || links.hasPeersCatalog() || links.catalogs().hasAnySitesCatalog() || hasNobodyToHear(now);
     }
 
     /** The hub had been serving, and must now wait as it does after a start. */
@@ -74,7 +75,7 @@ final class CatchUp {
         }
         if (!keeper.hasFleet()
                 && keys.followsEarlierSecrets()
-                && !links.linesInService(now).isEmpty()) {
+                && !links.sites().inService(now).isEmpty()) {
             return Optional.of(ANY_SITE);
         }
         boolean patient = isPatient(now);
@@ -84,7 +85,9 @@ final class CatchUp {
             return Optional.of("the other hub's catalog");
         }
         // The other hub's disk may be old too, and a large catalog takes longer to cross than the hub is patient.
-        if (!links.hasAnySitesCatalog() && links.isSitesCatalogArriving(now) && now.since(startedAt) < CATALOG_MILLIS) {
+        if (!links.catalogs().hasAnySitesCatalog()
+                && links.catalogs().isSitesCatalogArriving(now)
+                && now.since(startedAt) < CATALOG_MILLIS) {
             return Optional.of("the rest of a site's catalog");
         }
         boolean awaitsChange = now.since(startedAt) < CONFIRMATION_MILLIS;
@@ -94,26 +97,28 @@ final class CatchUp {
         if (awaitsChange && keeper.awaitsConfirmation(now)) {
             return Optional.of("a site to store the newest version of the fleet");
         }
-        return links.linesInService(now).stream()
+        return links.sites().inService(now).stream()
                 .filter(line -> patient
                         && !(line.isSpeaking(now)
                                 && line.hasFreshNews()
                                 && (links.hasPeersCatalog()
-                                        || links.hasCatalogOf(line.site().name()))))
+                                        || links.catalogs()
+                                                .hasCatalogOf(line.site().name()))))
                 .findFirst()
                 .map(line -> "news of the site " + line.site().name());
     }
 
     /** Present while the hub would serve without the queries or the fleet that a site has, only for want of their proofs. */
     Optional<String> whyCatalogIsUnproved() {
-        return links.entryCheck().doubts().stream()
+        return links.catalogs().entryCheck().doubts().stream()
                 .findFirst()
                 .filter(_ -> !keeper.hasFleet()
-                        || (keeper.certainty() != FleetCertainty.PROVED && !links.hasAnySitesCatalog()))
+                        || (keeper.certainty() != FleetCertainty.PROVED
+                                && !links.catalogs().hasAnySitesCatalog()))
                 .map("a catalog that it can believe, since "::concat);
     }
 
     private boolean hasNobodyToHear(Now now) {
-        return links.peer().name().isEmpty() && links.linesInService(now).isEmpty();
+        return links.peer().name().isEmpty() && links.sites().inService(now).isEmpty();
     }
 }

@@ -86,12 +86,12 @@ final class Registrar {
     void poll(Now now) {
         if (now.since(clearedAt) >= CLEAR_MILLIS) {
             clearedAt = now.elapsed();
-            learn(registry.lookBacksBefore(links.time().sealed() - LOOK_BACK_LIFE_MILLIS)
+            learn(registry.lookBacksBefore(links.sites().time().sealed() - LOOK_BACK_LIFE_MILLIS)
                     .map(DeletedIds::of)
                     .toList());
             learn(registry.names().dispensableTombstones().stream()
                     .skip(TOMBSTONES_KEPT)
-                    .filter(links::isStoredElsewhere)
+                    .filter(links.catalogs()::isStoredElsewhere)
                     .map(DeletedIds::of)
                     .toList());
         }
@@ -101,7 +101,7 @@ final class Registrar {
 
     CompletableFuture<Registration> register(QueryRequest request, Now now) {
         Plan.compile(parts.layout().schema(), request.sql());
-        if (links.time().hasSecondClock(now) || registry.byName().containsKey(request.name())) {
+        if (links.sites().time().hasSecondClock(now) || registry.byName().containsKey(request.name())) {
             // The query that has the name may just have been deleted at the other hub.
             return register(request, CONFIRM_MILLIS, now)
                     .thenCompose(outcome -> outcome instanceof NameTaken
@@ -110,7 +110,7 @@ final class Registrar {
         }
         // This machine's clock alone must not choose the first window, and a hub that hears nobody could confirm
         // nothing.
-        return waits.await(() -> links.time().hasSecondClock(polledAt.get()), CONFIRM_MILLIS, now)
+        return waits.await(() -> links.sites().time().hasSecondClock(polledAt.get()), CONFIRM_MILLIS, now)
                 .thenCompose(isHeard -> isHeard
                         ? register(request, CONFIRM_MILLIS - polledAt.get().since(now.elapsed()), polledAt.get())
                         : CompletableFuture.completedFuture(new Unconfirmed()));
@@ -238,7 +238,7 @@ final class Registrar {
         long view = plan.map(found -> found.view().id()).orElse(0L);
         Set<Long> reportedAs = answers.viewsOf(definition);
         var bytes = new TreeMap<String, Long>();
-        links.lines().stream()
+        links.sites().all().stream()
                 .filter(line ->
                         plan.isPresent() && plan.get().covers(line.site().place()))
                 .forEach(line -> bytes.put(
@@ -301,7 +301,7 @@ final class Registrar {
     }
 
     private long time() {
-        return links.time().earliest(polledAt.get());
+        return links.sites().time().earliest(polledAt.get());
     }
 
     private static boolean isSame(Definition held, Definition wanted, boolean sinceCounts) {

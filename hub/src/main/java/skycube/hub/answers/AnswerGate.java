@@ -3,7 +3,7 @@ package skycube.hub.answers;
 import java.util.Optional;
 import java.util.stream.Stream;
 import skycube.cube.Now;
-import skycube.hub.links.Links;
+import skycube.hub.links.LinkState;
 
 /**
  * Keeps back the open answers that a hub would give only because it was away: after a start, a pause or a lost disk. They
@@ -13,7 +13,7 @@ final class AnswerGate {
     /** A site that is in reach reports every open window within this time. After it, the site is named as missing. */
     private static final long REPORT_MILLIS = 8_000;
 
-    private final Links links;
+    private final LinkState links;
     private final ForgottenFinals forgotten;
     private boolean isCatchingUp = true;
     /** From a start or a pause until no open window waits for news of that time, or for {@link #REPORT_MILLIS} at most. */
@@ -24,7 +24,7 @@ final class AnswerGate {
     /** The cluster's time when the hub last caught up. */
     private long awayUntil = Long.MIN_VALUE;
 
-    AnswerGate(Links links, ForgottenFinals forgotten) {
+    AnswerGate(LinkState links, ForgottenFinals forgotten) {
         this.forgotten = forgotten;
         this.links = links;
     }
@@ -58,7 +58,7 @@ final class AnswerGate {
     void onCaughtUp(Now now) {
         isCatchingUp = false;
         caughtUpAt = now.elapsed();
-        awayUntil = links.latestTime(now);
+        awayUntil = links.sites().latestTime(now);
     }
 
     /** The time at which the hub caught up was read from a wrong clock. */
@@ -115,7 +115,7 @@ final class AnswerGate {
                 && !question.wasDeniedByPeer()
                 && question.sharedPlan().sitesIn(question.window()).stream()
                         .anyMatch(site -> site.countsIn(question.window())
-                                && links.mayBeFinalFromLostRecords(site.name(), question.window()));
+                                && links.membership().mayBeFinalFromLostRecords(site.name(), question.window()));
     }
 
     /** Whether the window ended while this hub was away, and the other hub is in reach and has yet to say if it is final. */

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.links.Links;
+import skycube.hub.links.LinkState;
 import skycube.hub.model.Lookup;
 import skycube.wire.Definition;
 
@@ -16,9 +16,9 @@ final class AnswerReader {
     private final SharedPlans sharedPlans;
     private final Finals finals;
     private final WindowExpiry expiry;
-    private final Links links;
+    private final LinkState links;
 
-    AnswerReader(SharedPlans sharedPlans, Finals finals, WindowExpiry expiry, Links links) {
+    AnswerReader(SharedPlans sharedPlans, Finals finals, WindowExpiry expiry, LinkState links) {
         this.sharedPlans = sharedPlans;
         this.finals = finals;
         this.expiry = expiry;
@@ -51,7 +51,9 @@ final class AnswerReader {
                 .or(() -> {
                     if (window.start() > time) {
                         return Optional.of(
-                                after == null && window.start() > links.time().latest(now)
+                                after == null
+                                                && window.start()
+                                                        > links.sites().time().latest(now)
                                         ? new Lookup.NotFound("that window has not begun")
                                         : new Lookup.NotYet("that window has not begun here"));
                     }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
-import skycube.hub.links.Links;
+import skycube.hub.links.LinkState;
 import skycube.hub.model.Store;
 import skycube.wire.Message;
 import skycube.wire.Session;
@@ -57,7 +57,7 @@ final class FinalsRecovery {
     private final Store store;
     private final Finals finals;
     private final FinalsCopier copier;
-    private final Links links;
+    private final LinkState links;
     private final Deque<Walk> walks = new ArrayDeque<>();
     private final Set<Wanted> unanswered = new LinkedHashSet<>();
     private final HeldHoursExchange heldHours;
@@ -72,7 +72,7 @@ final class FinalsRecovery {
     /** The meeting that the present or last walks are for; null if they began without the other hub. */
     private @Nullable Session begunOn;
 
-    FinalsRecovery(Store store, Finals finals, FinalsCopier copier, Links links) {
+    FinalsRecovery(Store store, Finals finals, FinalsCopier copier, LinkState links) {
         this.store = store;
         this.finals = finals;
         this.copier = copier;
@@ -80,7 +80,7 @@ final class FinalsRecovery {
         heldHours = new HeldHoursExchange(finals, links.peer());
         byte[] note = store.get(KEY);
         isKnownToLack = note != null && note.length == 0;
-        if (links.missedReports().wasLongAbsent() || note != null || !store.isKnownCurrent()) {
+        if (links.membership().missedReports().wasLongAbsent() || note != null || !store.isKnownCurrent()) {
             noteReason();
         }
     }
@@ -100,7 +100,7 @@ final class FinalsRecovery {
 
     boolean isUnderWay() {
         // A hub that is still catching up has not been polled.
-        return hasReason || isUnfinished || links.missedReports().wasLongAbsent();
+        return hasReason || isUnfinished || links.membership().missedReports().wasLongAbsent();
     }
 
     void onCopyEnded(FinalsCopier.Outcome outcome) {
@@ -117,10 +117,10 @@ final class FinalsRecovery {
     /** Returns true once for each time through the windows, when nothing is left to ask for. */
     boolean poll(Collection<Query> queries, long time, Now now) {
         heldHours.poll(now);
-        if (links.missedReports().wasLongAbsent()) {
+        if (links.membership().missedReports().wasLongAbsent()) {
             hasBegun = false;
             noteReason();
-            links.missedReports().forgetLongAbsence();
+            links.membership().missedReports().forgetLongAbsence();
         }
         Session meeting =
                 links.hasPeersCatalog() && heldHours.isHeard() ? links.peer().session() : null;
@@ -137,7 +137,7 @@ final class FinalsRecovery {
         boolean isOnlyHub = links.peer().name().isEmpty();
         boolean hasFinished = isUnfinished && (isOnlyHub || hasNothingLeft(queries, now));
         if (isOnlyHub || (meeting != null && (hasFinished || !isUnfinished))) {
-            links.missedReports().onFinalsCopied();
+            links.membership().missedReports().onFinalsCopied();
         }
         if (hasFinished) {
             finish();
@@ -147,7 +147,7 @@ final class FinalsRecovery {
 
     /** This hub's clock may be years ahead, so the other's finals say where to begin. */
     private long peersNewestEnd(Now now) {
-        return Math.min(heldHours.newestEnd(), links.time().latest(now));
+        return Math.min(heldHours.newestEnd(), links.sites().time().latest(now));
     }
 
     private void begin(@Nullable Session meeting, Collection<Query> queries, long time) {
@@ -200,8 +200,8 @@ final class FinalsRecovery {
     /** A hub that hears no site has no seal, but the other hub tells it how far finals have expired. */
     private long sealedFor(Query query) {
         return Math.max(
-                links.time().sealed(),
-                links.time().expiredBy() + query.sharedPlan().finalsMillis());
+                links.sites().time().sealed(),
+                links.sites().time().expiredBy() + query.sharedPlan().finalsMillis());
     }
 
     private void askAgain(Now now) {

@@ -9,7 +9,7 @@ import skycube.hub.ledger.SiteTotals;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
-import skycube.hub.links.Links;
+import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Message.Ask;
@@ -35,7 +35,7 @@ final class RefinementScheduler {
     /** Until this long after its end, the rankings on a full board have the replies to themselves. */
     private static final long RANKINGS_FIRST_MILLIS = 10_000;
 
-    private final Links links;
+    private final LinkState links;
     private final WindowStore windowStore;
     private final FinalsCopier copier;
     private final SiteTotalsCopier sheets;
@@ -43,7 +43,7 @@ final class RefinementScheduler {
     private final WorkerPool workerPool;
 
     RefinementScheduler(
-            Links links,
+            LinkState links,
             WindowStore windowStore,
             FinalsCopier copier,
             SiteTotalsCopier sheets,
@@ -80,7 +80,7 @@ final class RefinementScheduler {
         }
         boolean tailsWait = doTailsWait(question, time);
         question.wants().forEach((site, want) -> {
-            SiteReceiver line = links.line(site);
+            SiteReceiver line = links.sites().get(site);
             if (line.isSpeaking(now)
                     && !(tailsWait && !want.ask.restart() && want.ask.sieves().contains(SendThreshold.OPEN))
                     && isWorthAsking(line, want.ask)
@@ -110,7 +110,7 @@ final class RefinementScheduler {
     /** Frames that a reader waits for, and that will not come: the other hub has them, or else the sites must send all. */
     private void makeUpForLacks(PendingAnswer question, Now now) {
         question.lacks(now).entrySet().removeIf(lack -> {
-            SiteReceiver line = links.line(lack.getKey());
+            SiteReceiver line = links.sites().get(lack.getKey());
             SiteTotals sheet = sheetOf(line, question.board());
             if (sheet != null && lack.getValue().stream().allMatch(source -> sheet.getsTo(source, line.chain()))) {
                 return true;

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.Backlog;
-import skycube.hub.links.Links;
+import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.Keeping;
 import skycube.wire.FleetSite;
@@ -19,12 +19,12 @@ final class SiteNeeds {
     private static final long NEEDED_STEP_MILLIS = 600_000;
 
     private final SharedPlans sharedPlans;
-    private final Links links;
+    private final LinkState links;
     private final Evaluator evaluator;
 
     private Map<String, Long> neededFrom = Map.of();
 
-    SiteNeeds(SharedPlans sharedPlans, Links links, Evaluator evaluator) {
+    SiteNeeds(SharedPlans sharedPlans, LinkState links, Evaluator evaluator) {
         this.sharedPlans = sharedPlans;
         this.links = links;
         this.evaluator = evaluator;
@@ -40,7 +40,7 @@ final class SiteNeeds {
     }
 
     Keeping keepingOf(SiteReceiver site, long time, Now now) {
-        List<FleetSite> absent = links.activeLines().stream()
+        List<FleetSite> absent = links.sites().active().stream()
                 .filter(line -> !line.isReachable(now))
                 .map(SiteReceiver::site)
                 .toList();
@@ -52,7 +52,7 @@ final class SiteNeeds {
 
     Backlog.Debt debtOf(String site, long time) {
         int windows = 0;
-        FleetSite member = links.line(site).site();
+        FleetSite member = links.sites().get(site).site();
         var unsent = new HashSet<WindowId>();
         for (SharedPlan sharedPlan : sharedPlans.all()) {
             for (PendingAnswer question : sharedPlan.questions().values()) {

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.hub.links.Links;
+import skycube.hub.links.LinkState;
 import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
 
@@ -24,10 +24,10 @@ final class WindowExpiry {
 
     private final SharedPlans sharedPlans;
     private final Finals finals;
-    private final Links links;
+    private final LinkState links;
     private final ForgottenFinals forgotten;
 
-    WindowExpiry(SharedPlans sharedPlans, Finals finals, Links links, ForgottenFinals forgotten) {
+    WindowExpiry(SharedPlans sharedPlans, Finals finals, LinkState links, ForgottenFinals forgotten) {
         this.forgotten = forgotten;
         this.sharedPlans = sharedPlans;
         this.finals = finals;
@@ -68,12 +68,12 @@ final class WindowExpiry {
      */
     void noteEarlierDeletions(long finalsMillis, Now now) {
         if (sealed() == 0 && finals.startOfFirstWholeHour().orElse(null) instanceof Long keptFrom) {
-            long silentMillis = links.lines().stream()
+            long silentMillis = links.sites().all().stream()
                     .mapToLong(line -> line.silentMillis(now))
                     .min()
                     .orElse(0);
             long deletedBefore = Math.min(keptFrom, now.wall() - silentMillis - finalsMillis);
-            links.time().noteEarlierExpiry(Math.min(deletedBefore, firstOwedEnd()) - 1);
+            links.sites().time().noteEarlierExpiry(Math.min(deletedBefore, firstOwedEnd()) - 1);
         }
     }
 
@@ -81,9 +81,10 @@ final class WindowExpiry {
     void tidy(long finalsMillis, long time, Now now) {
         sharedPlans.all().forEach(sharedPlan -> giveUp(unrecoverable(sharedPlan, time, now), tooOld(sharedPlan)));
         // A window that is still owed has had no final to delete, and a longer retention may yet save it.
-        links.time().noteExpiry(Math.min(sealed() - finalsMillis, firstOwedEnd() - 1));
+        links.sites().time().noteExpiry(Math.min(sealed() - finalsMillis, firstOwedEnd() - 1));
         // Only what is noted as expired may go, or a longer retention would have it made again.
-        finals.expire(Math.min(sealed(), links.time().expiredBy() + finalsMillis), finalsMillis, this::neededUntil);
+        finals.expire(
+                Math.min(sealed(), links.sites().time().expiredBy() + finalsMillis), finalsMillis, this::neededUntil);
     }
 
     /**
@@ -152,7 +153,7 @@ final class WindowExpiry {
     private boolean hasStoppedSite(PendingAnswer question, long time, Now now) {
         return question.sharedPlan().sitesIn(question.window()).stream()
                 .filter(site -> site.countsIn(question.window()) && !site.isInServiceAt(time))
-                .anyMatch(site -> !links.line(site.name()).isReachable(now));
+                .anyMatch(site -> !links.sites().get(site.name()).isReachable(now));
     }
 
     private void giveUp(List<PendingAnswer> questions, Lookup.Expired verdict) {
@@ -164,7 +165,7 @@ final class WindowExpiry {
     }
 
     private long sealed() {
-        return links.time().sealed();
+        return links.sites().time().sealed();
     }
 
     private static Lookup.Expired tooOld(SharedPlan sharedPlan) {

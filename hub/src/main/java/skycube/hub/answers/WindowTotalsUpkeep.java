@@ -7,7 +7,7 @@ import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.ledger.WindowTotals;
-import skycube.hub.links.Links;
+import skycube.hub.links.LinkState;
 import skycube.wire.Definition;
 
 /** Keeps the window store's boards within bounds. It marks as full those whose answers would be too large, and discards those that no query needs. */
@@ -19,7 +19,7 @@ final class WindowTotalsUpkeep {
 
     private final WindowStore windowStore;
     private final SharedPlans sharedPlans;
-    private final Links links;
+    private final LinkState links;
     private final EvaluationBudget budget;
     private final long memoryBytes;
     /** The boards that have had news since they were last weighed. */
@@ -28,7 +28,11 @@ final class WindowTotalsUpkeep {
     private long weighedAt = Now.LONG_AGO;
 
     WindowTotalsUpkeep(
-            WindowStore windowStore, SharedPlans sharedPlans, Links links, EvaluationBudget budget, long memoryBytes) {
+            WindowStore windowStore,
+            SharedPlans sharedPlans,
+            LinkState links,
+            EvaluationBudget budget,
+            long memoryBytes) {
         this.windowStore = windowStore;
         this.sharedPlans = sharedPlans;
         this.links = links;
@@ -49,11 +53,11 @@ final class WindowTotalsUpkeep {
     }
 
     void discardUnneeded(long time, Now now) {
-        long horizon = links.latestTime(now) + MAX_AHEAD_MILLIS;
+        long horizon = links.sites().latestTime(now) + MAX_AHEAD_MILLIS;
         windowStore.tidy(
                 board -> isWorthKeeping(board, time, horizon),
                 sharedPlans::unfinished,
-                links::hasLeftBy,
+                links.sites()::hasLeftBy,
                 memoryBytes,
                 now);
     }

@@ -114,7 +114,7 @@ public final class ActiveFleet {
     /** The write of the fleet that follows makes the note last. */
     private void noteDoubtfulFinals(Fleet next, Now now) {
         Optional<DoubtfulFinals> before = hasSelf()
-                ? Optional.of(new DoubtfulFinals(Long.MAX_VALUE, links.latestTime(now)))
+                ? Optional.of(new DoubtfulFinals(Long.MAX_VALUE, links.sites().latestTime(now)))
                 : DoubtfulFinals.read(store);
         before.map(known -> known.withChangeAfter(next.firstDifferenceFrom(fleet)))
                 .ifPresent(doubtful -> {
@@ -143,7 +143,7 @@ public final class ActiveFleet {
         links.onFleet(fleet, now);
         fleet.sites().stream()
                 .filter(windowStore::applyLosses)
-                .forEach(site -> links.line(site.name()).dropChain());
+                .forEach(site -> links.sites().get(site.name()).dropChain());
         answers.onFleet(fleet);
     }
 }

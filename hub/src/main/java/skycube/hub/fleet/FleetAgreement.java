@@ -80,14 +80,14 @@ final class FleetAgreement {
 
     /** Why this hub cannot agree to that version now, if it cannot. */
     Optional<String> objectionTo(Fleet next, Now now) {
-        long time = links.latestTime(now);
+        long time = links.sites().latestTime(now);
         // No final rests on a change that is not confirmed, so that change can still be put off.
         if (next.deadlineAfter(active.get()) < time
                 && next.deadlineAfter(unconfirmed.base().orElse(active.get())) < time) {
             return Optional.of(TopologyRequest.whyTooLate(active.get(), next, time));
         }
         return next.sitesPostponedFrom(active.get()).stream()
-                .filter(links::hasReported)
+                .filter(links.sites()::hasReported)
                 .findFirst()
                 .map(
                         site -> "the site " + site
@@ -128,7 +128,7 @@ final class FleetAgreement {
 
     /** Keeps open every window that a proposal would change, or that an unconfirmed change has. */
     private void holdFinals() {
-        links.setPostponedSites(own == null ? Set.of() : own.next().sitesPostponedFrom(active.get()));
+        links.membership().setPostponedSites(own == null ? Set.of() : own.next().sitesPostponedFrom(active.get()));
         answers.setAlternatives(Stream.concat(Stream.ofNullable(own).map(Proposal::next), unconfirmed.base().stream())
                 .toList());
         long byProposals = Math.min(firstDifference(own), firstDifference(received));
@@ -186,8 +186,9 @@ final class FleetAgreement {
         for (FleetSite site : active.get().sites()) {
             FleetSite changed = proposed.site(site.name()).orElse(site);
             if (!changed.writeOff().equals(site.writeOff())) {
-                next = next.with(
-                        changed.withWordOfHub(links.heardUpTo(site.name()), links.finalsLostUpTo(site.name(), now)));
+                next = next.with(changed.withWordOfHub(
+                        links.membership().heardUpTo(site.name()),
+                        links.membership().finalsLostUpTo(site.name(), now)));
             }
         }
         return next;

@@ -103,12 +103,14 @@ final class FleetChanges {
         if (fleet.isDraft() || agreement.isInDoubt()) {
             return Optional.empty();
         }
-        long time = links.latestTime(now);
+        long time = links.sites().latestTime(now);
         try {
             Fleet next = change.edit.apply(fleet, time + AGREEMENT_MILLIS);
             if (next.equals(fleet)) {
                 change.mayHold = true;
-                return links.isStoredElsewhere(fleet) && copies.isAtSiteIfPossible(now) && !unconfirmed.awaitsOtherHub()
+                return links.catalogs().isStoredElsewhere(fleet)
+                                && copies.isAtSiteIfPossible(now)
+                                && !unconfirmed.awaitsOtherHub()
                         ? Optional.of(new Made())
                         : Optional.empty();
             }
@@ -124,7 +126,8 @@ final class FleetChanges {
             }
             // A region holds from a time that this hub chooses, and one that lies far ahead would block all later
             // changes.
-            if (next.regionChanges() > fleet.regionChanges() && !links.time().isVouchedFor(now)) {
+            if (next.regionChanges() > fleet.regionChanges()
+                    && !links.sites().time().isVouchedFor(now)) {
                 return Optional.empty();
             }
             if (!change.isCommand
@@ -133,7 +136,7 @@ final class FleetChanges {
                 return Optional.empty();
             }
             // Finals wait while a proposal is in doubt, so none goes to a hub that may have died already.
-            if (fleet.hubs().size() == 1 || links.hasHeardPeerSince(change.askedAt)) {
+            if (fleet.hubs().size() == 1 || links.catalogs().hasHeardPeerSince(change.askedAt)) {
                 agreement.propose(next.succeeding(fleet, versionAfter(fleet, time)));
                 changes.forEach(each -> each.isProposed = each == change);
                 change.mayHold = true;

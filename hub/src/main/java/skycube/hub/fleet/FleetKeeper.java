@@ -142,7 +142,8 @@ public final class FleetKeeper {
 
     /** Sentences for an operator, on everything that keeps the file and the fleet apart. */
     public List<String> warnings(Now now) {
-        List<String> differences = TopologyRequest.differences(file, active.get(), links.latestTime(now));
+        List<String> differences =
+                TopologyRequest.differences(file, active.get(), links.sites().latestTime(now));
         return differences.isEmpty()
                 ? List.of()
                 : List.of(
@@ -191,8 +192,8 @@ public final class FleetKeeper {
                         var asked = new FleetSite.WriteOff(
                                 Span.sliceOf(times.get(name)),
                                 agreedBy,
-                                links.heardUpTo(name),
-                                links.finalsLostUpTo(name, now));
+                                links.membership().heardUpTo(name),
+                                links.membership().finalsLostUpTo(name, now));
                         next = next.with(writtenOff(siteOf(fleet, name), asked));
                     }
                     return next;
@@ -222,7 +223,8 @@ public final class FleetKeeper {
         return changes.askByCommand(
                 (fleet, agreedBy) -> {
                     FleetSite present = siteOf(fleet, site);
-                    return links.line(site)
+                    return links.sites()
+                            .get(site)
                             .fork()
                             .map(fork -> fleet.with(present.with(fork.asLoss(agreedBy))))
                             .orElse(fleet);
@@ -232,7 +234,9 @@ public final class FleetKeeper {
 
     /** A repeated request finds its loss accepted. An earlier loss must not pass for that while the site has yet to report. */
     private boolean couldHideNewLoss(FleetSite site) {
-        return !site.losses().isEmpty() && links.line(site.name()).fork().isEmpty() && !links.hasCatalogOf(site.name());
+        return !site.losses().isEmpty()
+                && links.sites().get(site.name()).fork().isEmpty()
+                && !links.catalogs().hasCatalogOf(site.name());
     }
 
     public void onMessage(Message.AboutFleet message, Now now) {
@@ -283,17 +287,17 @@ public final class FleetKeeper {
     private void foundIfNew(boolean isPatient, Now now) {
         boolean hasHeardPeer = file.hubs().size() == 1 || links.hasPeersCatalog();
         if (hasHeardSites(isPatient, now)
-                && links.hasAnySitesCatalog()
-                && links.entryCheck().doubts().isEmpty()
+                && links.catalogs().hasAnySitesCatalog()
+                && links.catalogs().entryCheck().doubts().isEmpty()
                 && (hasHeardPeer || !(isPatient || links.peer().isUp()))) {
-            active.adopt(file.founded(links.latestTime(now)), now);
+            active.adopt(file.founded(links.sites().latestTime(now)), now);
         }
     }
 
     /** This hub's disk may be old, so its file is judged only against a fleet that others have confirmed. */
     private boolean isFleetConfirmed(boolean isPatient, Now now) {
         // Without the other hub, only a site's seal can show that this hub's clock is behind.
-        boolean knowsTime = !isPatient || links.sealedTime(now) != Long.MIN_VALUE;
+        boolean knowsTime = !isPatient || links.sites().sealedTime(now) != Long.MIN_VALUE;
         return links.hasPeersCatalog() || (hasHeardSites(isPatient, now) && knowsTime);
     }
 
@@ -302,7 +306,7 @@ public final class FleetKeeper {
      * are to be written off, since a write-off waits for it.
      */
     private List<String> sitesBlockingEdit(Now now) {
-        if (TopologyRequest.differences(file, active.get(), links.latestTime(now))
+        if (TopologyRequest.differences(file, active.get(), links.sites().latestTime(now))
                 .isEmpty()) {
             return List.of(); // It changes nothing, and must be noted so that the next file counts as an edit.
         }
@@ -344,7 +348,7 @@ public final class FleetKeeper {
         Fleet fleet = active.get();
         LOG.warn("Removing the hub {}, as the topology asks", other);
         List<Fleet.Hub> remaining = fleet.hub(self).stream().toList();
-        links.diskLosses().onOtherHubRemoved(links.latestTime(now));
+        links.membership().diskLosses().onOtherHubRemoved(links.sites().latestTime(now));
         active.adopt(fleet.withHubs(remaining).succeeding(fleet, fleet.version() + 2), now);
         // What is left of the request is to add the hub that replaces it, if there is one.
         request = new TopologyRequest(request.last().withHubs(remaining), file);
@@ -359,7 +363,7 @@ public final class FleetKeeper {
 
     /** An operator who accepted a loss at the site need not accept it again here. */
     private void acceptDeclaredLosses(Now now) {
-        for (SiteReceiver line : links.activeLines()) {
+        for (SiteReceiver line : links.sites().active()) {
             String site = line.site().name();
             if (line.fork().filter(KnownLog.Fork::isDeclared).isPresent()
                     && !hasManyRecentLosses(line.site(), now)
@@ -388,15 +392,16 @@ public final class FleetKeeper {
     }
 
     private boolean hasManyRecentLosses(FleetSite site, Now now) {
-        long hourAgo = links.latestTime(now) - Duration.ofHours(1).toMillis();
+        long hourAgo = links.sites().latestTime(now) - Duration.ofHours(1).toMillis();
         return site.losses().stream().filter(loss -> loss.agreedBy() > hourAgo).count() >= MAX_DECLARED_LOSSES_PER_HOUR;
     }
 
     private boolean hasHeardSites(boolean isPatient, Now now) {
-        List<SiteReceiver> inService = links.linesInService(now);
+        List<SiteReceiver> inService = links.sites().inService(now);
         return inService.stream()
-                        .allMatch(line -> links.hasCatalogOf(line.site().name()))
-                || (!isPatient && links.hasAnySitesCatalog());
+                        .allMatch(line ->
+                                links.catalogs().hasCatalogOf(line.site().name()))
+                || (!isPatient && links.catalogs().hasAnySitesCatalog());
     }
 
     private static FleetSite siteOf(Fleet fleet, String name) {

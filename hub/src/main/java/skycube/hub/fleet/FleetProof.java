@@ -87,8 +87,8 @@ final class FleetProof {
 
     /** With no site in service, it takes the catalog of any other node, if there is another hub. */
     private boolean hasHeardEverySite(Fleet fleet, Now now) {
-        Stream.concat(links.activeLines().stream().map(line -> line.site().name()), sitesInService(fleet, now))
-                .filter(links::hasCatalogOf)
+        Stream.concat(links.sites().active().stream().map(line -> line.site().name()), sitesInService(fleet, now))
+                .filter(links.catalogs()::hasCatalogOf)
                 .forEach(sitesHeard::add);
         return sitesAwaitedUnder(fleet, now).isEmpty()
                 && (!sitesHeard.isEmpty()
@@ -97,7 +97,7 @@ final class FleetProof {
     }
 
     private Stream<String> sitesInService(Fleet fleet, Now now) {
-        long time = links.latestTime(now);
+        long time = links.sites().latestTime(now);
         Stream<FleetSite> onlyInFile =
                 file.sites().stream().filter(site -> fleet.site(site.name()).isEmpty());
         return Stream.concat(fleet.sites().stream(), onlyInFile)

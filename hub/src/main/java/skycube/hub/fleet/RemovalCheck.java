@@ -30,7 +30,7 @@ final class RemovalCheck {
 
     /** Why that hub must not be removed, if it must not. */
     Optional<String> objectionTo(String other, Now now) {
-        if (links.isOtherHubAlive(now)) {
+        if (links.membership().isOtherHubAlive(now)) {
             return Optional.of("the topology leaves out the hub " + other
                     + ", which is running. Put it back, or stop it first if it is to be removed");
         }

@@ -56,7 +56,7 @@ final class SiteCopies {
     /** Whether a site has stored the present version, or neither hub has a site within reach. */
     boolean isAtSiteIfPossible(Now now) {
         Fleet fleet = active.get();
-        if (anyCounts(links.sitesThatStored(fleet), now)) {
+        if (anyCounts(links.catalogs().sitesThatStored(fleet), now)) {
             return true;
         }
         if (!links.peer().isUp()) {
@@ -70,16 +70,16 @@ final class SiteCopies {
 
     /** Whether a site is known to have stored the present version, or none is in service that a hub would ask for it. */
     boolean isAtSiteIfAnyServes(Now now) {
-        return links.linesInService(now).isEmpty()
-                || anyCounts(links.sitesThatStored(active.get()), now)
+        return links.sites().inService(now).isEmpty()
+                || anyCounts(links.catalogs().sitesThatStored(active.get()), now)
                 || new SiteCopy(active.get().version(), true).equals(heard);
     }
 
     /** Whether sites are in service, and none is heard, directly or through the other hub. */
     boolean areAllSitesAway(Now now) {
-        return !links.linesInService(now).isEmpty()
+        return !links.sites().inService(now).isEmpty()
                 && !hasSiteInReach(now)
-                && links.linesInService(now).stream().noneMatch(line -> line.isSpeaking(now));
+                && links.sites().inService(now).stream().noneMatch(line -> line.isSpeaking(now));
     }
 
     /** The sites that may still report to a hub that was removed. */
@@ -87,19 +87,19 @@ final class SiteCopies {
         long removal = active.get().lastRemoval();
         return removal == 0 || removal == removalAtAllSites
                 ? List.of()
-                : links.linesThatMayCount(now).stream()
+                : links.sites().thatMayCount(now).stream()
                         .map(line -> line.site().name())
                         .filter(site -> removal != trackedRemoval || !sitesWithRemoval.contains(site))
                         .toList();
     }
 
     private boolean hasSiteInReach(Now now) {
-        return anyCounts(links.sitesInReach(now), now);
+        return anyCounts(links.connections().sitesInReach(now), now);
     }
 
     /** A hub that has lost its disk asks only the sites in service, so others count only if there are none. */
     private boolean anyCounts(Stream<String> sites, Now now) {
-        Set<String> inService = links.linesInService(now).stream()
+        Set<String> inService = links.sites().inService(now).stream()
                 .map(line -> line.site().name())
                 .collect(Collectors.toSet());
         return sites.anyMatch(site -> inService.isEmpty() || inService.contains(site));
@@ -111,7 +111,7 @@ final class SiteCopies {
                 || (session == toldOn && new SiteCopy(fleet.version(), true).equals(told))) {
             return;
         }
-        var copy = new SiteCopy(fleet.version(), anyCounts(links.sitesThatStored(fleet), now));
+        var copy = new SiteCopy(fleet.version(), anyCounts(links.catalogs().sitesThatStored(fleet), now));
         if ((copy.isStored() || !hasSiteInReach(now)) && (session != toldOn || !copy.equals(told))) {
             session.send(copy, now);
             toldOn = session;
@@ -129,7 +129,7 @@ final class SiteCopies {
             trackedRemoval = removal;
             sitesWithRemoval.clear();
         }
-        links.sitesThatStored(fleet).forEach(sitesWithRemoval::add);
+        links.catalogs().sitesThatStored(fleet).forEach(sitesWithRemoval::add);
         if (sitesLackingRemoval(now).isEmpty()) {
             removalAtAllSites = removal;
             store.write(List.of(

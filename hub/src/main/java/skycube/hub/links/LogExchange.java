@@ -101,7 +101,7 @@ final class LogExchange {
     }
 
     /** The new version may have a loss, or a site of which the other hub has already spoken. */
-    void onFleet(Set<String> sites) {
+    void onFleet(List<String> sites) {
         changed.addAll(sites);
     }
 
@@ -116,13 +116,11 @@ final class LogExchange {
         }
     }
 
-    /** Brings the lines up to date with what has been heard. Returns whether it wrote anything, which the caller syncs. */
-    boolean apply(Map<String, SiteReceiver> lines) {
+    /** Brings the receivers up to date with what has been heard. Returns whether it wrote anything, which the caller syncs. */
+    boolean apply(SiteRoster sites) {
         var changes = new ArrayList<Store.Change>();
         for (String site : changed) {
-            if (lines.get(site) instanceof SiteReceiver line) {
-                apply(line, changes);
-            }
+            sites.find(site).ifPresent(receiver -> apply(receiver, changes));
         }
         changed.clear();
         if (!changes.isEmpty()) {

@@ -1,0 +1,14 @@
+package skycube.hub.links;
+
+import skycube.cube.Now;
+import skycube.hub.ledger.WindowId;
+import skycube.wire.Message;
+
+/** Takes the messages that concern answers, which the links only carry. */
+public interface AnswerListener {
+    /** The site has let the records of that window go. */
+    void onGone(String site, WindowId id);
+
+    /** The other hub has sent a message about final answers, or about a site's totals. */
+    void onPeerMessage(Message message, Now now);
+}

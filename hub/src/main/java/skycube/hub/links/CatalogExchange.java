@@ -1,0 +1,145 @@
+package skycube.hub.links;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.CorruptException;
+import skycube.cube.Now;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.WorkerPool;
+import skycube.wire.Catalog;
+import skycube.wire.Message;
+import skycube.wire.Session;
+import skycube.wire.SignedEntry;
+
+/** Says whose catalogs this hub has, and who has stored its entries. It also passes on the entries that others send. */
+public final class CatalogExchange {
+    /** For the catalog entries that one site's sessions hold. They hold only what the hub has not stored. */
+    private static final long MAX_ENTRY_BYTES = 96 << 20;
+
+    private final Connections connections;
+    private final Peer peer;
+    private final SiteRoster sites;
+    private final SiteEntryCheck entryCheck;
+    /** The session on which the other hub last finished telling what it has heard of the sites' logs. */
+    private @Nullable Session logsHeardOn;
+
+    CatalogExchange(HubParts parts, Connections connections, SiteRoster sites, WorkerPool workerPool) {
+        this.connections = connections;
+        this.sites = sites;
+        peer = connections.peer();
+        entryCheck = new SiteEntryCheck(parts.keys(), parts.store(), workerPool);
+    }
+
+    public SiteEntryCheck entryCheck() {
+        return entryCheck;
+    }
+
+    /** It also waits for what the other hub has heard of the sites' logs. */
+    public boolean hasPeersCatalog() {
+        return peer.session() instanceof Session session && session.hasTheirCatalog() && session == logsHeardOn;
+    }
+
+    public boolean hasHeardPeerSince(long elapsed) {
+        return hasPeersCatalog() && requireNonNull(peer.session()).connection().heardAt() >= elapsed;
+    }
+
+    public boolean hasCatalogOf(String site) {
+        return connections.sessionOf(site).filter(Session::hasTheirCatalog).isPresent();
+    }
+
+    public boolean hasAnySitesCatalog() {
+        return sitesWhere(Session::hasTheirCatalog).findAny().isPresent();
+    }
+
+    /** Whether a site that is in service has greeted, and has yet to send the end of its catalog. */
+    public boolean isSitesCatalogArriving(Now now) {
+        return sites.inService(now).stream()
+                .flatMap(receiver -> connections.sessionOf(receiver.site().name()).stream())
+                .anyMatch(session -> isArriving(session, now));
+    }
+
+    /**
+     * Whether every acknowledged query has reached this hub. One that the other hub took is also on a site, so without that
+     * hub it takes the catalogs of all sites.
+     */
+    public boolean hasAllQueries(Now now) {
+        if (peer.name().isEmpty() || hasPeersCatalog()) {
+            return true;
+        }
+        Set<String> heard = sitesWhere(Session::hasTheirCatalog).collect(Collectors.toSet());
+        return sites.inService(now).stream()
+                .allMatch(receiver -> heard.contains(receiver.site().name()));
+    }
+
+    public boolean isStoredElsewhere(Catalog.Entry entry) {
+        return connections.sessions().anyMatch(session -> session.peerHasStored(entry));
+    }
+
+    /** Only sites that are connected to this hub are known to have it. */
+    public Stream<String> sitesThatStored(Catalog.Entry entry) {
+        return sitesWhere(session -> session.peerHasStored(entry));
+    }
+
+    /** What the other hub has sent and is not yet confirmed, and such entries from the sites as have passed the check. */
+    public List<SignedEntry> provedEntries(Catalog catalog, BiPredicate<String, Catalog.Entry> isGivenUp, Now now) {
+        List<Session> ofSites =
+                connections.siteSessions().stream().map(SiteSession::session).toList();
+        return Stream.concat(
+                        Stream.ofNullable(peer.session()).flatMap(session -> session.unstored().stream()),
+                        entryCheck.provedNews(ofSites, catalog, isGivenUp, now).stream())
+                .toList();
+    }
+
+    /** Tells the other ends which of their entries that catalog has. It must be on disk. */
+    public void confirmEntries(Catalog catalog, Now now) {
+        if (peer.session() instanceof Session session) {
+            session.confirmWithAnyProof(catalog, now);
+        }
+        connections.siteSessions().forEach(one -> entryCheck.confirm(one.session(), catalog, now));
+    }
+
+    void onLogsHeard(Message.LogsHeard heard) {
+        logsHeardOn = heard.isLast() ? peer.session() : logsHeardOn;
+    }
+
+    /** Whether more of that site's catalog can be expected soon. */
+    boolean isArriving(Session session, Now now) {
+        return !session.hasTheirCatalog() && !isHeldUp(session, now);
+    }
+
+    /** Once a site has caught up, news reaches it within moments, and is not worth two more flow control messages each time. */
+    boolean hasCaughtUp(SiteSession site, Catalog catalog, Now now) {
+        return site.wasToldThatItKnowsAllQueries()
+                || (site.session().peerHasStoredAll(catalog)
+                        && connections
+                                .sessions()
+                                .allMatch(session -> session.unstored().isEmpty() || isHeldUp(session, now)));
+    }
+
+    /** @throws CorruptException if the site's sessions hold more entries than a catalog can have */
+    void requireRoomForEntries(String site) {
+        long bytes = connections.sessionsOf(site).stream()
+                .mapToLong(one -> one.session().heapBytes())
+                .sum();
+        if (bytes > MAX_ENTRY_BYTES) {
+            throw new CorruptException("it has sent more entries than a catalog can have");
+        }
+    }
+
+    private boolean isHeldUp(Session session, Now now) {
+        return entryCheck.isHeldUp(session.connection().peer(), now);
+    }
+
+    private Stream<String> sitesWhere(Predicate<Session> condition) {
+        return connections.siteSessions().stream()
+                .filter(one -> condition.test(one.session()))
+                .map(SiteSession::site);
+    }
+}

@@ -1,0 +1,126 @@
+package skycube.hub.links;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import skycube.cube.Now;
+import skycube.hub.model.HubParts;
+import skycube.wire.Catalog;
+import skycube.wire.Connection;
+import skycube.wire.Dialing;
+import skycube.wire.Message;
+import skycube.wire.Session;
+
+/** A hub's sessions with the sites and with the other hub: who is connected, and what reaches whom. */
+public final class Connections {
+    private final String self;
+    private final Peer peer;
+    private final Map<Connection, SiteSession> byConnection = new LinkedHashMap<>();
+    /** Oldest first. A deposed leader may linger beside the new one, so a site can have several. */
+    private final Map<String, List<SiteSession>> bySite = new HashMap<>();
+
+    private long requests;
+
+    Connections(HubParts parts) {
+        self = parts.name();
+        peer = new Peer(parts.layout(), parts.name(), parts.dialer());
+    }
+
+    public Peer peer() {
+        return peer;
+    }
+
+    /** A number for {@link Session#requestChanges} that is greater than all before it. */
+    public long newRequest() {
+        return ++requests;
+    }
+
+    /**
+     * That of the newest leader. A leader may try several routes at once, so of its connections this takes the one that
+     * brought the last frame, or else the newest.
+     */
+    public Optional<Session> sessionOf(String site) {
+        return sessionsOf(site).stream()
+                .filter(one -> one.session().isGreeted())
+                .reduce((older, newer) -> SiteSession.RANK.compare(newer, older) >= 0 ? newer : older)
+                .map(SiteSession::session);
+    }
+
+    public Stream<String> sitesInReach(Now now) {
+        return siteSessions().stream().filter(one -> one.isInReach(now)).map(SiteSession::site);
+    }
+
+    /** Whether some site says that it is connected to the other hub. */
+    boolean isPeerAtAnySite() {
+        return sessions().anyMatch(Session::peerReachesOtherHub);
+    }
+
+    List<SiteSession> sessionsOf(String site) {
+        return bySite.getOrDefault(site, List.of());
+    }
+
+    /** Oldest first. */
+    Collection<SiteSession> siteSessions() {
+        return byConnection.values();
+    }
+
+    /** The other hub's, and then the sites'. */
+    Stream<Session> sessions() {
+        return Stream.concat(
+                Stream.ofNullable(peer.session()), siteSessions().stream().map(SiteSession::session));
+    }
+
+    /** The session on a site's connection. Its first message opens it. */
+    SiteSession siteSessionOn(Connection from, Catalog catalog, Now now) {
+        return byConnection.computeIfAbsent(from, _ -> {
+            var opened = new SiteSession(new Session(from, self, 0, catalog, false, now));
+            bySite.computeIfAbsent(opened.site(), _ -> new ArrayList<>()).add(opened);
+            return opened;
+        });
+    }
+
+    void sendTo(String site, Message message, Now now) {
+        sessionOf(site).ifPresent(session -> session.send(message, now));
+    }
+
+    void onClose(Connection connection, Now now) {
+        forget(connection);
+        peer.onClose(connection, now);
+    }
+
+    void hangUpOnLostSites(Now now) {
+        for (SiteSession one : List.copyOf(siteSessions())) {
+            if (one.isLost(now)) {
+                one.session().connection().close();
+                forget(one.session().connection());
+            }
+        }
+    }
+
+    void hangUpOnAll(Now now) {
+        byConnection.keySet().forEach(Connection::close);
+        byConnection.clear();
+        bySite.clear();
+        peer.hangUp(now);
+    }
+
+    /** Offers each session the catalog's news, and sends the pulses that are due. */
+    void keepAlive(Catalog catalog, Now now) {
+        sessions().forEach(session -> {
+            session.offer(catalog, true, now);
+            session.tellElapsedTime(now);
+            session.keepAlive(Dialing.HUB_PULSE_MILLIS, now);
+        });
+    }
+
+    private void forget(Connection connection) {
+        if (byConnection.remove(connection) instanceof SiteSession closed) {
+            bySite.computeIfPresent(closed.site(), (_, open) -> open.remove(closed) && open.isEmpty() ? null : open);
+        }
+    }
+}

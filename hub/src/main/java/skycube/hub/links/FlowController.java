@@ -1,0 +1,73 @@
+package skycube.hub.links;
+
+import java.util.List;
+import java.util.function.ToLongFunction;
+import skycube.cube.Now;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.Capacity;
+import skycube.wire.Catalog;
+import skycube.wire.Message;
+import skycube.wire.Message.FlowControl;
+
+/** Tells each site how fast it may send, which windows are full, and what it must keep. */
+final class FlowController {
+    private final Capacity capacity;
+    private final WindowStore windowStore;
+    private final SiteRoster sites;
+    private final Connections connections;
+    private final CatalogExchange catalogs;
+
+    FlowController(
+            Capacity capacity,
+            WindowStore windowStore,
+            SiteRoster sites,
+            Connections connections,
+            CatalogExchange catalogs) {
+        this.capacity = capacity;
+        this.windowStore = windowStore;
+        this.sites = sites;
+        this.connections = connections;
+        this.catalogs = catalogs;
+    }
+
+    /**
+     * A site that the fleet lacks is told nothing, so it lets none of its records expire.
+     *
+     * @param hasWholeCatalog whether no query or version of the fleet can be missing from the catalog
+     * @param neededFrom by site, the start of the oldest window that still needs it
+     */
+    void tellSites(Catalog catalog, boolean hasWholeCatalog, ToLongFunction<String> neededFrom, Now now) {
+        long behind = sites.active().stream().filter(site -> site.isBehind(now)).count();
+        for (SiteSession session : connections.siteSessions()) {
+            if (sites.find(session.site()).orElse(null) instanceof SiteReceiver receiver) {
+                long shares = sharesFor(receiver, behind, now);
+                session.tell(
+                        new FlowControl(
+                                connections.peer().relays(now),
+                                neededFrom.applyAsLong(session.site()),
+                                hasWholeCatalog && catalogs.hasCaughtUp(session, catalog, now),
+                                capacity.backlogBytesPerSecond() / shares,
+                                capacity.openBytesPerSecond() / shares,
+                                fullAt(receiver)),
+                        now);
+            }
+        }
+    }
+
+    /**
+     * Into how many shares the hub's pace is divided for that site. Sites with a backlog share alike, in coarse steps so that
+     * it is seldom news. Any other must reckon with all sites falling behind at once.
+     */
+    private long sharesFor(SiteReceiver receiver, long sitesBehind, Now now) {
+        int all = Math.max(1, sites.active().size());
+        return receiver.isBehind(now) ? Math.min(all, Long.highestOneBit(2 * sitesBehind - 1)) : all;
+    }
+
+    /** The small groups of a sealed window go into tails, unless the final answer is made from its exact values instead. */
+    private List<Message.Full> fullAt(SiteReceiver receiver) {
+        return windowStore.full().stream()
+                .filter(id -> id.window().end() > receiver.progress().sealedBefore() || windowStore.hasHistograms(id))
+                .map(id -> new Message.Full(id.view(), id.window()))
+                .toList();
+    }
+}

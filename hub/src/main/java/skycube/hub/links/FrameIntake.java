@@ -1,0 +1,140 @@
+package skycube.hub.links;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+import skycube.cube.Now;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.HubParts;
+import skycube.hub.model.Store;
+import skycube.hub.model.WorkerPool;
+import skycube.wire.Message;
+import skycube.wire.Message.EncodedFrame;
+import skycube.wire.Message.Relayed;
+import skycube.wire.Message.Role;
+import skycube.wire.Session;
+
+/** Takes the sites' frames to disk in batches, relays them to the other hub, and acknowledges what is on disk. */
+public final class FrameIntake {
+    /** After a crash, a hub takes itself to have been away since its last sync. */
+    private static final long IDLE_SYNC_MILLIS = 4_000;
+
+    private final Store store;
+    private final WindowStore windowStore;
+    private final WorkerPool workerPool;
+    private final SiteRoster sites;
+    private final Connections connections;
+    private final Peer peer;
+    private final Membership membership;
+    private final FrameLimit frameLimit;
+    private final DecodeQueue withFrames;
+    private boolean owesAcknowledgements;
+    private long syncedAt;
+
+    FrameIntake(
+            HubParts parts,
+            WindowStore windowStore,
+            WorkerPool workerPool,
+            SiteRoster sites,
+            Connections connections,
+            Membership membership) {
+        this.windowStore = windowStore;
+        this.workerPool = workerPool;
+        this.sites = sites;
+        this.connections = connections;
+        this.membership = membership;
+        store = parts.store();
+        peer = connections.peer();
+        frameLimit = new FrameLimit(parts.capacity().heapBytes(), windowStore);
+        withFrames = new DecodeQueue(parts.decoders());
+    }
+
+    /** Queues the frame. Returns why the site's frames are refused, if they are. */
+    Optional<String> onFrame(String site, EncodedFrame frame, boolean isRelayed, long arrivedAt, Now now) {
+        if (!(sites.find(site).orElse(null) instanceof SiteReceiver receiver)) {
+            return Optional.of(
+                    "the cluster has no such site. Add it to a hub's topology with a `since` in the future, and"
+                            + " restart that hub while the other runs");
+        }
+        sites.activate(receiver);
+        Optional<String> refusal = membership
+                .refusalOf(site)
+                .or(() -> receiver.refuse(
+                        frame, sites.fleet().schema(), windowStore.knownLog(site), windowStore.excessOf(site), now));
+        if (refusal.isPresent()) {
+            return refusal;
+        }
+        if (!isRelayed
+                && frame.role() == Role.LEAD_AND_RELAY
+                && peer.session() instanceof Session relay
+                && receiver.mayRelay(frame, now)) {
+            peer.offer(new Relayed(site, frame.datedFor(relay)), frame.frame().length, now);
+        }
+        receiver.onFacts(frame, isRelayed, windowStore.knownLog(site).position(), arrivedAt, now);
+        withFrames.addIfItHasFrames(receiver);
+        return Optional.empty();
+    }
+
+    /** Applies some of the frames that have come, a batch from each site in turn. */
+    public List<WindowStore.News> receive(KnownViews views, ToIntFunction<WindowId> copies, Now now) {
+        boolean hasWritten = membership.storePeersLogs();
+        List<SiteReceiver> turn = withFrames.takeDecoded();
+        owesAcknowledgements = !turn.isEmpty() || peer.hasUnconfirmed();
+        List<WindowStore.Arrival> arrivals =
+                workerPool.map(turn, receiver -> receiver.takeDecoded(views, frameLimit, now)).stream()
+                        .flatMap(List::stream)
+                        .toList();
+        turn.forEach(withFrames::addIfItHasFrames);
+        boolean mustSync = hasWritten || now.since(syncedAt) >= IDLE_SYNC_MILLIS;
+        if (mustSync && arrivals.isEmpty()) {
+            store.sync(); // Otherwise the commit syncs it.
+        }
+        syncedAt = mustSync || !arrivals.isEmpty() ? now.elapsed() : syncedAt;
+        List<WindowStore.News> news = arrivals.isEmpty() ? List.of() : windowStore.commit(arrivals, copies);
+        turn.stream()
+                .filter(receiver -> windowStore.excessOf(receiver.site().name()).isPresent())
+                .forEach(SiteReceiver::dropChain);
+        return news;
+    }
+
+    /** Acknowledges what was last received, and returns whether there was any. */
+    public boolean acknowledge(Now now) {
+        if (!owesAcknowledgements) {
+            return false;
+        }
+        owesAcknowledgements = false;
+        sites.active().forEach(receiver -> receiver.acknowledge(now));
+        peer.confirm(now);
+        reply(now);
+        return true;
+    }
+
+    /** Sends each site its acknowledgements and orders, by the way that its frames came. */
+    public void reply(Now now) {
+        List<SiteReceiver> due =
+                sites.active().stream().filter(SiteReceiver::hasReplies).toList();
+        Iterator<List<Message.ToSite>> replies =
+                workerPool.map(due, receiver -> receiver.takeReplies(now)).iterator();
+        for (SiteReceiver receiver : due) {
+            for (Message.ToSite reply : replies.next()) {
+                if (receiver.isRelayed()) {
+                    peer.send(new Relayed(receiver.site().name(), reply), now);
+                } else {
+                    connections.sendTo(receiver.site().name(), reply, now);
+                }
+            }
+        }
+    }
+
+    /** Whether acknowledgements are owed, or some frame can be applied or its decoding begun. */
+    public boolean hasWork() {
+        return owesAcknowledgements || withFrames.hasWork();
+    }
+
+    /** Whether frames are still waiting their turn. */
+    boolean hasFrames() {
+        return !withFrames.isEmpty();
+    }
+}

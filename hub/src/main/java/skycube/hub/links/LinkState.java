@@ -1,0 +1,26 @@
+package skycube.hub.links;
+
+import java.util.function.Predicate;
+import skycube.cube.Now;
+import skycube.wire.FleetSite;
+
+/** As much of a hub's links as its answers may know. They see no connection, session or frame of a site. */
+public interface LinkState {
+    SiteRoster sites();
+
+    Peer peer();
+
+    Membership membership();
+
+    /** Whether frames are waiting their turn, which would make a new answer stale at once. */
+    boolean hasFrames();
+
+    /** Whether every acknowledged query has reached this hub. */
+    boolean hasAllQueries(Now now);
+
+    /** Whether the other hub has told this one all its queries, and what it has heard of the sites' logs. */
+    boolean hasPeersCatalog();
+
+    /** Leaves the retired sites whose nodes have stopped out of all further turns, until they send a frame again. */
+    void deactivateSilent(Predicate<FleetSite> isRetired, Now now);
+}

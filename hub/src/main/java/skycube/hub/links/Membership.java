@@ -1,0 +1,216 @@
+package skycube.hub.links;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.HubParts;
+import skycube.wire.Connection;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.Message;
+import skycube.wire.Session;
+
+/**
+ * What a hub knows of who belongs to the cluster, and of what it or the other hub may have missed or lost. That decides
+ * whether a window may become final.
+ */
+public final class Membership {
+    private final WindowStore windowStore;
+    private final SiteRoster sites;
+    private final Connections connections;
+    private final CatalogExchange catalogs;
+    private final Peer peer;
+    private final MembershipCheck check;
+    private final LogExchange logs;
+    private final DiskLosses diskLosses;
+    private final MissedReports missedReports;
+    private final Absences absences;
+    private final List<Message.AboutFleet> fleetMessages = new ArrayList<>();
+    private Set<String> postponedSites = Set.of();
+
+    Membership(
+            HubParts parts,
+            WindowStore windowStore,
+            SiteRoster sites,
+            Connections connections,
+            CatalogExchange catalogs,
+            Now start) {
+        this.windowStore = windowStore;
+        this.sites = sites;
+        this.connections = connections;
+        this.catalogs = catalogs;
+        peer = connections.peer();
+        check = new MembershipCheck(parts.layout(), parts.dialer(), start);
+        logs = new LogExchange(parts.store(), windowStore);
+        diskLosses = new DiskLosses(parts.store(), peer, start);
+        missedReports = new MissedReports(parts.store(), diskLosses, peer);
+        absences = new Absences(parts.store(), missedReports, start);
+    }
+
+    /** What the other hub has said about changing the fleet since the last call. */
+    public List<Message.AboutFleet> takeFleetMessages() {
+        List<Message.AboutFleet> taken = List.copyOf(fleetMessages);
+        fleetMessages.clear();
+        return taken;
+    }
+
+    public MissedReports missedReports() {
+        return missedReports;
+    }
+
+    public DiskLosses diskLosses() {
+        return diskLosses;
+    }
+
+    /** Whether this hub is connected to the other, has lately been called by it, or some site says that it is connected. */
+    public boolean isOtherHubAlive(Now now) {
+        return peer.isUp() || check.wasLatelyAskedByMember(now) || connections.isPeerAtAnySite();
+    }
+
+    /** The hub takes no frames of these sites until the next call, since their {@code since} may be moved later. */
+    public void setPostponedSites(Set<String> names) {
+        postponedSites = names;
+    }
+
+    /**
+     * Windows with the site that end after this time must stay open, because the other hub has counted another history
+     * of its log, or may have.
+     */
+    public OptionalLong finalsHeldAfter(String site) {
+        PeerLog peerLog = sites.get(site).peerLog();
+        return peerLog.isUnresolved() || sites.fleet().hubs().size() == 1
+                ? peerLog.disputedFrom()
+                : peerLog.unconfirmedCopyIn(
+                        windowStore.knownLog(site), sites.get(site).checkedEpoch());
+    }
+
+    /** The newest seal of that site that a final answer of this hub can rest on, or the greatest long if it cannot tell. */
+    public long heardUpTo(String site) {
+        SiteReceiver receiver = sites.get(site);
+        boolean knowsAll = receiver.hasFreshNews()
+                && receiver.site().losses().isEmpty()
+                && receiver.peerLog().heard().isPrefixOf(windowStore.knownLog(site));
+        return knowsAll ? receiver.progress().sealedBefore() : Long.MAX_VALUE;
+    }
+
+    /** See {@link MissedReports#lostUpTo}. */
+    public long finalsLostUpTo(String site, Now now) {
+        // A write-off can be agreed while this hub is still catching up.
+        absences.noteStop(List.of(sites.get(site)), sites.latestTime(now), now);
+        return missedReports.lostUpTo(site);
+    }
+
+    /**
+     * Whether the window ended before the site started on folders that may be old, so that the other hub may have its final
+     * answer from records which they lack.
+     */
+    public boolean mayBeFinalFromLostRecords(String site, Span window) {
+        return window.end() > finalsHeldAfter(site).orElse(Long.MAX_VALUE)
+                && windowStore.knownLog(site).history().epochs().stream()
+                        .anyMatch(epoch -> epoch.beganOnCopies() && window.end() <= epoch.startMillis());
+    }
+
+    /** Why the hub takes no frames of that site for now, if it takes none. */
+    Optional<String> refusalOf(String site) {
+        return postponedSites.contains(site)
+                ? Optional.of("the hubs have yet to agree on a later `since` for it. Its records are kept meanwhile")
+                : Optional.empty();
+    }
+
+    PeerLog storedPeerLog(String site) {
+        return logs.stored(site);
+    }
+
+    /** Takes in what the other hub has heard of the sites' logs. Returns whether it wrote anything, which the caller syncs. */
+    boolean storePeersLogs() {
+        return logs.apply(sites);
+    }
+
+    void onFleet(Fleet next) {
+        logs.onFleet(next.sites().stream().map(FleetSite::name).toList());
+    }
+
+    void onResumed(Now now) {
+        absences.onResumed(now);
+    }
+
+    void onCaughtUp(Now now) {
+        absences.onCaughtUp(sites.thatMayCount(now), sites.latestTime(now), now);
+    }
+
+    /** A hub has called without a session, to ask whether it still belongs to the cluster. */
+    void onMembershipWanted(Connection from, Now now) {
+        if (sites.fleet().hub(from.peer()).isPresent()) {
+            check.onAskedByMember(now);
+            peer.onCallWithoutSession(from, connections.newRequest(), now);
+        } else {
+            check.onAskedByOther(from, sites.fleet());
+        }
+    }
+
+    /** Takes the message if it came on the connection on which this hub asks that question. Returns whether it did. */
+    boolean takeReplyToCheck(Connection from, Message message) {
+        if (check.isAskingOn(from) && message instanceof Message.Removed removed) {
+            fleetMessages.add(removed);
+        }
+        return check.isAskingOn(from);
+    }
+
+    /** Takes the other hub's message if it is about membership. Returns whether it did. */
+    boolean takePeerMessage(Message message, Now now) {
+        switch (message) {
+            case Message.AboutFleet about -> fleetMessages.add(about);
+            case Message.LogsHeard heard -> {
+                catalogs.onLogsHeard(heard);
+                heard.logs().forEach(logs::onHeard);
+            }
+            case Message.PositionsHeard(var positions) -> positions.forEach(logs::onHeard);
+            case Message.DiskLostAt word -> {
+                diskLosses.onPeersWord(word);
+                missedReports.tellPeer(now); // That hub must know what it has lost before it is denied a final.
+            }
+            case Message.LostFinals word -> missedReports.onPeersWord(word);
+            case Message.LostWhileHidden word -> missedReports.hiddenSites().onPeersWord(word);
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void poll(Now now) {
+        check.poll(peer, now);
+        diskLosses.poll(sites.time(), now);
+        trackAbsences(now);
+        missedReports.tellPeer(now);
+        if (peer.session() instanceof Session session) {
+            sites.time().tell(session, now);
+            logs.tell(session, sites.all(), sites.active(), now);
+        }
+    }
+
+    private void trackAbsences(Now now) {
+        Set<String> inReach = connections.sitesInReach(now).collect(Collectors.toSet());
+        inReach.forEach(site -> absences.onInTouchWith(site, now));
+        boolean hearsSite = !inReach.isEmpty();
+        boolean isPeerAtSite = connections.isPeerAtAnySite();
+        boolean isPeerSeenDown = hearsSite && !isPeerAtSite && !peer.isUp();
+        if (absences.isCutOff()
+                && (isPeerSeenDown
+                        || (hearsSite
+                                && (catalogs.hasPeersCatalog() || peer.name().isEmpty())))) {
+            absences.onInTouchAgain(sites.thatMayCount(now), sites.latestTime(now), now);
+        } else if (peer.name().isPresent() && !peer.isUp() && !isPeerSeenDown) {
+            absences.onCutOff(now);
+        }
+        boolean isPeerUp = peer.isUp() || isPeerAtSite;
+        absences.findHiddenSites(sites.active(), inReach, isPeerUp, () -> sites.latestTime(now), now);
+        absences.poll(isPeerUp, now);
+    }
+}

@@ -1,0 +1,184 @@
+package skycube.hub.links;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.cube.CorruptException;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.ledger.WindowId;
+import skycube.hub.model.HubParts;
+import skycube.wire.Catalog;
+import skycube.wire.Connection;
+import skycube.wire.LogThrottle;
+import skycube.wire.Message;
+import skycube.wire.Message.EncodedFrame;
+import skycube.wire.Message.FinalPart;
+import skycube.wire.Message.Relayed;
+import skycube.wire.Message.SiteTotalsPart;
+import skycube.wire.Message.Taken;
+import skycube.wire.Messages;
+import skycube.wire.Session;
+
+/**
+ * Decodes each message, checks that its sender may say it, and hands it to the part of the hub that it concerns. A site speaks
+ * only for itself: its name comes from its certificate, never from a message.
+ */
+final class MessageRouter {
+    private static final Logger LOG = LoggerFactory.getLogger(MessageRouter.class);
+
+    private final HubParts parts;
+    private final SiteRoster sites;
+    private final Connections connections;
+    private final Peer peer;
+    private final CatalogExchange catalogs;
+    private final Membership membership;
+    private final FrameIntake intake;
+    private final LogThrottle hangUps = new LogThrottle();
+
+    MessageRouter(
+            HubParts parts,
+            SiteRoster sites,
+            Connections connections,
+            CatalogExchange catalogs,
+            Membership membership,
+            FrameIntake intake) {
+        this.parts = parts;
+        this.sites = sites;
+        this.connections = connections;
+        this.catalogs = catalogs;
+        this.membership = membership;
+        this.intake = intake;
+        peer = connections.peer();
+    }
+
+    /** Hangs up on a sender that breaks the protocol. */
+    void onMessage(Connection from, byte[] bytes, Catalog catalog, AnswerListener listener, Now now) {
+        boolean isPeer = peer.name().filter(from.peer()::equals).isPresent();
+        try {
+            Message message = isPeer ? Messages.decode(bytes) : Messages.decodeFromSite(bytes);
+            if (message instanceof Message.MembershipWanted) {
+                membership.onMembershipWanted(from, now);
+            } else if (membership.takeReplyToCheck(from, message)) {
+                DuplicateHubCheck.stopIfRefused(parts.name(), message);
+            } else if (isPeer) {
+                fromPeer(from, message, catalog, listener, now);
+            } else {
+                fromSite(from, message, catalog, listener, now);
+            }
+        } catch (CorruptException e) {
+            if (hangUps.admits(from.peer(), now)) {
+                LOG.warn("Hanging up on {}: {}", from.peer(), e.getMessage());
+            }
+            from.close();
+            connections.onClose(from, now);
+        }
+    }
+
+    private void fromPeer(Connection from, Message message, Catalog catalog, AnswerListener listener, Now now) {
+        if (peer.checkForDuplicate(from, message, now)) {
+            return;
+        }
+        Session session = peer.sessionOn(from, catalog, now);
+        requireOwnCertificate(from, message);
+        if (session == null) {
+            from.close();
+        } else if (!isForSession(session, message, now) && !membership.takePeerMessage(message, now)) {
+            onPeerMessage(message, from.messageArrivedAt(), listener, now);
+        }
+    }
+
+    private void fromSite(Connection from, Message message, Catalog catalog, AnswerListener listener, Now now) {
+        if (sites.fleet().hasRemoved(from.peer())) {
+            from.close(); // A removed hub learns why when it asks.
+            return;
+        }
+        if (sites.find(from.peer()).isEmpty()
+                && parts.layout().site(from.peer()).isEmpty()) {
+            throw new CorruptException("it is neither a site nor the other hub of this cluster");
+        }
+        SiteSession site = connections.siteSessionOn(from, catalog, now);
+        requireOwnCertificate(from, message);
+        if (!isForSession(site.session(), message, now)) {
+            onSiteMessage(site, message, catalog, listener, now);
+        }
+    }
+
+    /** Lets the session take a greeting, a pulse or news of the catalog. Returns whether the message was one of these. */
+    private boolean isForSession(Session session, Message message, Now now) {
+        if (!session.handle(message)) {
+            return false;
+        }
+        peer.refresh();
+        session.tellElapsedTime(now); // The site's first frames follow the greeting at once.
+        if (message instanceof Message.Definitions) {
+            catalogs.requireRoomForEntries(session.connection().peer());
+        }
+        return true;
+    }
+
+    private void onSiteMessage(SiteSession from, Message message, Catalog catalog, AnswerListener listener, Now now) {
+        switch (message) {
+            case Message.FleetWanted _ ->
+                from.session()
+                        .send(
+                                new Message.Definitions(
+                                        catalog.signedFleet().stream().toList(), true),
+                                now);
+            case EncodedFrame frame -> onFrame(from, frame, now);
+            case Message.Gone(long view, Span window) -> {
+                // A refused log cannot speak for the records of the one that counts.
+                if (sites.find(from.site())
+                        .filter(site -> site.fork().isEmpty())
+                        .isPresent()) {
+                    listener.onGone(from.site(), new WindowId(view, window));
+                }
+            }
+            default ->
+                throw new CorruptException(
+                        "a site does not send " + message.getClass().getSimpleName());
+        }
+    }
+
+    private void onFrame(SiteSession from, EncodedFrame frame, Now now) {
+        FrameValidator.check(frame);
+        from.onFrame(now);
+        Session session = from.session();
+        intake.onFrame(from.site(), frame, false, session.connection().messageArrivedAt(), now)
+                // A site hangs up when it is refused, and the hub may need its catalog to accept its loss.
+                .filter(_ -> !catalogs.isArriving(session, now))
+                .ifPresent(reason -> session.send(new Message.Refused(reason), now));
+    }
+
+    private void onPeerMessage(Message message, long arrivedAt, AnswerListener listener, Now now) {
+        switch (message) {
+            case Relayed(String site, Message.ToSite reply) -> connections.sendTo(site, new Relayed(site, reply), now);
+            case Relayed(String site, EncodedFrame frame) -> {
+                peer.onBulk(frame.frame().length, arrivedAt);
+                // The site hears of a refusal when it turns to this hub for want of acknowledgements.
+                var _ = intake.onFrame(site, frame, true, arrivedAt, now);
+            }
+            case Message.Clock clock -> sites.time().onPeerClock(clock, arrivedAt);
+            case Taken taken -> peer.onTaken(taken, now);
+            default -> {
+                peer.onBulk(bulkBytesOf(message), arrivedAt);
+                listener.onPeerMessage(message, now);
+            }
+        }
+    }
+
+    private static int bulkBytesOf(Message message) {
+        return switch (message) {
+            case FinalPart part -> part.bytes().length;
+            case SiteTotalsPart part -> part.bytes().length;
+            default -> 0;
+        };
+    }
+
+    /** Chains of different sites have equal names, so one site's frames could pass for the next in another's chain. */
+    private static void requireOwnCertificate(Connection from, Message message) {
+        if (message instanceof Message.Hello hello && !hello.sender().equals(from.peer())) {
+            throw new CorruptException("it is a node of %s with a certificate of %s. Give that node its own certificate"
+                    .formatted(hello.sender(), from.peer()));
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package skycube.hub.links;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.ledger.WindowStore;
+import skycube.hub.model.HubParts;
+import skycube.wire.Definition;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+
+/** The receivers of all sites that the fleet has ever had, and the time that their reports show. */
+public final class SiteRoster {
+    /** A chain does not outlast this much silence. */
+    private static final long STOPPED_MILLIS = 60_000;
+
+    private final WindowStore windowStore;
+    private final ClusterTime time;
+    private final SortedMap<String, SiteReceiver> all = new TreeMap<>();
+    /** The same, less the retired sites whose nodes have stopped. */
+    private final SortedMap<String, SiteReceiver> active = new TreeMap<>();
+    /** The receivers of sites that only a draft had. An evaluation that is under way may still name them. */
+    private final Map<String, SiteReceiver> dropped = new TreeMap<>();
+
+    private Fleet fleet;
+    private boolean hasCaughtUp;
+
+    SiteRoster(HubParts parts, WindowStore windowStore, Now start) {
+        this.windowStore = windowStore;
+        time = new ClusterTime(parts.store(), active.values(), start);
+        fleet = parts.draft();
+    }
+
+    /** @param newReceiver makes the receiver of a site that no earlier version had */
+    void onFleet(Fleet next, Function<FleetSite, SiteReceiver> newReceiver, Now now) {
+        fleet = next;
+        dropped.putAll(all);
+        all.clear();
+        for (FleetSite site : next.sites()) {
+            SiteReceiver receiver =
+                    Objects.requireNonNullElseGet(dropped.remove(site.name()), () -> newReceiver.apply(site));
+            receiver.update(site);
+            if (hasCaughtUp) {
+                receiver.expectReports(now);
+            }
+            all.put(site.name(), receiver);
+        }
+        active.clear();
+        active.putAll(all);
+    }
+
+    void onResumed(Now now) {
+        hasCaughtUp = false;
+        all().forEach(receiver -> receiver.onHubResumed(now));
+    }
+
+    void onCaughtUp(Now now) {
+        hasCaughtUp = true;
+        all().forEach(receiver -> receiver.expectReports(now));
+    }
+
+    Fleet fleet() {
+        return fleet;
+    }
+
+    /** Work that is done in every turn uses {@link #active} instead. */
+    public Collection<SiteReceiver> all() {
+        return all.values();
+    }
+
+    /** All but the retired sites whose nodes have stopped. */
+    public Collection<SiteReceiver> active() {
+        return active.values();
+    }
+
+    public List<SiteReceiver> inService(Now now) {
+        long latest = latestTime(now);
+        return active().stream()
+                .filter(receiver -> receiver.site().isInServiceAt(latest))
+                .toList();
+    }
+
+    /** The sites in service, those yet to begin, and those that have retired so lately that a window with them can be open. */
+    public List<SiteReceiver> thatMayCount(Now now) {
+        long latest = latestTime(now);
+        return all().stream()
+                .filter(receiver -> !isWrittenOffAt(receiver.site(), latest)
+                        && receiver.site().until() > latest - Definition.MAX_WINDOW_MILLIS)
+                .toList();
+    }
+
+    /** Some version of the fleet that this process has gone by must have had that site. */
+    public SiteReceiver get(String site) {
+        return requireNonNull(all.getOrDefault(site, dropped.get(site)));
+    }
+
+    /** Empty if the present version of the fleet lacks that site. */
+    Optional<SiteReceiver> find(String site) {
+        return Optional.ofNullable(all.get(site));
+    }
+
+    void activate(SiteReceiver receiver) {
+        active.put(receiver.site().name(), receiver);
+    }
+
+    /** Leaves those of the long silent sites that have stopped for good out of all turns, until they send a frame again. */
+    void deactivateSilent(Predicate<FleetSite> hasStopped, Now now) {
+        for (SiteReceiver receiver : List.copyOf(active())) {
+            if (receiver.silentMillis(now) > STOPPED_MILLIS && hasStopped.test(receiver.site())) {
+                forgetReports(receiver.site().name());
+                active.remove(receiver.site().name());
+            }
+        }
+    }
+
+    /** Forgets how far the site has reported, and makes it begin a new chain if it reports again. */
+    public void forgetReports(String site) {
+        get(site).dropChain();
+        windowStore.dropBookmarks(site);
+    }
+
+    /** Whether this hub has ever taken a frame of that site, so that an answer may have shown it. */
+    public boolean hasReported(String site) {
+        return get(site).hasBeenHeard()
+                || !windowStore.knownLog(site).history().epochs().isEmpty();
+    }
+
+    public boolean isWrittenOff(String site, Now now) {
+        return all.get(site) instanceof SiteReceiver receiver
+                && receiver.site().writeOff().isPresent()
+                && isWrittenOffAt(receiver.site(), latestTime(now));
+    }
+
+    public boolean hasLeftBy(String site, Span window) {
+        return all.get(site) instanceof SiteReceiver receiver && receiver.site().hasLeftBy(window);
+    }
+
+    public ClusterTime time() {
+        return time;
+    }
+
+    /** A time that has surely come, since a site has sealed it. It rests on no single clock. */
+    public long sealedTime(Now now) {
+        return time.newestCredible(
+                active().stream()
+                        .filter(receiver -> receiver.progress().sealedBefore() != Long.MIN_VALUE)
+                        .mapToLong(receiver -> receiver.progress().sealedBefore() + receiver.progressAge(now)),
+                now);
+    }
+
+    /** The furthest that any site which {@linkplain #thatMayCount may count} has said that it has sealed. */
+    public long newestSeal(Now now) {
+        long newest = thatMayCount(now).stream()
+                .mapToLong(receiver -> receiver.progress().sealedBefore())
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return Math.min(newest, sealedTime(now));
+    }
+
+    /** This hub has made no window final that ends after this time. */
+    public long latestTime(Now now) {
+        return Math.max(time.now(now), sealedTime(now));
+    }
+
+    private static boolean isWrittenOffAt(FleetSite site, long time) {
+        return site.writeOff().filter(off -> off.from() <= time).isPresent();
+    }
+}
