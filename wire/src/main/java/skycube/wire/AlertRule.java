@@ -24,7 +24,9 @@ public record AlertRule(long forMillis, SortedMap<String, String> labels) {
 
     void write(ByteWriter out) {
         out.varint(forMillis)
-                .list(List.copyOf(labels.keySet()), name -> out.text(name).text(labels.get(name)));
+                .list(
+                        List.copyOf(labels.entrySet()),
+                        label -> out.text(label.getKey()).text(label.getValue()));
     }
 
     static AlertRule read(ByteReader in) {
