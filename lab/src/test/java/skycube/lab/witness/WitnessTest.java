@@ -23,7 +23,7 @@ import skycube.lab.witness.SiteModel.Node;
  * counter-examples that {@code journal/witness.md} rests on.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class SiteContributionTest {
+class WitnessTest {
     /** A power cut after which the two nodes that return lack a batch that has a receipt. */
     private record Gap(String history, Evidence evidence) {}
 
@@ -126,7 +126,7 @@ class SiteContributionTest {
     }
 
     private Map<SiteModel, String> histories(Design design) {
-        return searched.computeIfAbsent(design, SiteContributionTest::search);
+        return searched.computeIfAbsent(design, WitnessTest::search);
     }
 
     /** Returns every state that can be reached, with a shortest history of it, the shortest first. */
