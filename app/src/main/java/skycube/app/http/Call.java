@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -59,6 +60,24 @@ public final class Call {
     }
 
     public @Nullable String parameter(String name) {
+        return parameters().getValue(name);
+    }
+
+    /** Refuses any other URL parameter, and one that is given twice, since the client expects each to be obeyed. */
+    void requireOnly(List<String> known) {
+        for (Fields.Field given : parameters()) {
+            if (!known.contains(given.getName())) {
+                String expected = known.isEmpty() ? "none" : "only " + String.join(", ", known);
+                throw new Problem(
+                        400, "unknown URL parameter \"" + given.getName() + "\"; this request takes " + expected);
+            }
+            if (given.hasMultipleValues()) {
+                throw new Problem(400, "the URL parameter \"" + given.getName() + "\" is given more than once");
+            }
+        }
+    }
+
+    private Fields parameters() {
         if (parameters == null) {
             try {
                 parameters = Request.extractQueryParameters(request);
@@ -66,7 +85,7 @@ public final class Call {
                 throw new Problem(400, "the URL's parameters are not well encoded");
             }
         }
-        return parameters.getValue(name);
+        return parameters;
     }
 
     public OptionalLong number(String parameter) {

@@ -109,6 +109,7 @@ final class Dispatcher extends Handler.Abstract {
                     LimitedConnection.of(request).beginRequest(call.bearer(), call.bufferedBodyBytes());
                     response.getHeaders().remove(HttpHeader.CONNECTION);
                 }
+                call.requireOnly(match.route().parameters());
                 match.route().handler().handle(call);
                 return;
             }

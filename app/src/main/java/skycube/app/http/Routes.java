@@ -27,8 +27,11 @@ public final class Routes {
         void handle(Call call) throws IOException, InterruptedException;
     }
 
-    /** @param template a path in which {@code {name}} stands for any one segment */
-    public record Route(String method, String template, Access access, Handler handler) {}
+    /**
+     * @param template a path in which {@code {name}} stands for any one segment
+     * @param parameters the names of the URL parameters that the handler obeys; a request with another is refused
+     */
+    public record Route(String method, String template, Access access, Handler handler, List<String> parameters) {}
 
     record Match(Route route, Map<String, String> segments) {}
 
@@ -39,8 +42,8 @@ public final class Routes {
 
     private final List<Route> routes = new ArrayList<>();
 
-    public Routes add(String method, String template, Access access, Handler handler) {
-        routes.add(new Route(method, template, access, handler));
+    public Routes add(String method, String template, Access access, Handler handler, String... parameters) {
+        routes.add(new Route(method, template, access, handler, List.of(parameters)));
         return this;
     }
 

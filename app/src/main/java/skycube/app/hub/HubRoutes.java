@@ -29,13 +29,21 @@ final class HubRoutes {
                 })
                 .add("GET", "/v1/queries", OPERATOR, queries::list)
                 .add("PUT", "/v1/queries/{name}", OPERATOR, queries::put)
-                .add("GET", "/v1/queries/{name}", OPERATOR, queries::get)
-                .add("DELETE", "/v1/queries/{name}", OPERATOR, queries::delete)
+                .add("GET", "/v1/queries/{name}", OPERATOR, queries::get, "id")
+                .add("DELETE", "/v1/queries/{name}", OPERATOR, queries::delete, "id")
                 .add("POST", "/v1/explain", OPERATOR, queries::explain)
-                .add("GET", "/v1/queries/{name}/windows/{start}", OPERATOR, answers::window)
-                .add("GET", "/v1/queries/{name}/stream", OPERATOR, answers::stream)
-                .add("GET", "/v1/queries/{name}/metrics", OPERATOR, answers::metrics)
-                .add("POST", "/v1/sql", OPERATOR, answers::lookBack)
+                .add(
+                        "GET",
+                        "/v1/queries/{name}/windows/{start}",
+                        OPERATOR,
+                        answers::window,
+                        "id",
+                        "limit",
+                        "cursor",
+                        "after")
+                .add("GET", "/v1/queries/{name}/stream", OPERATOR, answers::stream, "id", "limit", "from", "after")
+                .add("GET", "/v1/queries/{name}/metrics", OPERATOR, answers::metrics, "id", "limit", "window")
+                .add("POST", "/v1/sql", OPERATOR, answers::lookBack, "limit", "cursor")
                 .add("GET", "/v1/status", OPERATOR, sites::status)
                 .add("POST", "/v1/sites/{site}/write-off", OPERATOR, sites::writeOff)
                 .add("POST", "/v1/sites/{site}/accept-loss", OPERATOR, sites::acceptLoss);

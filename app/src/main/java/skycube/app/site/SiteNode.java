@@ -121,8 +121,8 @@ final class SiteNode {
                 .metrics(node, new SiteMetrics(log, cube, intake, loop, uplink)::report)
                 .add("POST", "/v1/records", Access.INGEST, records::save)
                 .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save)
-                .add("GET", "/v1/records", Access.OPERATOR, export::export)
-                .add("POST", "/v1/sql", Access.OPERATOR, sql::answer)
+                .add("GET", "/v1/records", Access.OPERATOR, export::export, "from", "to")
+                .add("POST", "/v1/sql", Access.OPERATOR, sql::answer, "limit", "cursor")
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
     }
 

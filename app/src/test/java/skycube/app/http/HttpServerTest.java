@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,8 @@ class HttpServerTest {
                                 200,
                                 Json.object()
                                         .put(call.segment("what"), call.bearer())
-                                        .put("n", call.number("n").orElse(0))))
+                                        .put("n", call.number("n").orElse(0))),
+                        "n")
                 .add(
                         "POST",
                         "/save",
@@ -104,6 +106,16 @@ class HttpServerTest {
         Thread.sleep(1_001);
 
         assertThat(ada.get("/read/who").statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void aUrlParameterIsObeyedOrRefusedByName() {
+        assertThat(Web.json(operator.get("/read/x?n=7")).get("n").asLong()).isEqualTo(7);
+        Map.of("n=7&m=1", "m", "N=7", "N", "flag", "flag", "n=7&n=8", "n").forEach((parameters, culprit) -> {
+            var reply = operator.get("/read/x?" + parameters);
+            assertThat(reply.statusCode()).isEqualTo(400);
+            assertThat(Web.json(reply).get("detail").asText()).contains('"' + culprit + '"');
+        });
     }
 
     @Test
