@@ -6,10 +6,16 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Prints flat JSON objects that all have the same keys, unchanged in value. CSV is RFC 4180, with null as nothing. */
+/**
+ * Prints flat JSON objects that all have the same keys. NDJSON keeps every value as it is. CSV is RFC 4180, with null as
+ * nothing, and with an apostrophe before any text that a spreadsheet would run as a formula.
+ */
 final class RowPrinter {
     private static final int ROWS_PER_FLUSH = 1_000;
     private static final Pattern NEEDS_QUOTES = Pattern.compile("[\",\r\n]|^$");
+
+    /** Apostrophes before a formula count too, so that a reader can always take the added one off again. */
+    private static final Pattern FORMULA = Pattern.compile("'*(?:[\\t\\r]|\\s*(?:[=+@]|-.))", Pattern.DOTALL);
 
     enum Format {
         CSV,
@@ -27,12 +33,9 @@ final class RowPrinter {
 
     void print(JsonNode row) {
         if (format == Format.CSV && count.get() == 0) {
-            line(row.propertyStream().map(cell -> field(cell.getKey())));
+            line(row.propertyStream().map(cell -> text(cell.getKey())));
         }
-        line(
-                format == Format.CSV
-                        ? row.valueStream().map(cell -> cell.isNull() ? "" : field(cell.asText()))
-                        : Stream.of(row.toString()));
+        line(format == Format.CSV ? row.valueStream().map(RowPrinter::cell) : Stream.of(row.toString()));
         if (count.incrementAndGet() % ROWS_PER_FLUSH == 0) {
             flush();
         }
@@ -48,6 +51,17 @@ final class RowPrinter {
 
     private void line(Stream<String> fields) {
         terminal.out().write(fields.collect(Collectors.joining(",", "", "\n")));
+    }
+
+    private static String cell(JsonNode value) {
+        if (value.isTextual()) {
+            return text(value.textValue());
+        }
+        return value.isNull() ? "" : field(value.toString());
+    }
+
+    private static String text(String text) {
+        return field(FORMULA.matcher(text).lookingAt() ? "'" + text : text);
     }
 
     private static String field(String text) {
