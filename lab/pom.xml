@@ -13,6 +13,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+      <version>2.23.0</version>
+    </dependency>
+    <dependency>
       <groupId>skycube</groupId>
       <artifactId>skycube-app</artifactId>
       <version>${project.version}</version>

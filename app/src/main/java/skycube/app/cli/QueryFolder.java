@@ -1,7 +1,6 @@
 package skycube.app.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import skycube.app.Failure;
 import skycube.app.http.Json;
 import skycube.app.security.Tokens;
 import skycube.app.topology.Setting;
+import skycube.app.topology.YamlFile;
 
 /** Brings the standing queries in line with a folder of definitions. */
 record QueryFolder(Client hubs, Terminal terminal) {
@@ -166,8 +166,9 @@ record QueryFolder(Client hubs, Terminal terminal) {
     }
 
     private JsonNode checked(Path file) throws IOException {
-        JsonNode definition = new YAMLMapper().readTree(file.toFile());
-        String sql = Setting.root(definition).get("sql").text();
+        Setting document = YamlFile.read(file);
+        JsonNode definition = document.value();
+        String sql = document.get("sql").text();
         SqlErrors.pointingInto(
                 sql, () -> hubs.send("POST", "/v1/explain", definition).json());
         return definition;

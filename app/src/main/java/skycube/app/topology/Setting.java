@@ -2,6 +2,7 @@ package skycube.app.topology;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -65,8 +66,15 @@ public record Setting(JsonNode value, String key) {
     }
 
     public boolean flag(boolean otherwise) {
-        require(!isPresent() || value.isBoolean(), "expected true or false");
-        return isPresent() ? value.booleanValue() : otherwise;
+        return as(Setting::parseFlag, otherwise);
+    }
+
+    private static boolean parseFlag(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true", "yes", "on" -> true;
+            case "false", "no", "off" -> false;
+            default -> throw new IllegalArgumentException("expected true or false");
+        };
     }
 
     public <T> T as(Function<String, T> parser) {

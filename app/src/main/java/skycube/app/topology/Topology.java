@@ -1,11 +1,7 @@
 package skycube.app.topology;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -37,15 +33,7 @@ public record Topology(
     /** @throws Failure naming the file, and the key or the line that is wrong */
     public static Topology load(Path file) {
         try {
-            var yaml = YAMLMapper.builder()
-                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                    .build();
-            return new TopologyReader(Setting.root(yaml.readTree(Files.readAllBytes(file))))
-                    .read(file.toAbsolutePath());
-        } catch (JsonProcessingException e) {
-            String line =
-                    e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
-            throw new Failure(file + line + ": " + e.getOriginalMessage());
+            return new TopologyReader(YamlFile.read(file)).read(file.toAbsolutePath());
         } catch (IllegalArgumentException e) {
             throw new Failure(file + ": " + e.getMessage());
         } catch (IOException e) {

@@ -3,6 +3,9 @@ package skycube.app.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.core.util.DefaultIndenter;
+import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.app.Failure;
+import skycube.app.http.Json;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.wire.Layout;
@@ -82,6 +87,51 @@ class TopologyTest {
         assertThatThrownBy(() -> load(TEXT.replace(right, wrong)))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"no", "ON", "true", "1.10", "010", "0x1F", "1e3", "1_000", "12:30", ".inf"})
+    void aValueMeansWhatWasTyped(String region) throws IOException {
+        assertThat(regionOf(load(TEXT.replace("europe", region)))).isEqualTo(region);
+    }
+
+    @Test
+    void anAliasStandsForItsAnchorsValue() throws IOException {
+        String text = TEXT.replace("name: west", "name: &second west").replace("europe", "*second");
+
+        assertThat(regionOf(load(text))).isEqualTo("west");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"---\nhttps: false\n", "secrets: &self [*self]\n", "~: 1\n", "https: !custom 1\n"})
+    void aSecondDocumentAndWhatNoSettingCanBeAreRefused(String addition) {
+        assertThatThrownBy(() -> load(TEXT + addition)).isInstanceOf(Failure.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void aFileAsWindowsSavesItMeansTheSame(String charset) throws IOException {
+        Topology plain = load(TEXT);
+        String saved = "\uFEFF" + TEXT.replace("\n", "\r\n");
+
+        assertThat(Topology.load(Files.write(folder.resolve("saved.yaml"), saved.getBytes(charset))))
+                .isEqualTo(plain);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " ", "\t"})
+    void jsonIsAcceptedHoweverItIsIndented(String indent) throws IOException {
+        Topology plain = load(TEXT);
+        var document =
+                (ObjectNode) YamlFile.read(folder.resolve("topology.yaml")).value();
+        var printer = new DefaultPrettyPrinter().withObjectIndenter(new DefaultIndenter(indent, "\n"));
+
+        assertThat(load(Json.MAPPER.writer(printer).writeValueAsString(document.putNull("https"))))
+                .isEqualTo(plain);
+    }
+
+    private static String regionOf(Topology topology) {
+        return topology.site("fra").layout().place().region();
     }
 
     private Topology load(String text) throws IOException {
