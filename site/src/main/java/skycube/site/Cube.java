@@ -73,4 +73,9 @@ public interface Cube {
 
     /** How many late records are booked in the span, as of the latest cut. */
     long late(Span span);
+
+    /** The site's silent producers, as of the latest cut or later. */
+    default Silence silence() {
+        return Silence.NONE;
+    }
 }

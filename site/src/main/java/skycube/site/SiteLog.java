@@ -31,6 +31,9 @@ public interface SiteLog extends CatalogKeeper, AutoCloseable {
 
         void onSeal(long position, long sealedBefore);
 
+        /** Comes with each reset and each change, and before the seal that it marks. */
+        default void onSilence(Silence silence) {}
+
         /** How long ago it heard of the oldest entry that it has not begun to work on. Any thread may ask, and it never waits. */
         default long backlogMillis() {
             return 0;

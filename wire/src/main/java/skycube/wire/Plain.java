@@ -57,7 +57,8 @@ public final class Plain {
     public static void write(Status status, ByteWriter out) {
         write(status.window(), out);
         Withheld withheld = status.withheld();
-        out.flag(status.fresh()).signed(status.sealedAt()).varint(status.late()).flag(withheld != null);
+        out.flag(status.fresh()).signed(status.sealedAt()).varint(status.late());
+        out.varint(2L * status.silentProducers() + (withheld != null ? 1 : 0));
         if (withheld != null) {
             write(withheld.caps(), out);
             write(withheld.totals(), out);
@@ -79,12 +80,18 @@ public final class Plain {
     }
 
     public static Status readStatus(Shape shape, ByteReader in) {
+        Span window = readSpan(in);
+        boolean fresh = in.flag();
+        long sealedAt = in.signed();
+        long late = in.varint();
+        int marks = in.below(Integer.MAX_VALUE);
         return new Status(
-                readSpan(in),
-                in.flag(),
-                in.signed(),
-                in.varint(),
-                in.flag() ? readWithheld(shape, in) : null,
+                window,
+                fresh,
+                sealedAt,
+                late,
+                marks / 2,
+                marks % 2 == 1 ? readWithheld(shape, in) : null,
                 in.list(() -> new Split(readRange(in), in.list(() -> readPiece(in)))));
     }
 

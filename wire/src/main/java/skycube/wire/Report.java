@@ -52,6 +52,8 @@ public record Report(
      * @param fresh whether the window starts over, from nothing, before this report's blocks are added
      * @param sealedAt the position of the seal that closed the window, or {@link #OPEN}
      * @param late how many late records are booked in the window
+     * @param silentProducers the most leases that any seal of the window's slices has passed over, at most {@link
+     *     #MAX_SILENT_PRODUCERS}
      * @param withheld null if the hub now has every record's totals
      */
     public record Status(
@@ -59,12 +61,20 @@ public record Report(
             boolean fresh,
             long sealedAt,
             long late,
+            int silentProducers,
             @Nullable Withheld withheld,
             List<Split> splits) {
         public static final long OPEN = -1;
 
+        public static final int MAX_SILENT_PRODUCERS = 1 << 20;
+
         /** A hub stores a status in one piece, and refuses one with more {@link #detailBytes}. */
         public static final long MAX_DETAIL_BYTES = 4 << 20;
+
+        public Status(
+                Span window, boolean fresh, long sealedAt, long late, @Nullable Withheld withheld, List<Split> splits) {
+            this(window, fresh, sealedAt, late, 0, withheld, splits);
+        }
 
         /** About what its splits and coarse groups take. */
         public long detailBytes() {

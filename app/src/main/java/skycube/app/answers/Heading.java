@@ -91,6 +91,9 @@ record Heading(@Nullable String query, Span window, List<String> columns, String
             if (site.late() > 0) {
                 json.writeNumberField("late", site.late());
             }
+            if (site.silentProducers() > 0) {
+                json.writeNumberField("silent_producers", site.silentProducers());
+            }
             if (site.dataLoss()) {
                 json.writeBooleanField("data_loss", true);
             }

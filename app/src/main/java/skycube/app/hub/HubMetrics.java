@@ -76,6 +76,11 @@ final class HubMetrics {
         metrics.gauge("skycube_site_backlog_bytes", "What the site has yet to send.", site.backlogBytes(), labels);
         metrics.gauge("skycube_site_windows_owed", "Ended windows that wait for the site.", site.windowsOwed(), labels);
         metrics.gauge(
+                "skycube_site_silent_producers",
+                "Producers with a lease that have fallen silent.",
+                site.silentProducers(),
+                labels);
+        metrics.gauge(
                 "skycube_site_time_to_final_seconds",
                 "Until those windows are expected to be final.",
                 seconds(site.millisToFinal()),

@@ -163,6 +163,7 @@ record SiteHandlers(HubCaller hubCaller, HubMonitor monitor, Node node) {
                 .put("link_bytes_per_second", site.linkRate())
                 .put("backlog_bytes", site.backlogBytes())
                 .put("windows_owed", site.windowsOwed())
+                .put("silent_producers", site.silentProducers())
                 .put("ms_to_final", known(site.millisToFinal()))
                 .putPOJO("degraded_by", AnswerPages.words(site.degradedBy()));
     }

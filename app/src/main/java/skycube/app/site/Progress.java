@@ -3,6 +3,7 @@ package skycube.app.site;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Booked;
+import skycube.site.Silence;
 import skycube.site.SiteLog;
 
 /** Passes the log's entries on to the cube, and then notes how far it has got. Any thread may ask. */
@@ -49,6 +50,11 @@ final class Progress implements SiteLog.Listener {
     public void onSeal(long position, long sealedBefore) {
         cube.onSeal(position, sealedBefore);
         mark = new Mark(position, sealedBefore);
+    }
+
+    @Override
+    public void onSilence(Silence silence) {
+        cube.onSilence(silence);
     }
 
     @Override

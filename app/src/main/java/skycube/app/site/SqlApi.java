@@ -108,7 +108,13 @@ final class SqlApi {
             result = groups.evaluate();
         }
         var coverage = new Answer.Coverage(
-                site.name(), look.through(), look.isComplete(), look.late(), Set.of(), site.hasLossIn(span));
+                site.name(),
+                look.through(),
+                look.isComplete(),
+                look.late(),
+                Set.of(),
+                site.hasLossIn(span),
+                look.silentProducers());
         return answer(plan, span, List.of(coverage), result, isSettled);
     }
 

@@ -28,7 +28,7 @@ class AnswerMetricsTest {
                 "r",
                 false,
                 false,
-                List.of(new Answer.Coverage("fra", 1, true, 0, Set.of(), true)),
+                List.of(new Answer.Coverage("fra", 1, true, 0, Set.of(), true, 0)),
                 List.of("syd"),
                 List.of("ams"),
                 List.of("query", "status", "count(*)"),

@@ -38,6 +38,7 @@ class HubMetricsTest {
                 0,
                 0,
                 0,
+                0,
                 new Keeping(0, List.of(), false));
         var metrics = new Metrics();
 

@@ -24,8 +24,8 @@ import skycube.wire.Plain;
  * once its text has {@link Rows#PORTION_BYTES}. That depends on the rows alone, so both hubs make the same parts.
  *
  * <pre>
- * heading  the number of rows; the fleet's version; the sites (name, through, late, data loss); and only if some part
- *          has ended sooner, each part's number of rows
+ * heading  the number of rows; the fleet's version; the sites (name, through, late, and twice the silent producers
+ *          plus 1 for a data loss); and only if some part has ended sooner, each part's number of rows
  * part     the number of rows, then column after column, each value a tag and its bytes; under zstd
  * </pre>
  */
@@ -42,8 +42,7 @@ final class FinalParts {
             var in = new ByteReader(bytes);
             int rows = in.below(Integer.MAX_VALUE);
             long fleetVersion = in.varint();
-            List<Coverage> sites =
-                    in.list(() -> new Coverage(in.text(), in.varint(), true, in.varint(), Set.of(), in.flag()));
+            List<Coverage> sites = in.list(() -> readSite(in));
             return new Heading(rows, fleetVersion, sites, in.remaining() == 0 ? null : readFirstRows(in));
         }
 
@@ -154,7 +153,15 @@ final class FinalParts {
                 site -> out.text(site.site())
                         .varint(site.through())
                         .varint(site.late())
-                        .flag(site.dataLoss()));
+                        .varint(2L * site.silentProducers() + (site.dataLoss() ? 1 : 0)));
+    }
+
+    private static Coverage readSite(ByteReader in) {
+        String site = in.text();
+        long through = in.varint();
+        long late = in.varint();
+        int marks = in.below(Integer.MAX_VALUE);
+        return new Coverage(site, through, true, late, Set.of(), marks % 2 == 1, marks / 2);
     }
 
     static List<Row> decode(byte[] part, int columns) {

@@ -229,7 +229,8 @@ final class LargeFinalBuilder {
                         true,
                         requireNonNull(witness.sheet()).late(),
                         Set.of(),
-                        question.sharedPlan().hasLoss(witness.site(), question.window())))
+                        question.sharedPlan().hasLoss(witness.site(), question.window()),
+                        witness.sheet().silentProducers()))
                 .toList();
         return new Job(
                 slot,

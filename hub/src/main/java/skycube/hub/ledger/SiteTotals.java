@@ -149,6 +149,11 @@ public final class SiteTotals {
         return status.late();
     }
 
+    /** See {@link Status#silentProducers}. */
+    public int silentProducers() {
+        return status.silentProducers();
+    }
+
     public @Nullable Split split(Range range) {
         return splits.get(range);
     }
@@ -235,7 +240,8 @@ public final class SiteTotals {
         }
         caps = replacesCaps ? newCaps : tighter(caps, newCaps);
         news.splits().forEach(this::addSplit);
-        status = new Status(news.window(), false, news.sealedAt(), news.late(), news.withheld(), List.of());
+        status = new Status(
+                news.window(), false, news.sealedAt(), news.late(), news.silentProducers(), news.withheld(), List.of());
     }
 
     void addGroup(int group, ByteReader totals) {
@@ -287,7 +293,15 @@ public final class SiteTotals {
 
     void write(ByteWriter out) {
         Plain.write(
-                new Status(status.window(), false, sealedAt(), late(), withheld(), List.copyOf(splits.values())), out);
+                new Status(
+                        status.window(),
+                        false,
+                        sealedAt(),
+                        late(),
+                        silentProducers(),
+                        withheld(),
+                        List.copyOf(splits.values())),
+                out);
         out.list(sources, source -> source.write(out))
                 .bytes(current.toByteArray())
                 .flag(caps != null);

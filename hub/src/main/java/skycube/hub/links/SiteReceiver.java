@@ -314,6 +314,7 @@ public final class SiteReceiver {
                 degradedBy,
                 backlog.bytes(debt),
                 debt.windows(),
+                progress.silentProducers(),
                 isSpeaking(now) ? backlog.millis(debt, now) : -1,
                 keeping);
     }

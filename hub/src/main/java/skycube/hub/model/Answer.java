@@ -51,11 +51,21 @@ public record Answer(
         SKETCH
     }
 
-    /** @param dataLoss whether the site may have lost some of the window's records, after giving receipts for them */
+    /**
+     * @param dataLoss whether the site may have lost some of the window's records, after giving receipts for them
+     * @param silentProducers how many producers with a lease have fallen silent, so that the window may lack their records.
+     *     Once the site is complete, it counts those for which the site stopped waiting, and never changes.
+     */
     public record Coverage(
-            String site, long through, boolean complete, long late, Set<Degradation> degradedBy, boolean dataLoss) {
+            String site,
+            long through,
+            boolean complete,
+            long late,
+            Set<Degradation> degradedBy,
+            boolean dataLoss,
+            int silentProducers) {
         public Coverage(String site, long through, boolean complete, long late, Set<Degradation> degradedBy) {
-            this(site, through, complete, late, degradedBy, false);
+            this(site, through, complete, late, degradedBy, false, 0);
         }
     }
 }

@@ -18,6 +18,7 @@ import skycube.wire.FleetSite;
  * @param silentMillis since it was last heard
  * @param linkRate the site's estimate, in bytes a second
  * @param windowsOwed windows, counted once for each plan, that wait for this site although they or its service have ended
+ * @param silentProducers how many producers with a lease had fallen silent when the site was last heard
  * @param millisToFinal expected; -1 while no frames come
  */
 public record SiteStatus(
@@ -36,6 +37,7 @@ public record SiteStatus(
         Set<Answer.Degradation> degradedBy,
         long backlogBytes,
         int windowsOwed,
+        int silentProducers,
         long millisToFinal,
         Keeping keeping) {
     public String site() {

@@ -92,8 +92,8 @@ final class EvaluationBudgetTest {
     private void show(PendingAnswer question) {
         WindowTotals board = report(question);
         var witness = windowStore.witness(new Place("fra", "europe"), question.board(), board);
-        var roll =
-                new Evaluation.Roll(1, witness.stream().toList(), List.of(), List.of(), List.of(), Map.of(), Map.of());
+        var roll = new Evaluation.Roll(
+                1, witness.stream().toList(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of());
         question.onEvaluating();
         Shown shown = Evaluation.gather(question, Schema.CDN, board, roll, false)
                 .conclude()

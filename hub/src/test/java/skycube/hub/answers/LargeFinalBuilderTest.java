@@ -440,7 +440,7 @@ final class LargeFinalBuilderTest {
                         .witness(new Place(site, "europe"), question.board(), board)
                         .orElseThrow())
                 .toList();
-        return new Evaluation.Roll(1, witnesses, List.of(), List.of(), List.of(), Map.of(), Map.of());
+        return new Evaluation.Roll(1, witnesses, List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of());
     }
 
     private void consider(String... sites) {

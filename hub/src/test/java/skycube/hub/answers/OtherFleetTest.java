@@ -45,7 +45,7 @@ final class OtherFleetTest {
         finals.putLastingHeading(
                 PLAN.fingerprint(),
                 AFTER_WRITE_OFF,
-                FinalParts.beginHeading(0, 1, List.of(new Coverage("fra", 9, true, 0, Set.of(), false)))
+                FinalParts.beginHeading(0, 1, List.of(new Coverage("fra", 9, true, 0, Set.of(), false, 0)))
                         .toArray());
         Shown answer =
                 Shown.ofFinal(sharedPlan.finalAnswer(AFTER_WRITE_OFF, finals).orElseThrow());

@@ -218,7 +218,8 @@ final class FrameScheduler {
                         cut.sealedBefore(),
                         now.wall(),
                         bytesPerSecond / 1_000,
-                        backlogBytes / 1_000)));
+                        backlogBytes / 1_000,
+                        parts.cube().silence().present())));
     }
 
     void close() {

@@ -252,13 +252,14 @@ final class Windows {
                 .toList();
     }
 
-    /** Brings late counts and seals up to the cube's latest cut. */
+    /** Brings late counts, marks of silence and seals up to the cube's latest cut. */
     void seal(long sealedBefore) {
         for (FollowedSeries one : followed) {
             one.open.begunBy(sealedBefore).forEach(window -> {
                 long late = cube.late(window);
-                if (late > 0 || window.end() <= sealedBefore) {
-                    outbox(window).countLate(late);
+                int silent = cube.silence().markOf(window);
+                if (late > 0 || silent > 0 || window.end() <= sealedBefore) {
+                    outbox(window).annotate(late, silent);
                 }
                 if (window.end() <= sealedBefore) {
                     outbox(window).seal(cube.sealPosition(window.end()));
@@ -347,7 +348,7 @@ final class Windows {
             List<Ask> asks = waiting.takeNext();
             Span window = asks.getFirst().window();
             Outbox outbox = load(window, room == Room.FOR_BOUNDS ? 0 : WindowLoad.ANY_SIZE);
-            outbox.countLate(cube.late(window));
+            outbox.annotate(cube.late(window), cube.silence().markOf(window));
             outbox.seal(cube.sealPosition(window.end()));
             asks.forEach(ask -> serve(ask, outbox, now));
         }

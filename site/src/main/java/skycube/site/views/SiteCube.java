@@ -27,6 +27,7 @@ import skycube.site.Cube;
 import skycube.site.PaneSource;
 import skycube.site.Records;
 import skycube.site.RollUpSource;
+import skycube.site.Silence;
 import skycube.site.SiteLog;
 
 /**
@@ -104,6 +105,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private volatile BooleanSupplier knowsAllQueries = () -> false;
     private volatile long logPosition;
     private volatile long memoryBytes;
+    private volatile Silence silence = Silence.NONE;
     private volatile KeptViews kept = KeptViews.NONE;
     private volatile Optional<PaneSource> leader = Optional.empty();
 
@@ -171,6 +173,16 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     public void onSeal(long position, long sealedBefore) {
         logPosition = position;
         inbox.post(() -> live.seal(position, sealedBefore));
+    }
+
+    @Override
+    public void onSilence(Silence news) {
+        silence = news;
+    }
+
+    @Override
+    public Silence silence() {
+        return silence;
     }
 
     @Override
@@ -296,7 +308,8 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     /** Any view over any span, as of all that the log has told so far. It works at followers too, after a reset. */
     public SpanReader look(View view, Span span) {
         inbox.catchUp();
-        return new SpanReader(bind(view), span, inbox.inTurn(() -> live.outline()), desk);
+        Snapshot outline = inbox.inTurn(() -> live.outline());
+        return new SpanReader(bind(view), span, outline, silence, desk);
     }
 
     /** The records before this time are in this node's files of the long-term roll-up. */

@@ -10,6 +10,7 @@ import skycube.cube.Range;
 import skycube.cube.Span;
 import skycube.cube.Split;
 import skycube.site.Records;
+import skycube.site.Silence;
 
 /**
  * One view over one span, sealed or not, as of one position of the log: what a question about the past needs. Whatever
@@ -28,11 +29,12 @@ public final class SpanReader {
     private final Desk desk;
     private final long through;
     private final long late;
+    private final int silentProducers;
 
     /** What all looks share. */
     record Desk(Reader reader, Supplier<Records> records, TaskLane lane, long maxBytes) {}
 
-    SpanReader(BoundView view, Span span, Snapshot snapshot, Desk desk) {
+    SpanReader(BoundView view, Span span, Snapshot snapshot, Silence silence, Desk desk) {
         this.view = view;
         this.span = span;
         this.snapshot = snapshot;
@@ -40,6 +42,7 @@ public final class SpanReader {
         // The log may forget these at any seal. A load that begins later then fails, so no answer shows wrong ones.
         through = isComplete() ? desk.records.get().sealPosition(span.end()) : snapshot.position();
         late = desk.records.get().late(span, snapshot.position());
+        silentProducers = Math.max(silence.markOf(span), isComplete() ? 0 : silence.present());
     }
 
     /** Whether the span is sealed, so that the answer can no longer change. */
@@ -55,6 +58,11 @@ public final class SpanReader {
     /** How many late records are booked in the span. */
     public long late() {
         return late;
+    }
+
+    /** How many producers with a lease may have records for the span that it lacks. */
+    public int silentProducers() {
+        return silentProducers;
     }
 
     public CompletableFuture<Partial> load() {

@@ -34,7 +34,8 @@ final class Fields {
         TOTAL,
         SPLITS,
         RANGE,
-        PIECES
+        PIECES,
+        SILENT_PRODUCERS
     }
 
     private final Odds odds = new Odds(2);

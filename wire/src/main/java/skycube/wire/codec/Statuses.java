@@ -39,11 +39,14 @@ final class Statuses {
                     Odds.of(Odds.of(0, window.start()), window.end()),
                     status.late(),
                     value -> fields.number(Field.LATE, 0, value));
+            int silentProducers =
+                    fields.below(Field.SILENT_PRODUCERS, 0, Status.MAX_SILENT_PRODUCERS + 1, status.silentProducers());
             boolean isOpen = sealedAt == Status.OPEN;
             Withheld withheld = fields.flag(Field.WITHHOLDS, isOpen ? 1 : 0, status.withheld() != null)
                     ? withheld(view, cue, status.withheld())
                     : null;
-            return new Status(window, fresh, sealedAt, late, withheld, splits.code(isOpen, status.splits()));
+            return new Status(
+                    window, fresh, sealedAt, late, silentProducers, withheld, splits.code(isOpen, status.splits()));
         });
     }
 

@@ -72,6 +72,7 @@ final class RandomReports {
                 rarely(),
                 random.nextBoolean() ? Status.OPEN : value(),
                 rarely() ? value() : 0,
+                rarely() ? 3 : 0,
                 random.nextBoolean() ? new Withheld(totals(shape), totals(shape), rarely(), coarse) : null,
                 some(2, () -> split(shape)));
     }
