@@ -16,6 +16,7 @@
     <module>wire</module>
     <module>site</module>
     <module>hub</module>
+    <module>shipper</module>
     <module>app</module>
     <module>lab</module>
   </modules>

@@ -27,7 +27,7 @@ class LayeringTest {
         var layers = layeredArchitecture()
                 .consideringOnlyDependenciesInLayers()
                 .ensureAllClassesAreContainedInArchitecture();
-        for (String module : List.of("cube", "sql", "wire", "site", "hub", "app", "lab", "testing")) {
+        for (String module : List.of("cube", "sql", "wire", "site", "hub", "shipper", "app", "lab", "testing")) {
             layers = layers.layer(module).definedBy("skycube." + module + "..");
         }
         layers.whereLayer("cube")
@@ -40,6 +40,8 @@ class LayeringTest {
                 .mayOnlyAccessLayers("cube", "wire")
                 .whereLayer("hub")
                 .mayOnlyAccessLayers("cube", "wire", "sql")
+                .whereLayer("shipper")
+                .mayOnlyAccessLayers("cube")
                 .whereLayer("lab")
                 .mayNotBeAccessedByAnyLayer()
                 .whereLayer("testing")

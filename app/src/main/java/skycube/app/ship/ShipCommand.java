@@ -23,6 +23,15 @@ import skycube.app.DataFolder;
 import skycube.app.Failure;
 import skycube.app.Subcommand;
 import skycube.app.security.Secrets;
+import skycube.app.security.Tls;
+import skycube.shipper.Shipper;
+import skycube.shipper.delivery.Courier;
+import skycube.shipper.delivery.SiteClient;
+import skycube.shipper.follow.FollowOptions;
+import skycube.shipper.format.LineFormat;
+import skycube.shipper.format.NginxFormat;
+import skycube.shipper.refusal.Refusal;
+import skycube.shipper.refusal.WhenUnsure;
 
 @Command(
         name = "ship",
@@ -93,12 +102,23 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        try {
+            return ship();
+        } catch (Refusal refusal) {
+            throw new Failure(
+                    refusal.by() == Refusal.By.SITE ? Failure.REFUSED : Failure.MISCONFIGURED,
+                    Objects.requireNonNull(refusal.getMessage()));
+        }
+    }
+
+    private int ship() throws InterruptedException {
         LineFormat lineFormat = lineFormat();
         String token = Secrets.read(tokenFile);
         Collections.shuffle(nodes); // so that shippers spread over them
-        var courier = new Courier(SiteClient.connect(nodes, token, authority), Thread::sleep);
+        var courier = new Courier(
+                SiteClient.connect(nodes, token, authority == null ? null : Tls.forClients(authority)), Thread::sleep);
         DataFolder folder = DataFolder.lock(state, "shipper");
-        var options = new Shipper.Options(files, folder.path(), token, lineFormat, fromEnd, whenUnsure);
+        var options = new FollowOptions(files, folder.path(), token, lineFormat, fromEnd, whenUnsure);
         var ended = new CountDownLatch(1);
         try (var shipper = new Shipper(options, courier, Shipper.ReadAhead.USUAL)) {
             files.stream().filter(Files::notExists).forEach(file -> LOG.warn("{} does not exist yet", file));

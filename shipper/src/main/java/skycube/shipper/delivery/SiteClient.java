@@ -1,0 +1,175 @@
+package skycube.shipper.delivery;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import skycube.shipper.refusal.Refusal;
+
+/**
+ * Posts batches to one node of a site over HTTP. A paused node cannot be told from a slow way. So a call returns in time for
+ * the next node to be tried, but leaves one request under way, or a batch that needs longer would be cut off for ever.
+ */
+public final class SiteClient implements Courier.Destination {
+    /** With the courier's longest pause, under the 10 s in which a producer must try another node to stay punctual. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** A slower request is taken to be broken. It may share its way with three others. */
+    private static final int MIN_BYTES_PER_MILLI = 1;
+
+    private record Answered(Courier.Reply reply, long tookMillis) {
+        /** A late 503 comes from a node that was paused or had no quorum, and says nothing of the way. */
+        long patienceMillis() {
+            return reply.status() >= 500 ? 0 : 2 * tookMillis;
+        }
+    }
+
+    private record Attempt(Future<?> request, CompletableFuture<Answered> outcome, long startNanos) {}
+
+    private final HttpClient http;
+    private final URI url;
+    private final String token;
+    private final long usualTimeoutMillis;
+    /** Twice what the last request took to end, so that a way that is known to be slow does not carry each batch several times. */
+    private long patienceMillis;
+
+    private @Nullable Attempt oldest;
+
+    SiteClient(HttpClient http, URI url, String token, Duration timeout) {
+        this.http = http;
+        this.url = url;
+        this.token = token;
+        this.usualTimeoutMillis = timeout.toMillis();
+    }
+
+    public static List<Courier.Destination> connect(List<URI> nodes, String token, @Nullable SSLContext tls) {
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
+        if (tls != null) {
+            http.sslContext(tls);
+        }
+        HttpClient shared = http.build();
+        return nodes.stream()
+                .<Courier.Destination>map(node -> new SiteClient(shared, recordsOf(node), token, TIMEOUT))
+                .toList();
+    }
+
+    @Override
+    public Courier.Reply post(Batch batch) throws InterruptedException {
+        long longestMillis = usualTimeoutMillis + batch.body().length / MIN_BYTES_PER_MILLI;
+        cancelOldestIfOfNoUse(longestMillis);
+        // The oldest request may hang on a dead connection, so a new one goes beside it.
+        Attempt newest = oldest != null && oldest.outcome.isDone() ? oldest : send(batch);
+        oldest = Objects.requireNonNullElse(oldest, newest);
+        long timeoutMillis = Math.clamp(patienceMillis, usualTimeoutMillis, longestMillis);
+        patienceMillis = 0;
+        try {
+            Answered answered = oldest.outcome
+                    .applyToEither(newest.outcome, Function.identity())
+                    .get(timeoutMillis, TimeUnit.MILLISECONDS);
+            patienceMillis = answered.patienceMillis();
+            cancelOldest();
+            return answered.reply;
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e);
+        } catch (TimeoutException _) {
+            return Courier.Reply.none(url + ": no reply in " + timeoutMillis + " ms");
+        } finally {
+            if (newest != oldest) {
+                newest.request.cancel(true);
+            }
+        }
+    }
+
+    @Override
+    public List<Courier.Reply> postTogether(List<Batch> requests) throws InterruptedException {
+        List<Attempt> attempts = requests.stream().map(this::send).toList();
+        try {
+            CompletableFuture.allOf(attempts.stream().map(Attempt::outcome).toArray(CompletableFuture[]::new))
+                    .get(usualTimeoutMillis, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            // Cancelling ends the requests that are left, and they count as unanswered.
+        } finally {
+            attempts.forEach(attempt -> attempt.request.cancel(true));
+        }
+        var none = new Answered(Courier.Reply.none(url + ": no reply in time"), 0);
+        return attempts.stream().map(one -> one.outcome.getNow(none).reply).toList();
+    }
+
+    /** A request that failed while other nodes were tried says nothing of this node now, and must not use up its turn. */
+    private void cancelOldestIfOfNoUse(long longestMillis) {
+        if (oldest == null) {
+            return;
+        }
+        if (!oldest.outcome.isDone()) {
+            if (millisSince(oldest.startNanos) > longestMillis) {
+                cancelOldest();
+            }
+        } else if (oldest.outcome.join().reply.mayPass()) {
+            patienceMillis = oldest.outcome.join().patienceMillis();
+            cancelOldest();
+        }
+    }
+
+    @Override
+    public void abandon() {
+        cancelOldest();
+        patienceMillis = 0;
+    }
+
+    private void cancelOldest() {
+        if (oldest != null) {
+            oldest.request.cancel(true);
+            oldest = null;
+        }
+    }
+
+    private Attempt send(Batch batch) {
+        var request = HttpRequest.newBuilder(url)
+                .header("Authorization", "Bearer " + token)
+                .header("Content-Type", "application/x-ndjson")
+                .header("Content-Encoding", "zstd")
+                .header("Skycube-Producer", batch.producer())
+                .header("Skycube-Sequence", Long.toString(batch.sequence()))
+                .header("Skycube-Site", batch.site())
+                .POST(HttpRequest.BodyPublishers.ofByteArray(batch.body()));
+        long startNanos = System.nanoTime();
+        var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+        return new Attempt(
+                pending,
+                pending.handle((reply, trouble) -> new Answered(
+                        trouble == null
+                                ? replyOf(reply)
+                                : Courier.Reply.none(
+                                        url + ": " + Objects.requireNonNullElse(trouble.getCause(), trouble)),
+                        millisSince(startNanos))),
+                startNanos);
+    }
+
+    private static Courier.Reply replyOf(HttpResponse<String> reply) {
+        String retryAfter = reply.headers().firstValue("Retry-After").orElse("");
+        long waitMillis = retryAfter.matches("\\d{1,6}") ? 1_000 * Long.parseLong(retryAfter) : 0;
+        return new Courier.Reply(reply.statusCode(), reply.body(), waitMillis);
+    }
+
+    private static long millisSince(long startNanos) {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    private static URI recordsOf(URI node) {
+        if (!("http".equals(node.getScheme()) || "https".equals(node.getScheme())) || node.getHost() == null) {
+            throw new Refusal("--to: expected a URL such as https://fra-1.example:7010, found " + node);
+        }
+        return node.resolve("/v1/records");
+    }
+}

@@ -1,0 +1,135 @@
+package skycube.shipper.files;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The text of a compressed file that does not change. Reading forwards is cheap, and reading backwards starts over. A
+ * file that is cut short or damaged ends where it can no longer be decompressed.
+ */
+public final class CompressedContent implements Content {
+    private static final int BUFFER_BYTES = 64 << 10;
+
+    /** The place asked for is far ahead. The reader has come closer to it, so the caller should ask again later. */
+    public static final class NotReached extends IOException {}
+
+    interface Source {
+        InputStream open() throws IOException;
+    }
+
+    private final Compression compression;
+    private final Source source;
+    private final long stepBytes;
+    /** A comparison that was interrupted by {@link NotReached} is repeated, and must not make the reader start over. */
+    private final Map<SampledLine, SampledLine.Found> found = new HashMap<>();
+
+    private @Nullable Long key;
+    private @Nullable InputStream text;
+    private @Nullable String damage;
+    /** How much of the text has been decompressed. */
+    private long position;
+    /** The text just before the position. */
+    private byte[] recent = {};
+
+    /** @param stepBytes how much text a read passes over before it throws {@link NotReached} */
+    CompressedContent(Compression compression, Source source, long stepBytes) {
+        this.stepBytes = stepBytes;
+        this.compression = compression;
+        this.source = source;
+    }
+
+    /** Why decompressing stopped before the proper end of the file, if it did. */
+    Optional<String> damage() {
+        return Optional.ofNullable(damage);
+    }
+
+    @Override
+    public byte[] read(long offset, int length) throws IOException {
+        if (offset < position - recent.length) {
+            close();
+        }
+        if (offset > position) {
+            skipTo(offset);
+        }
+        var bytes = new ByteArrayOutputStream();
+        int kept = (int) Math.max(0, position - offset);
+        bytes.write(recent, recent.length - kept, kept);
+        decompress(length - kept, bytes);
+        recent = bytes.toByteArray();
+        return Arrays.copyOf(recent, Math.min(length, recent.length));
+    }
+
+    @Override
+    public SampledLine.Found find(SampledLine line) throws IOException {
+        SampledLine.Found result = found.get(line);
+        if (result == null) {
+            result = Content.super.find(line);
+            found.put(line, result);
+        }
+        return result;
+    }
+
+    @Override
+    public long key() throws IOException {
+        if (key == null) {
+            key = Content.super.key();
+        }
+        return key;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (text != null) {
+            text.close();
+        }
+        text = null;
+        position = 0;
+        recent = new byte[0];
+    }
+
+    private void skipTo(long offset) throws IOException {
+        long goal = position + Math.min(offset - position, stepBytes);
+        recent = new byte[0];
+        decompress(goal - position, OutputStream.nullOutputStream());
+        if (position == goal && goal < offset) {
+            throw new NotReached();
+        }
+    }
+
+    private void decompress(long length, OutputStream out) throws IOException {
+        byte[] buffer = new byte[Math.clamp(length, 0, BUFFER_BYTES)];
+        long end = position + length;
+        while (position < end) {
+            int count = next(buffer, (int) Math.min(buffer.length, end - position));
+            if (count < 0) {
+                return;
+            }
+            out.write(buffer, 0, count);
+            position += count;
+        }
+    }
+
+    private int next(byte[] buffer, int length) throws IOException {
+        try {
+            if (text == null) {
+                text = compression.decompress(new BufferedInputStream(source.open(), BUFFER_BYTES));
+            }
+            return text.read(buffer, 0, length);
+        } catch (IOException e) {
+            damage = e.toString();
+            if (text != null) {
+                text.close();
+            }
+            text = InputStream.nullInputStream();
+            return -1;
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package skycube.shipper.files;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.Closeable;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import skycube.cube.Disk;
+
+/** One open file of a log, which stays readable when it is renamed or deleted. */
+public final class LogFile implements Closeable {
+    private static final int FINGERPRINT_BYTES = 4 << 10;
+
+    private final FileChannel channel;
+    private ListedFile listed;
+    private boolean hasName = true;
+    private Content content = this::readRaw;
+    private long fingerprint;
+
+    LogFile(FileChannel channel, ListedFile listed) {
+        this.channel = channel;
+        this.listed = listed;
+    }
+
+    /** The file as it was last found in its folder. */
+    public ListedFile listed() {
+        return listed;
+    }
+
+    void foundAs(ListedFile now) {
+        listed = now;
+        hasName = true;
+    }
+
+    void notFound() {
+        hasName = false;
+    }
+
+    public boolean hasName() {
+        return hasName;
+    }
+
+    /** Whether it was not deleted. Java cannot ask that of an open file, so this looks among the process's descriptors. */
+    public boolean isInSomeFolder() throws IOException {
+        for (Path descriptor : Disk.list(Path.of("/proc/self/fd"))) {
+            try {
+                if (ListedFile.Id.of(descriptor).equals(listed.id())) {
+                    return (Integer) Files.getAttribute(descriptor, "unix:nlink") > 0;
+                }
+            } catch (FileSystemException _) {
+                // That descriptor has been closed since.
+            }
+        }
+        return false;
+    }
+
+    public long inode() {
+        return listed.id().inode();
+    }
+
+    /** Whether a server is expected to write to it: it has the name of a log, and not that of a rotated file. */
+    public boolean isLive() {
+        return hasName && listed.role() == ListedFile.Role.LIVE && !isCompressed();
+    }
+
+    public boolean isCompressed() {
+        return content instanceof CompressedContent;
+    }
+
+    /** Whether it is compressed and yet has the name of a log, so that a server may add to it. */
+    public boolean isCompressedLog() {
+        return listed.role() == ListedFile.Role.LIVE && isCompressed();
+    }
+
+    public Content content() {
+        return content;
+    }
+
+    /** The size on disk, which for a compressed file is not that of its content. */
+    public long size() throws IOException {
+        return channel.size();
+    }
+
+    /** A hash of the file's size and of both its ends, as of the last {@link #refresh}. */
+    public long fingerprint() {
+        return fingerprint;
+    }
+
+    void refresh() throws IOException {
+        long size = channel.size();
+        byte[] head = readRaw(0, FINGERPRINT_BYTES);
+        byte[] tail = readRaw(Math.max(0, size - FINGERPRINT_BYTES), FINGERPRINT_BYTES);
+        long now = Hashing.xxh3_64()
+                .hashStream()
+                .putLong(size)
+                .putByteArray(head)
+                .putByteArray(tail)
+                .getAsLong();
+        if (now != fingerprint) {
+            fingerprint = now;
+            content.close();
+            content = Compression.of(head).map(this::decompressed).orElse(this::readRaw);
+        }
+    }
+
+    /** After this, a loss of power cannot take back the lines that were read. */
+    public void sync() throws IOException {
+        channel.force(false);
+    }
+
+    /** Why a compressed file could not be read to its proper end, if it could not. */
+    public Optional<String> damage() {
+        return content instanceof CompressedContent compressed ? compressed.damage() : Optional.empty();
+    }
+
+    @Override
+    public void close() throws IOException {
+        content.close();
+        channel.close();
+    }
+
+    /** Each change starts decompression over, so a reader that went in steps might never reach the end of a log that grows. */
+    private Content decompressed(Compression compression) {
+        boolean grows = isCompressedLog(); // It was one before this change already.
+        return new CompressedContent(compression, this::rawStream, grows ? Long.MAX_VALUE : compression.stepBytes());
+    }
+
+    private InputStream rawStream() throws IOException {
+        return new FilterInputStream(Channels.newInputStream(channel.position(0))) {
+            @Override
+            public void close() {
+                // The channel outlives each of its streams.
+            }
+        };
+    }
+
+    private byte[] readRaw(long offset, int length) throws IOException {
+        var buffer = ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, length));
+        int count = 0;
+        while (count >= 0 && buffer.hasRemaining()) {
+            count = channel.read(buffer, offset + buffer.position());
+        }
+        return buffer.hasRemaining() ? Arrays.copyOf(buffer.array(), buffer.position()) : buffer.array();
+    }
+}

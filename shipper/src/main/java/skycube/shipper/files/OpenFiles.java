@@ -1,0 +1,140 @@
+package skycube.shipper.files;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds every file of the logs open, so that one that is moved away or deleted can still be read to its end. */
+public final class OpenFiles implements Closeable {
+    /** A server goes on writing to a file that was moved away until it is told to reopen its log. About 30 s. */
+    private static final int MAX_IDLE_LOOKS = 150;
+
+    /** A deleted file keeps its room on the disk for as long as it is open, and the server needs that room. */
+    private static final long MAX_HELD_BYTES = 4L << 30;
+
+    private static final int MAX_HELD_FILES = 256;
+    private static final Logger LOG = LoggerFactory.getLogger(OpenFiles.class);
+
+    private static final Comparator<LogFile> OLDEST_FIRST = Comparator.comparing(LogFile::isLive)
+            .thenComparing(file -> file.listed().modified())
+            .thenComparing(file -> file.listed().path(), Comparator.reverseOrder());
+
+    private final LogFinder finder;
+    private final LogLocks locks;
+    private final Map<ListedFile.Id, LogFile> open = new HashMap<>();
+    /** The look at which each open file last had a name, or lines that were still to be read. */
+    private final Map<ListedFile.Id, Long> lastNeeded = new HashMap<>();
+
+    private long looks;
+    /** A rotation may set a new file's owner only after making it, so a denial is fatal only at first or if it lasts. */
+    private long deniedUntilLook;
+
+    public OpenFiles(LogFinder finder, LogLocks locks) {
+        this.locks = locks;
+        this.finder = finder;
+    }
+
+    /** Every open file, the rotated ones first and the oldest of them first. */
+    public List<LogFile> look() throws IOException {
+        looks++;
+        open.values().forEach(LogFile::notFound);
+        openListedFiles();
+        for (LogFile file : List.copyOf(open.values())) {
+            if (looks - lastNeeded.getOrDefault(file.listed().id(), looks) > MAX_IDLE_LOOKS) {
+                release(file);
+            } else {
+                file.refresh();
+            }
+        }
+        return open.values().stream().sorted(OLDEST_FIRST).toList();
+    }
+
+    public void keepOpen(LogFile file) {
+        lastNeeded.put(file.listed().id(), looks);
+    }
+
+    /** Keeps these files open for a wait of any length. Of too many that have lost their names, it gives up the first. */
+    public void hold(List<LogFile> unread) throws IOException {
+        int count = 0;
+        long bytes = 0;
+        for (LogFile file : unread.reversed()) {
+            keepOpen(file);
+            if (!file.hasName()) {
+                if (++count > MAX_HELD_FILES || bytes > MAX_HELD_BYTES) {
+                    LOG.error(
+                            "The file that was {} is gone, and too many such files wait. Its unread lines are not saved",
+                            file.listed().path());
+                    release(file);
+                } else {
+                    bytes += file.size();
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (LogFile file : open.values()) {
+            file.close();
+        }
+    }
+
+    private void release(LogFile file) throws IOException {
+        lastNeeded.remove(file.listed().id());
+        open.remove(file.listed().id());
+        locks.release(file.listed());
+        file.close();
+    }
+
+    private void openListedFiles() throws IOException {
+        boolean wasDenied = false;
+        for (ListedFile listed : finder.find()) {
+            try {
+                openIfNew(listed);
+            } catch (NoSuchFileException _) {
+                // It was rotated just now, and the next look finds it under its new name.
+            } catch (AccessDeniedException e) {
+                if (looks > deniedUntilLook) {
+                    throw e;
+                }
+                wasDenied = true;
+            }
+        }
+        if (!wasDenied) {
+            deniedUntilLook = looks + MAX_IDLE_LOOKS;
+        }
+    }
+
+    private void openIfNew(ListedFile listed) throws IOException {
+        LogFile file = open.get(listed.id());
+        if (file == null) {
+            file = new LogFile(openChannel(listed), listed);
+            open.put(listed.id(), file);
+            locks.claim(listed);
+        }
+        file.foundAs(listed);
+        keepOpen(file);
+    }
+
+    /** @throws NoSuchFileException if the name no longer leads to the file that was listed */
+    private static FileChannel openChannel(ListedFile listed) throws IOException {
+        var channel = FileChannel.open(listed.path());
+        try {
+            if (!ListedFile.Id.of(listed.path()).equals(listed.id())) {
+                throw new NoSuchFileException(listed.path().toString());
+            }
+            return channel;
+        } catch (IOException e) {
+            channel.close();
+            throw e;
+        }
+    }
+}

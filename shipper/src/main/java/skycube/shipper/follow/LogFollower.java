@@ -1,0 +1,170 @@
+package skycube.shipper.follow;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.shipper.files.FolderSearch;
+import skycube.shipper.files.LogFile;
+import skycube.shipper.files.LogFinder;
+import skycube.shipper.files.LogLocks;
+import skycube.shipper.files.MissedLinkTargets;
+import skycube.shipper.files.OpenFiles;
+import skycube.shipper.format.Lines;
+import skycube.shipper.progress.FileProgress;
+import skycube.shipper.progress.ProgressTable;
+
+/** The shipper's reading half. It changes the checkpoint's progress and whereabouts, and leaves saving them to its caller. */
+public final class LogFollower implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
+    /** A listing can miss a file in the midst of a rotation, so its absence is reported only if it lasts. */
+    private static final long VANISHED_MILLIS = 5_000;
+
+    public enum Mode {
+        FOLLOW,
+        /** The looks follow each other at once, so a file's absence cannot be waited out. */
+        ONCE,
+        /** The lines go to the backlog. */
+        AHEAD
+    }
+
+    /**
+     * @param isBehind whether so much was read that more is likely to be waiting
+     * @param isDone whether nothing was read, and nothing is left
+     */
+    public record Look(List<Records> records, boolean isBehind, boolean isDone) {}
+
+    private final FollowOptions options;
+    private final List<Path> logs;
+    private final Set<Path> earlierLogs;
+    private final ProgressTable progress;
+    private final FileMarks marks = new FileMarks();
+    private final LogLocks locks;
+    private final OpenFiles files;
+    private final MovedFiles movedFiles;
+    private final EmptyLogs emptyLogs;
+    private final UnsentLines unsent;
+    private final LogReader reader;
+    private final FormatCheck formatCheck;
+
+    public LogFollower(FollowOptions options, ProgressTable progress, Whereabouts whereabouts) throws IOException {
+        this.options = options;
+        this.progress = progress;
+
+        logs = options.logs().stream().map(LogFinder::checked).distinct().toList();
+        earlierLogs = Set.copyOf(whereabouts.logs().keySet());
+        whereabouts.logs().keySet().retainAll(logs);
+        for (var log : whereabouts.logs().entrySet()) {
+            MissedLinkTargets.addTo(log.getValue(), log.getKey(), options.whenUnsure());
+        }
+        locks = new LogLocks(options.cluster());
+        var finder = new LogFinder(logs, whereabouts.logs(), whereabouts.places(), locks);
+        files = new OpenFiles(finder, locks);
+        formatCheck = new FormatCheck(options.format(), options.whenUnsure());
+        unsent = new UnsentLines(progress, options.format(), options.whenUnsure(), formatCheck);
+        var search = new FolderSearch(finder, options.state());
+        var places = new RotationPlaces(search, whereabouts.places(), progress, unsent, options);
+        movedFiles = new MovedFiles(search, places);
+        emptyLogs = new EmptyLogs(logs, whereabouts.emptyLogs(), progress, movedFiles, places, search);
+        reader = new LogReader(files, progress, unsent, options.format());
+    }
+
+    /** Skips what is not to be sent, and returns the marks of the new logs, for which the site must be asked. */
+    public List<Long> begin(boolean isFirstStart) throws IOException {
+        long nowMillis = System.currentTimeMillis();
+        List<LogFile> found = files.look();
+        List<Long> marksToAsk = skipPast(found, isFirstStart);
+        emptyLogs.update(found, nowMillis);
+        return marksToAsk;
+    }
+
+    public Look read(Mode mode) throws IOException {
+        progress.advance(1);
+        long nowMillis = System.currentTimeMillis();
+        LogReader.Batch batch = reader.read(mode == Mode.AHEAD);
+        boolean hasFoundFile = emptyLogs.update(batch.files(), nowMillis);
+        hasFoundFile |= findVanished(batch, mode == Mode.ONCE);
+        LinesRead lines = batch.lines();
+        formatCheck.check(lines.parts());
+        return new Look(
+                lines.parts().stream().map(this::toRecords).toList(),
+                lines.size() >= Lines.BATCH_BYTES / 2,
+                batch.isCaughtUp() && !hasFoundFile && lines.parts().isEmpty());
+    }
+
+    /** Notes where the files are, and keeps those with unread lines open, so that they can be read later. */
+    public void holdUnread() throws IOException {
+        reader.holdUnread();
+    }
+
+    public List<LogFile> filesWithAnyOf(List<Long> someMarks) throws IOException {
+        var marked = new ArrayList<LogFile>();
+        for (LogFile file : files.look()) {
+            if (!Collections.disjoint(someMarks, FileMarks.possibleFor(file, options.format()))) {
+                marked.add(file);
+            }
+        }
+        return marked;
+    }
+
+    /** Counts all that the files hold as read. */
+    public void skip(List<LogFile> someFiles) throws IOException {
+        for (LogFile file : someFiles) {
+            unsent.skip(file);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        locks.close();
+        files.close();
+    }
+
+    private List<Long> skipPast(List<LogFile> found, boolean isFirstStart) throws IOException {
+        var marksToAsk = new ArrayList<Long>();
+        if (isFirstStart && options.fromEnd()) {
+            skip(found);
+            return marksToAsk;
+        }
+        if (isFirstStart) {
+            LOG.info("{} holds no state, so each log is sent from its start", options.state());
+        }
+        for (LogFile file : found) {
+            if (!earlierLogs.contains(file.listed().log())
+                    && FileMarks.isWorthAskingFor(file.listed())
+                    && !progress.knowsFirstRecordOf(file)) {
+                marksToAsk.addAll(FileMarks.possibleFor(file, options.format()));
+            }
+        }
+        NewLogs.skipRotated(NewLogs.among(logs, earlierLogs, progress), found, progress, unsent, options.format());
+        return marksToAsk;
+    }
+
+    /** A doubt about a log may pass once the file that it replaced is found, so it does not wait for the usual search. */
+    private boolean findVanished(LogReader.Batch batch, boolean once) throws IOException {
+        boolean isFound = false;
+        if (batch.isCaughtUp()) {
+            for (FileProgress text : progress.vanished(once ? 1 : VANISHED_MILLIS)) {
+                isFound |= movedFiles.locate(text);
+            }
+            progress.forgetUnseen();
+        } else if (batch.hasDoubt()) {
+            for (FileProgress text : progress.vanished(1)) {
+                isFound |= movedFiles.find(text);
+            }
+        }
+        return isFound;
+    }
+
+    private Records toRecords(LinesRead.Part part) {
+        return new Records(
+                options.format().toJsonLines(part.lines()),
+                part.text().openingHashes(),
+                marks.takeDue(part.text(), System.nanoTime()));
+    }
+}

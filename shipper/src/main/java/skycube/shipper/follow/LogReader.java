@@ -1,0 +1,141 @@
+package skycube.shipper.follow;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.shipper.files.LogFile;
+import skycube.shipper.files.OpenFiles;
+import skycube.shipper.follow.UnsentLines.AtEnd;
+import skycube.shipper.follow.UnsentLines.Outcome;
+import skycube.shipper.follow.UnsentLines.Pause;
+import skycube.shipper.format.LineFormat;
+import skycube.shipper.format.Lines;
+import skycube.shipper.progress.FileProgress;
+import skycube.shipper.progress.ProgressTable;
+
+/** Gathers batches from all the files of the logs, and passes over those that have not changed since they were read. */
+final class LogReader {
+    private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
+
+    private final OpenFiles files;
+    private final ProgressTable table;
+    private final UnsentLines reader;
+    private final TimeOrder timeOrder;
+    private final Map<LogFile, Finished> finished = new HashMap<>();
+    private int turn;
+
+    /**
+     * @param isCaughtUp whether every file was read to its end
+     * @param hasDoubt whether a file was left unread because its lines may be saved already
+     */
+    record Batch(LinesRead lines, List<LogFile> files, boolean isCaughtUp, boolean hasDoubt) {}
+
+    /** A file had nothing more to give when it looked like this. */
+    private record Finished(long fingerprint, boolean wasLive, boolean hadName, FileProgress progress) {
+        boolean holdsFor(LogFile file) {
+            return fingerprint == file.fingerprint() && wasLive == file.isLive() && (hadName || !file.hasName());
+        }
+    }
+
+    LogReader(OpenFiles files, ProgressTable table, UnsentLines reader, LineFormat format) {
+        this.timeOrder = new TimeOrder(table, reader, format);
+        this.files = files;
+        this.table = table;
+        this.reader = reader;
+    }
+
+    Batch read(boolean isForBacklog) throws IOException {
+        List<LogFile> all = look();
+        var lines = new LinesRead();
+        boolean isCaughtUp = true;
+        boolean isFull = false;
+        boolean isBehind = false;
+        boolean hasDoubt = false;
+        List<LogFile> unfinished = unfinishedOf(inTurn(all));
+        Map<LogFile, Integer> shares = timeOrder.shares(unfinished, isForBacklog);
+        for (LogFile file : unfinished) {
+            files.keepOpen(file);
+            int left = Lines.BATCH_BYTES - lines.size();
+            // Only a read that falls short shows the end of a file, hence one byte more.
+            int room = Math.min(left, shares.getOrDefault(file, left) + 1);
+            // One decompressor at a time bounds both the memory and the delay of new lines.
+            boolean mustWait = isFull || room <= 0 || ((isBehind || room == 1) && file.isCompressed());
+            Outcome outcome = mustWait ? Pause.LATER : read(file, room, all, lines);
+            isFull |= outcome == Pause.BATCH_FULL && room == left;
+            isBehind |= outcome == Pause.LATER && !mustWait;
+            hasDoubt |= outcome == Pause.IN_DOUBT;
+            isCaughtUp &= outcome instanceof AtEnd;
+        }
+        return new Batch(lines, all, isCaughtUp, hasDoubt);
+    }
+
+    /** Reads nothing, but keeps every file open that has more to give. */
+    void holdUnread() throws IOException {
+        files.hold(unfinishedOf(look()));
+    }
+
+    private List<LogFile> unfinishedOf(List<LogFile> all) throws IOException {
+        var unfinished = new ArrayList<LogFile>();
+        for (LogFile file : all) {
+            if (!isFinished(file)) {
+                unfinished.add(file);
+            }
+        }
+        return unfinished;
+    }
+
+    private List<LogFile> look() throws IOException {
+        List<LogFile> all = files.look();
+        finished.keySet().retainAll(new HashSet<>(all));
+        reader.retainOnly(all);
+        return all;
+    }
+
+    private Outcome read(LogFile file, int room, List<LogFile> all, LinesRead lines) throws IOException {
+        Outcome outcome = reader.readInto(lines, room, file, all);
+        if (outcome instanceof AtEnd(FileProgress progress)) {
+            finished.put(file, new Finished(file.fingerprint(), file.isLive(), file.hasName(), progress));
+            if (file.isCompressed() && file.damage().isEmpty()) {
+                progress.finishArchive(file.fingerprint());
+            }
+            file.damage()
+                    .ifPresent(why -> LOG.warn(
+                            "{} is damaged, or still being compressed. It was read up to this: {}",
+                            file.listed().path(),
+                            why));
+            file.content().close();
+        }
+        return outcome;
+    }
+
+    private boolean isFinished(LogFile file) throws IOException {
+        if (file.isCompressed() && !finished.containsKey(file)) {
+            reader.finishedTextOf(file)
+                    .ifPresent(progress ->
+                            finished.put(file, new Finished(file.fingerprint(), false, file.hasName(), progress)));
+        }
+        Finished state = finished.get(file);
+        if (state == null || !state.holdsFor(file)) {
+            return false;
+        }
+        table.markSeen(state.progress());
+        return true;
+    }
+
+    /** Each live file comes first in its turn, so that a busy log cannot starve the others. */
+    private List<LogFile> inTurn(List<LogFile> all) {
+        var ordered = new ArrayList<>(all);
+        int rotated = (int) all.stream().filter(file -> !file.isLive()).count();
+        List<LogFile> live = ordered.subList(rotated, ordered.size());
+        live.sort(Comparator.comparing(file -> file.listed().path()));
+        Collections.rotate(live, turn++);
+        return ordered;
+    }
+}

@@ -1,0 +1,159 @@
+package skycube.shipper;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.shipper.files.Compression;
+import skycube.shipper.files.ListedFile;
+import skycube.shipper.refusal.WhenUnsure;
+
+/** Saved lines that turn up again where no sample of their text shows it. */
+class EasilyDoubledLinesTest extends TimedLogFixture {
+    @ParameterizedTest
+    @CsvSource({"7\"}, 60", "0\"}, 60", "7\"}, 1"})
+    void whatGrepPicksFromALogIsRefused(String wanted, int seconds) throws Exception {
+        for (int second = 0; second < 60; second++) {
+            serve(log, second % seconds, 1);
+        }
+        ship();
+        serve(log, seconds + 5, 1);
+        grep(wanted);
+
+        assertThatThrownBy(this::ship).hasMessageContaining("access.log.404");
+        Files.delete(rotated(404));
+        ship();
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
+    void soIsWhatItPicksFromACompressedFile() throws Exception {
+        serve(log, 0, 60);
+        ship();
+        grep("37\"}");
+        FileTools.compress(Files.move(log, rotated(1)), Compression.GZIP);
+
+        assertThatThrownBy(this::ship).hasMessageContaining("may be a piece");
+    }
+
+    @Test
+    void aFileOfOtherLinesFromTheSameTimeIsSent() throws Exception {
+        serve(log, 0, 60);
+        ship();
+        serve(rotated(1), 20, 10);
+
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"api.log", "access.log"})
+    void aLogThatIsAppendedToAFollowedLogIsRefused(String name) throws Exception {
+        arguments = List.of(log, log.resolveSibling("api.log"));
+        serve(arguments.getLast(), 0, 10);
+        serve(log, 10, 60);
+        ship();
+
+        Files.write(log, Files.readAllBytes(log.resolveSibling(name)), APPEND);
+
+        assertThatThrownBy(this::ship).hasMessageContaining("holds lines that were read from");
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
+    void aSecondShipperOfAHardLinkIsRefused() throws Exception {
+        Path link = Files.createLink(inOldFolder("linked.log"), Files.createFile(log));
+        try (var _ = start()) {
+            state = Files.createDirectory(home.resolve("second"));
+            arguments = List.of(link);
+
+            assertThatThrownBy(this::ship).hasMessageContaining("another shipper follows");
+        }
+        ship();
+    }
+
+    @Test
+    void thePastInASubfolderStaysOutWhenItIsCopiedOrCompressed() throws Exception {
+        Path past = rotateIntoAFolderWithAPast();
+        Files.setLastModifiedTime(past, FileTime.fromMillis(0));
+        ship();
+
+        FileTools.compress(past, Compression.GZIP);
+        FileTools.replaceWithCopy(past.resolveSibling(".").normalize());
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
+    void aPastThatWasCopiedBeforeItsFolderWasFoundIsRefused() throws Exception {
+        Path past = rotateIntoAFolderWithAPast();
+        Files.setLastModifiedTime(past, Files.getLastModifiedTime(inOldFolder("access.log.1")));
+
+        assertThatThrownBy(this::ship).hasMessageContaining("from before its log was followed");
+        whenUnsure = WhenUnsure.SKIP;
+        ship();
+
+        assertAllSavedAndNoMore();
+    }
+
+    @Test
+    void aLogThatIsNamedForAPortIsNotTakenForARotatedFile() throws Exception {
+        rotateBeside("access.8443.log");
+
+        ship();
+
+        assertThat(site.records()).isEqualTo(written.subList(0, 10));
+    }
+
+    @Test
+    void oneThatIsNamedJustLikeARotatedFileIsRefusedUntilTheOperatorDecides() throws Exception {
+        Path neighbour = rotateBeside("access.80.log");
+        assertThatThrownBy(this::ship).hasMessageContaining("seems to be another log");
+        whenUnsure = WhenUnsure.SKIP;
+        ship();
+        whenUnsure = WhenUnsure.REFUSE;
+        serve(neighbour, 2, 1);
+
+        ship();
+
+        assertThat(site.records()).isEqualTo(written.subList(0, 10));
+    }
+
+    private Path rotateBeside(String name) throws Exception {
+        Path neighbour = log.resolveSibling(name);
+        serve(log, 0, 1);
+        serve(neighbour, 0, 1);
+        Thread.sleep(3 * ListedFile.TICK_MILLIS);
+        ship();
+        Files.move(log, log.resolveSibling("access.1.log"));
+        serve(neighbour, 1, 1);
+        return neighbour;
+    }
+
+    private Path rotateIntoAFolderWithAPast() throws Exception {
+        Path past = inOldFolder("access.log.2");
+        serve(past, 0, 20);
+        written.clear();
+        serve(log, 20, 20);
+        ship();
+        Files.move(log, inOldFolder("access.log.1"));
+        return past;
+    }
+
+    private void grep(String wanted) throws IOException {
+        Files.write(
+                rotated(404),
+                written.stream().filter(line -> line.endsWith(wanted)).toList());
+    }
+}

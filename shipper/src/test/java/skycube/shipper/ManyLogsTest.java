@@ -1,0 +1,119 @@
+package skycube.shipper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.shipper.delivery.Batch;
+import skycube.shipper.delivery.Courier;
+import skycube.shipper.refusal.Refusal;
+import skycube.shipper.refusal.WhenUnsure;
+import skycube.testing.KnownBug;
+
+/** A real site takes about 40 ms for each round of requests, and no line is sent until those about marks are over. */
+class ManyLogsTest extends ShippingFixture {
+    private int rounds;
+    private int requestsTogether;
+    private int requestsBeforeAnyLine;
+    private int mostThatFitTheWay = Integer.MAX_VALUE;
+    private IntPredicate isRefused = _ -> false;
+
+    @BeforeEach
+    void writeLogs() throws IOException {
+        arguments = IntStream.range(0, 100)
+                .mapToObj(n -> log.resolveSibling("host" + n + "x.log"))
+                .toList();
+        for (Path each : arguments) {
+            write(each, 5);
+        }
+        nodes = List.of(new Courier.Destination() {
+            @Override
+            public Courier.Reply post(Batch batch) {
+                rounds++;
+                return site.post(batch);
+            }
+
+            @Override
+            public List<Courier.Reply> postTogether(List<Batch> requests) {
+                requestsBeforeAnyLine += site.records().isEmpty() ? requests.size() : 0;
+                rounds++;
+                if (requests.size() > mostThatFitTheWay) {
+                    return Collections.nCopies(requests.size(), Courier.Reply.none("timed out"));
+                }
+                return requests.stream()
+                        .map(one ->
+                                isRefused.test(requestsTogether++) ? new Courier.Reply(429, "{}", 0) : site.post(one))
+                        .toList();
+            }
+        });
+    }
+
+    @Test
+    void aFirstStartTakesFarFewerRoundsThanItHasFiles() throws Exception {
+        ship();
+
+        assertEachSavedOnce();
+        assertThat(rounds).isLessThan(40);
+    }
+
+    @Test
+    void fewerGoTogetherOnAWayOnWhichManyTimeOut() throws Exception {
+        mostThatFitTheWay = 20;
+        ship();
+
+        assertEachSavedOnce();
+        assertThat(rounds).isLessThan(150);
+    }
+
+    @Test
+    @KnownBug(value = "no line is sent until the site has been asked about every log", failsWith = "before any line")
+    void aLogsLinesDoNotWaitForTheRequestsAboutAllOtherLogs() throws Exception {
+        ship();
+
+        assertEachSavedOnce();
+        assertThat(requestsBeforeAnyLine).as("requests before any line").isLessThan(arguments.size());
+    }
+
+    @Test
+    void rotatedFilesThatTheSiteCannotRememberCostNoRounds() throws Exception {
+        for (Path each : arguments) {
+            for (int weeks = 2; weeks < 12; weeks++) {
+                Path old = Path.of(each + "." + weeks);
+                write(old, 5);
+                written.subList(written.size() - 5, written.size()).clear();
+                Files.setLastModifiedTime(old, FileTime.from(Instant.now().minus(Duration.ofDays(7L * weeks))));
+            }
+        }
+
+        aFirstStartTakesFarFewerRoundsThanItHasFiles();
+    }
+
+    @ParameterizedTest(name = "one in {0} is refused")
+    @ValueSource(ints = {1, 3, 1_000})
+    void aLostStateIsNoticedForEveryLogThoughRequestsAreRefused(int period) throws Exception {
+        isRefused = request -> request % period == 0;
+        ship();
+
+        state = Files.createDirectory(home.resolve("other-state"));
+        assertThatThrownBy(this::ship)
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("has lines of this log already");
+        whenUnsure = WhenUnsure.SKIP;
+        ship();
+
+        assertEachSavedOnce();
+    }
+}

@@ -1,0 +1,106 @@
+package skycube.shipper.delivery;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import skycube.shipper.delivery.Courier.Reply;
+import skycube.shipper.refusal.Refusal;
+
+class CourierTest {
+    private static final Batch BATCH = new Batch("ship-1", 0, Batch.NO_SITE, new byte[0]);
+    private static final Reply SAVED = new Reply(200, "{\"rejected_count\": 0}", 0);
+
+    private final Deque<Reply> replies = new ArrayDeque<>();
+    private final List<Integer> asked = new ArrayList<>();
+    private final List<Long> pauses = new ArrayList<>();
+    private final Courier courier = new Courier(List.of(node(0), node(1), node(2)), pauses::add);
+
+    @Test
+    void itLeavesAnAbsentNodeAtOnceAndStaysWithTheOneThatAnswers() throws InterruptedException {
+        deliver(Reply.none("refused"), new Reply(503, "", 1_000), SAVED);
+        deliver(SAVED);
+
+        assertThat(asked).containsExactly(0, 1, 2, 2);
+        assertThat(pauses).containsExactly(100L, 100L);
+    }
+
+    @Test
+    void itAlsoLeavesANodeThatDidNotAnswerRequestsThatWentTogether() throws InterruptedException {
+        replies.addAll(List.of(SAVED, Reply.none("no reply in time")));
+        courier.tryTogether(Collections.nCopies(2, BATCH));
+        replies.addAll(List.of(SAVED, SAVED));
+        courier.tryTogether(Collections.nCopies(2, BATCH));
+        deliver(SAVED);
+
+        assertThat(asked).containsExactly(0, 0, 1, 1, 1);
+    }
+
+    @Test
+    void itWaitsAsLongAsItIsToldTo() throws InterruptedException {
+        deliver(new Reply(429, "", 3_000), new Reply(507, "", 30_000), new Reply(503, "", 1_000), SAVED);
+
+        assertThat(pauses).containsExactly(3_000L, 30_000L, 1_000L);
+    }
+
+    @Test
+    void inALongOutageItSlowsDownButKeepsTrying() throws InterruptedException {
+        replies.addAll(Collections.nCopies(500, Reply.none("refused")));
+        deliver(SAVED);
+
+        assertThat(pauses).isSorted().startsWith(100L).endsWith(4_000L).hasSize(500);
+    }
+
+    @Test
+    void itGoesOnAfterABatchOfBadLinesButNotAfterAnyOtherRefusal() throws InterruptedException {
+        deliver(new Reply(400, "{\"rejected_count\": 7}", 0));
+
+        assertThatThrownBy(() -> deliver(new Reply(401, "{\"detail\": \"send the ingest token\"}", 0)))
+                .hasMessageContaining("401: send the ingest token");
+        assertThatThrownBy(() -> deliver(new Reply(409, "{}", 0))).hasMessageContaining("old copy");
+        assertThatThrownBy(() -> deliver(new Reply(200, "<html>Welcome to nginx!", 0)))
+                .isInstanceOf(Refusal.class);
+    }
+
+    @Test
+    void itWarnsOfLinesThatAreSavedButNotCounted() throws InterruptedException {
+        var logged = new ByteArrayOutputStream();
+        PrintStream usual = System.err;
+        System.setErr(new PrintStream(logged, true, UTF_8));
+        try {
+            deliver(new Reply(200, "{\"rejected_count\": 0, \"uncounted\": 40}", 0));
+        } finally {
+            System.setErr(usual);
+        }
+
+        assertThat(logged.toString(UTF_8)).contains("saved 40 lines so far that no standing query counts");
+    }
+
+    private void deliver(Reply... script) throws InterruptedException {
+        replies.addAll(List.of(script));
+        courier.deliver(BATCH);
+    }
+
+    private Courier.Destination node(int number) {
+        return new Courier.Destination() {
+            @Override
+            public Reply post(Batch batch) {
+                asked.add(number);
+                return replies.remove();
+            }
+
+            @Override
+            public List<Reply> postTogether(List<Batch> requests) {
+                return requests.stream().map(this::post).toList();
+            }
+        };
+    }
+}
