@@ -5,6 +5,9 @@ public sealed interface Column {
     /** Every integer in a record lies in 0 to this, so that a sum can only grow. */
     long MAX_INTEGER = 1L << 40;
 
+    /** Every time lies in 0 to this many milliseconds since the epoch, which is in the year 10889. */
+    long MAX_TIME = 1L << 48;
+
     enum Type {
         TEXT,
         INTEGER
@@ -19,7 +22,12 @@ public sealed interface Column {
         return name();
     }
 
-    /** A field of the record, at {@code index} in a {@link Batch}. Measures cannot be grouped by. */
+    /** The greatest value that an integer column can have. */
+    default long greatest() {
+        return MAX_INTEGER;
+    }
+
+    /** A field of the record, at {@code index} in a {@link Batch}. A measure is an integer with very many values. */
     record Field(String name, Type type, int index, boolean isMeasure) implements Column {}
 
     /** A coarser level of a dimension, computed from it. */
@@ -38,6 +46,50 @@ public sealed interface Column {
                 case Coarsening.DivideBy(long divisor) -> "divide_by " + divisor;
             };
             return name + "(" + source.name() + " " + applied + ")";
+        }
+    }
+
+    /**
+     * One of a record's two times in milliseconds since the epoch, rounded down to a step.
+     *
+     * @param isBooked whether it is the time at which the record is booked, rather than the one that the record gave
+     * @param offset how long after a multiple of the step each step begins
+     */
+    record Time(boolean isBooked, long step, long offset) implements Column {
+        public static final Time BOOKED = new Time(true, 1, 0);
+        public static final Time EVENT = new Time(false, 1, 0);
+
+        /** The same time in steps, of which one begins at the origin. */
+        public Time inSteps(long millis, long origin) {
+            return new Time(isBooked, millis, Math.floorMod(origin, millis));
+        }
+
+        /** The start of the step that holds a time. The first step begins at the epoch. */
+        public long stepOf(long millis) {
+            return Math.max(0, millis - Math.floorMod(millis - offset, step));
+        }
+
+        @Override
+        public String name() {
+            return (isBooked ? "ts" : "event_ts")
+                    + (step == 1 ? "" : "_per_" + step + "ms")
+                    + (offset == 0 ? "" : "_from_" + offset);
+        }
+
+        /** No field can have this text, although a schema may have a field of this name. */
+        @Override
+        public String canonical() {
+            return "time(" + name() + ")";
+        }
+
+        @Override
+        public Type type() {
+            return Type.INTEGER;
+        }
+
+        @Override
+        public long greatest() {
+            return MAX_TIME;
         }
     }
 

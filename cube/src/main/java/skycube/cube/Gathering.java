@@ -34,6 +34,11 @@ public final class Gathering {
         }
     }
 
+    /** The batches that are waiting, in their order. */
+    public List<Booked> batches() {
+        return List.copyOf(batches);
+    }
+
     /**
      * Gives up the records, of which there must be some, in their order and with the times at which they are booked. A
      * column is joined only when it is asked for, which is a use of this gathering too.

@@ -7,7 +7,7 @@ import skycube.cube.Column.Field;
 import skycube.cube.Column.Level;
 import skycube.cube.Column.Type;
 
-/** The table's name and columns. Besides its fields, every record has a time. */
+/** The table's name and columns. Besides its fields, every record has its two {@link Column.Time}s. */
 public record Schema(String table, List<Field> fields, List<Level> levels) {
     /** The default: a CDN's request log. */
     public static final Schema CDN = cdn();
@@ -17,9 +17,17 @@ public record Schema(String table, List<Field> fields, List<Level> levels) {
         levels = List.copyOf(levels);
     }
 
+    /** All columns but the times. */
     public List<Column> columns() {
         return Stream.of(fields, levels, List.of(Column.Location.values()))
                 .<Column>flatMap(List::stream)
+                .toList();
+    }
+
+    /** The times and then the other {@link #columns}. A declared column hides the time that has its name. */
+    public List<Column> columnsWithTimes() {
+        Stream<Column> times = Stream.of(Column.Time.BOOKED, Column.Time.EVENT);
+        return Stream.concat(times.filter(time -> column(time.name()).isEmpty()), columns().stream())
                 .toList();
     }
 

@@ -1,7 +1,7 @@
 package skycube.sql;
 
 import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import skycube.cube.Column;
 import skycube.cube.Filter;
 import skycube.cube.Fold;
@@ -15,8 +15,8 @@ record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
     private static final int MAX_FRACTION_PLACES = 15;
 
     Quantity bind(Syntax.Call call) {
-        if (call.within() != null && !call.function().equals("percentile_disc")) {
-            throw call.at().refuse("only percentile_disc takes WITHIN GROUP");
+        if (call.within() != null && !call.function().startsWith("percentile_")) {
+            throw call.at().refuse("only percentile_disc and percentile_cont take WITHIN GROUP");
         }
         Filter filter = filters.inNormalForm(call.filter());
         Quantity result = switch (call.function()) {
@@ -25,11 +25,13 @@ record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
             case "avg" -> Quantity.average(new Average(sum(call, filter), new Total.Count(slots.counter(filter))));
             case "min" -> extreme(Fold.MIN, call, filter);
             case "max" -> extreme(Fold.MAX, call, filter);
-            case "percentile_disc" -> percentile(call, filter);
+            case "median" -> continuous(new View.Distribution(number(call, call.arguments()), filter), 0.5);
+            case "percentile_disc", "percentile_cont" -> percentile(call, filter);
+            case "quantile_disc", "quantile_cont" -> quantile(call, filter);
             default ->
                 throw call.at()
                         .refuse("there is no function " + call.function()
-                                + "; use count, sum, min, max, avg or percentile_disc");
+                                + "; use count, sum, min, max, avg, median, quantile_disc or quantile_cont");
         };
         if (slots.size() > MAX_SLOTS) {
             throw call.at().refuse("a query may need " + MAX_SLOTS + " different aggregates at most; split it");
@@ -38,44 +40,88 @@ record AggregateBinder(QueryNames names, RecordFilters filters, Slots slots) {
     }
 
     private Quantity count(Syntax.Call call, Filter filter) {
-        if (call.argument() != null) {
+        if (!call.arguments().isEmpty()) {
             throw call.at().refuse("write count(*): no column is ever null");
         }
         return Quantity.integer(new Total.Count(slots.counter(filter)));
     }
 
     private Total.Sum sum(Syntax.Call call, Filter filter) {
-        int slot = slots.of(new View.Measure(Fold.SUM, column(call, call.argument()), filter));
+        int slot = slots.of(new View.Measure(Fold.SUM, number(call, call.arguments()), filter));
         return new Total.Sum(slot, slots.counter(filter));
     }
 
     private Quantity extreme(Fold fold, Syntax.Call call, Filter filter) {
-        int slot = slots.of(new View.Measure(fold, column(call, call.argument()), filter));
-        return Quantity.integer(new Total.Extreme(slot, fold, !filter.equals(Filter.ALL)));
+        Column column = numberOrTime(call, call.arguments());
+        int slot = slots.of(new View.Measure(fold, column, filter));
+        return Quantity.integer(
+                new Total.Extreme(slot, fold, !filter.equals(Filter.ALL), column instanceof Column.Time));
     }
 
     private Quantity percentile(Syntax.Call call, Filter filter) {
-        Syntax.Sort within = call.within();
-        if (within == null
-                || !(call.argument() instanceof Syntax.Numeral(var _, var fraction, boolean floating))
-                || floating
-                || fraction.signum() < 0
-                || fraction.compareTo(BigDecimal.ONE) > 0
-                || fraction.stripTrailingZeros().scale() > MAX_FRACTION_PLACES) {
-            throw call.at()
-                    .refuse(
-                            "write percentile_disc(p) WITHIN GROUP (ORDER BY column), with p a plain decimal from 0 to 1, of "
-                                    + MAX_FRACTION_PLACES + " places at most");
+        String form = "(p) WITHIN GROUP (ORDER BY column)";
+        if (!(call.within() instanceof Syntax.Sort within) || call.arguments().size() != 1) {
+            throw misspelt(call, form);
         }
-        int counter = slots.counter(filter);
-        var values = new View.Distribution(column(call, within.value()), filter);
+        BigDecimal fraction = fraction(call, form);
+        var values = new View.Distribution(number(call, List.of(within.value())), filter);
         // DuckDB too says DESC by the sign, which is why its 0th percentile is the least value in either order.
-        int slot = slots.of(values, (within.descending() ? fraction.negate() : fraction).doubleValue());
-        return Quantity.integer(new Total.Percentile(slot, counter));
+        return ranked(call, values, within.descending() ? fraction.negate() : fraction);
     }
 
-    private Column column(Syntax.Call call, @Nullable Syntax argument) {
-        if (!(argument instanceof Syntax.Word word)) {
+    private Quantity quantile(Syntax.Call call, Filter filter) {
+        String form = "(column, p)";
+        if (call.arguments().size() != 2) {
+            throw misspelt(call, form);
+        }
+        BigDecimal fraction = fraction(call, form);
+        return ranked(call, new View.Distribution(number(call, call.arguments().subList(0, 1)), filter), fraction);
+    }
+
+    private Quantity ranked(Syntax.Call call, View.Distribution values, BigDecimal fraction) {
+        return call.function().endsWith("_cont")
+                ? continuous(values, fraction.doubleValue())
+                : Quantity.integer(picked(values, fraction.doubleValue(), Plan.Pick.DISCRETE));
+    }
+
+    private Quantity continuous(View.Distribution values, double fraction) {
+        return Quantity.interpolation(new Interpolation(
+                picked(values, fraction, Plan.Pick.BEFORE), picked(values, fraction, Plan.Pick.AFTER), fraction));
+    }
+
+    private Total.Percentile picked(View.Distribution values, double fraction, Plan.Pick pick) {
+        int counter = slots.counter(values.filter());
+        return new Total.Percentile(slots.of(values, fraction, pick), counter);
+    }
+
+    /** Reads the call's last argument. */
+    private static BigDecimal fraction(Syntax.Call call, String form) {
+        if (call.arguments().getLast() instanceof Syntax.Numeral(var _, var fraction, boolean floating)
+                && !floating
+                && fraction.signum() >= 0
+                && fraction.compareTo(BigDecimal.ONE) <= 0
+                && fraction.stripTrailingZeros().scale() <= MAX_FRACTION_PLACES) {
+            return fraction;
+        }
+        throw misspelt(call, form);
+    }
+
+    private static SqlException misspelt(Syntax.Call call, String form) {
+        return call.at()
+                .refuse("write " + call.function() + form + ", with p a plain decimal from 0 to 1, of "
+                        + MAX_FRACTION_PLACES + " places at most");
+    }
+
+    private Column number(Syntax.Call call, List<Syntax> arguments) {
+        Column column = numberOrTime(call, arguments);
+        if (column instanceof Column.Time) {
+            throw call.at().refuse(call.function() + " needs an integer column; of a time, take min or max");
+        }
+        return column;
+    }
+
+    private Column numberOrTime(Syntax.Call call, List<Syntax> arguments) {
+        if (arguments.size() != 1 || !(arguments.getFirst() instanceof Syntax.Word word)) {
             throw call.at().refuse(call.function() + " takes a single column; do arithmetic outside it");
         }
         Column column = names.requireColumn(word);

@@ -51,7 +51,7 @@ record CompiledPlan(
                 digest(Stream.of(
                         Stream.of(view.canonical(), NormalForm.of(where).canonical()),
                         groupBy.stream().map(Column::name),
-                        percentiles.stream().map(percentile -> percentile.distribution() + "@" + percentile.fraction()),
+                        percentiles.stream().map(Percentile::canonical),
                         select.stream().map(Output::canonical),
                         Stream.of(having.canonical()),
                         orderBy.stream().map(sort -> sort.value().canonical() + (sort.descending() ? " desc" : "")),
@@ -105,10 +105,16 @@ record CompiledPlan(
     }
 
     @Override
+    public List<OutputType> outputTypes() {
+        return select.stream().map(output -> output.value().type()).toList();
+    }
+
+    @Override
     public Plan rolledUp(Schema schema, int limit) {
         List<Column> keys = groupBy.stream().map(schema::coarser).distinct().toList();
         var outputs = new LinkedHashMap<String, Output>();
-        keys.forEach(key -> outputs.put(key.name(), new Output(key.name(), new Expression.KeyColumn(key))));
+        keys.forEach(
+                key -> outputs.put(nameInRollups(key), new Output(nameInRollups(key), new Expression.KeyColumn(key))));
         for (Output output : select) {
             if (output.value() instanceof Quantity quantity && quantity.term().needsOnly(keys)) {
                 outputs.putIfAbsent(output.name(), output);
@@ -126,6 +132,15 @@ record CompiledPlan(
                 Condition.TRUE,
                 List.of(mostRecords),
                 OptionalInt.of(limit));
+    }
+
+    /** Steps of time have no name in the schema, so they go by the one that the query gave them. */
+    private String nameInRollups(Column key) {
+        return select.stream()
+                .filter(output -> key instanceof Column.Time && output.value().equals(new Expression.KeyColumn(key)))
+                .map(Output::name)
+                .findFirst()
+                .orElse(key.name());
     }
 
     @Override

@@ -14,9 +14,9 @@ import skycube.cube.View;
 
 /** Checks a query against the schema, clause by clause, and makes its plan. */
 final class Compiler {
-    private static final int MAX_KEYS = 4;
+    private static final int MAX_KEYS = 64;
     private static final int MAX_OUTPUTS = 64;
-    private static final int MAX_SORTS = 8;
+    private static final int MAX_SORTS = 64;
 
     /** Answers use these for themselves. */
     private static final Set<String> RESERVED = Set.of("_bounds", "_maybe");
@@ -90,23 +90,9 @@ final class Compiler {
 
     private List<Column> groupBy() {
         return atMost(MAX_KEYS, "columns in GROUP BY", select.groupBy(), term -> term).stream()
-                .map(this::key)
+                .map(names::key)
                 .distinct()
                 .toList();
-    }
-
-    private Column key(Syntax term) {
-        boolean isColumn =
-                term instanceof Syntax.Word word && names.column(word).isPresent();
-        OptionalInt item = isColumn ? OptionalInt.empty() : names.item(term);
-        if (!((item.isPresent() ? select.items().get(item.getAsInt()).value() : term) instanceof Syntax.Word word)) {
-            throw term.at().refuse("GROUP BY takes plain columns only");
-        }
-        Column column = names.requireColumn(word);
-        if (column instanceof Column.Field field && field.isMeasure()) {
-            throw term.at().refuse(column.name() + " is a measure; aggregate it instead of grouping by it");
-        }
-        return column;
     }
 
     private List<Output> outputs(GroupBinder binder) {
@@ -116,7 +102,9 @@ final class Compiler {
             Expression value = binder.nextItem();
             String name = item.alias() instanceof Syntax.Word alias
                     ? alias.text()
-                    : value instanceof Expression.KeyColumn(var column) ? column.name() : item.text();
+                    : value instanceof Expression.KeyColumn(var column) && item.value() instanceof Syntax.Word
+                            ? column.name()
+                            : item.text();
             if (!taken.add(name.toLowerCase(Locale.ROOT))) {
                 throw item.value().at().refuse("the name " + name + " is taken; give this value another with AS");
             }

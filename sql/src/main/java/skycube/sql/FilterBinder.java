@@ -13,7 +13,6 @@ import skycube.cube.Filter;
  */
 record FilterBinder(Function<Syntax.Word, Column> columns) {
     private static final BigDecimal BELOW_ALL = BigDecimal.valueOf(-1);
-    private static final BigDecimal ABOVE_ALL = BigDecimal.valueOf(Column.MAX_INTEGER + 1);
 
     Filter bind(@Nullable Syntax syntax) {
         return switch (syntax) {
@@ -37,7 +36,7 @@ record FilterBinder(Function<Syntax.Word, Column> columns) {
     private Filter like(Syntax.Word subject, Syntax pattern) {
         Column column = columns.apply(subject);
         if (column.type() != Column.Type.TEXT) {
-            throw subject.at().refuse("LIKE needs text, and " + column.name() + " is an integer; use BETWEEN");
+            throw subject.at().refuse("LIKE needs text, and " + column.name() + " is not text; use BETWEEN");
         }
         return new Filter.Like(column, text(column, pattern));
     }
@@ -47,10 +46,23 @@ record FilterBinder(Function<Syntax.Word, Column> columns) {
         if (column.type() == Column.Type.TEXT) {
             return compare(column, comparison, text(column, literal));
         }
-        if (!(literal instanceof Syntax.Numeral numeral)) {
-            throw literal.at().refuse(column.name() + " is an integer; compare it with a plain number");
-        }
-        return compare(column, comparison, numeral.value().max(BELOW_ALL).min(ABOVE_ALL));
+        BigDecimal aboveAll = BigDecimal.valueOf(column.greatest() + 1);
+        return compare(
+                column, comparison, number(column, literal).max(BELOW_ALL).min(aboveAll));
+    }
+
+    private static BigDecimal number(Column column, Syntax literal) {
+        boolean isTime = column instanceof Column.Time;
+        return switch (literal) {
+            case Syntax.Timestamp timestamp when isTime -> timestamp.millis();
+            case Syntax.Numeral numeral when !isTime -> numeral.value();
+            default ->
+                throw literal.at()
+                        .refuse(column.name()
+                                + (isTime
+                                        ? " is a time; compare it with one such as TIMESTAMP '2027-01-31 23:59:59'"
+                                        : " is an integer; compare it with a plain number"));
+        };
     }
 
     private static Filter compare(Column column, Comparison comparison, String text) {
@@ -67,7 +79,7 @@ record FilterBinder(Function<Syntax.Word, Column> columns) {
         return switch (comparison) {
             case EQUAL -> new Filter.Between(column, ceiling, floor);
             case AT_MOST -> new Filter.Between(column, 0, floor);
-            case AT_LEAST -> new Filter.Between(column, ceiling, Column.MAX_INTEGER);
+            case AT_LEAST -> new Filter.Between(column, ceiling, column.greatest());
             case UNEQUAL, GREATER, LESS -> new Filter.Not(compare(column, comparison.negated(), number));
         };
     }

@@ -48,6 +48,7 @@ final class GroupBinder {
         }
         Expression value = switch (syntax) {
             case Syntax.Word word -> named(word);
+            case Syntax.TimeBucket bucket -> inSteps(bucket);
             case Syntax.Numeral(var _, var number, boolean floating) -> Quantity.constant(number, floating);
             case Syntax.Arithmetic(var _, var operator, var left, var right) ->
                 number(left).apply(operator, number(right));
@@ -70,6 +71,9 @@ final class GroupBinder {
                         all != negated,
                         terms.stream().map(term -> condition(term, negated)).toList());
             case Syntax.Compare(var _, var comparison, var left, var right)
+            when left instanceof Syntax.Timestamp || right instanceof Syntax.Timestamp ->
+                time(left).compare(negated ? comparison.negated() : comparison, time(right));
+            case Syntax.Compare(var _, var comparison, var left, var right)
             when !(left instanceof Syntax.Text || right instanceof Syntax.Text) ->
                 number(left).compare(negated ? comparison.negated() : comparison, number(right));
             case Syntax.Compare _, Syntax.Like _ -> {
@@ -81,7 +85,27 @@ final class GroupBinder {
     }
 
     private Quantity number(Syntax syntax) {
-        return switch (value(syntax)) {
+        Expression value = value(syntax);
+        if (value.type() == Plan.OutputType.TIMESTAMP) {
+            throw syntax.at().refuse("this is a time, so it can only be compared with a TIMESTAMP");
+        }
+        return quantity(value, syntax);
+    }
+
+    /** A time, as its milliseconds. */
+    private Quantity time(Syntax syntax) {
+        if (syntax instanceof Syntax.Timestamp timestamp) {
+            return Quantity.constant(timestamp.millis(), false);
+        }
+        Expression value = value(syntax);
+        if (value.type() != Plan.OutputType.TIMESTAMP) {
+            throw syntax.at().refuse("this is no time, so it cannot be compared with a TIMESTAMP");
+        }
+        return quantity(value, syntax);
+    }
+
+    private static Quantity quantity(Expression value, Syntax syntax) {
+        return switch (value) {
             case Quantity quantity -> quantity;
             case Expression.KeyColumn(var column)
             when column.type() == Column.Type.INTEGER -> Quantity.integer(new Term.KeyValue(column));
@@ -95,7 +119,15 @@ final class GroupBinder {
         if (value(word) instanceof Expression.KeyColumn(var column)) {
             return column;
         }
-        throw word.at().refuse(word.text() + " is a number; compare it with a number");
+        throw word.at().refuse(word.text() + " is not text, so it cannot be compared with text");
+    }
+
+    private Expression inSteps(Syntax.TimeBucket bucket) {
+        Column column = names.inSteps(bucket);
+        if (!groupBy.contains(column)) {
+            throw bucket.at().refuse("these steps of " + bucket.time().text() + " must be in GROUP BY");
+        }
+        return new Expression.KeyColumn(column);
     }
 
     /** As in DuckDB, a group column comes before an alias of the same name. */

@@ -143,6 +143,9 @@ final class Parser {
         if (factor.sign != null) {
             return signed(at, Operator.of(factor.sign.getText()), factor(factor.factor()));
         }
+        if (factor.constant() != null) {
+            return constant(word(factor.name()), factor.constant());
+        }
         if (factor.name() != null) {
             return factor.call() == null ? word(factor.name()) : call(word(factor.name()), factor.call());
         }
@@ -161,12 +164,20 @@ final class Parser {
     }
 
     private static Syntax call(Syntax.Word function, DialectParser.CallContext call) {
-        return new Syntax.Call(
+        return TimeSyntax.resolve(new Syntax.Call(
                 function.at(),
                 function.text().toLowerCase(Locale.ROOT),
-                call.argument == null ? null : sum(call.argument),
+                call.arguments.stream().map(Parser::sum).toList(),
                 call.sort() == null ? null : sort(call.sort()),
-                call.expression() == null ? null : expression(call.expression()));
+                call.expression() == null ? null : expression(call.expression())));
+    }
+
+    private static Syntax constant(Syntax.Word type, DialectParser.ConstantContext constant) {
+        return TimeSyntax.constant(
+                type,
+                constant.unit == null
+                        ? unquote(constant.getText())
+                        : constant.NUMBER().getText() + " " + constant.unit.getText());
     }
 
     private static Syntax.Numeral numeral(Token token) {

@@ -11,18 +11,47 @@ import skycube.cube.View;
 
 /** A compiled query. Immutable. */
 public interface Plan {
+    /** A row has a TIMESTAMP as a Long of milliseconds, a DECIMAL as a Double, and a large INTEGER as a BigInteger. */
+    enum OutputType {
+        TEXT,
+        INTEGER,
+        DECIMAL,
+        DOUBLE,
+        TIMESTAMP
+    }
+
+    /** Which value a percentile is. A continuous one lies between the value before its place and the one after it. */
+    enum Pick {
+        DISCRETE,
+        BEFORE,
+        AFTER
+    }
+
     /**
      * @param counter the view's measure that counts the distribution's values
      * @param fraction stands for its shortest decimal; negative to count from the greatest value down
      */
-    record Percentile(int distribution, int counter, double fraction) {
+    record Percentile(int distribution, int counter, double fraction, Pick pick) {
         /**
          * Which of {@code count} ascending values it is, from 1. It never falls as the count grows by one, nor rises by
          * more.
          */
         public long rank(long count) {
-            long rank = Math.max(1, share(count));
+            long rank = switch (pick) {
+                case DISCRETE -> Math.max(1, share(count));
+                case BEFORE -> 1 + (long) Math.floor(place(fraction, count));
+                case AFTER -> 1 + (long) Math.ceil(place(fraction, count));
+            };
             return fraction < 0 ? Math.max(1, count - rank + 1) : rank;
+        }
+
+        /** Where a continuous percentile lies among that many values, from 0. It is rounded as in DuckDB. */
+        static double place(double fraction, long count) {
+            return Math.min(Math.abs(fraction) * Math.max(0, count - 1), Math.nextDown((double) Long.MAX_VALUE));
+        }
+
+        String canonical() {
+            return distribution + "@" + fraction + (pick == Pick.DISCRETE ? "" : " " + pick);
         }
 
         /** The fraction of the count, rounded up. In doubles 0.55 of 100 would be 56, so close calls are redone. */
@@ -78,6 +107,8 @@ public interface Plan {
 
     /** The names of a row's values, in the order of SELECT. */
     List<String> outputs();
+
+    List<OutputType> outputTypes();
 
     /** Those of the {@link #outputs} that are group columns, and so say which group a row is. */
     List<String> keyOutputs();

@@ -31,6 +31,11 @@ record Quantity(Term term, int scale, int top, int grain) implements Expression 
         return new Quantity(term, FLOATING, Long.SIZE, Long.SIZE + Double.PRECISION);
     }
 
+    /** Its weights are multiples of the last bit of a fraction with 15 places. */
+    static Quantity interpolation(Interpolation term) {
+        return new Quantity(term, FLOATING, Long.SIZE, 2 * Double.PRECISION);
+    }
+
     static Quantity constant(BigDecimal value, boolean floating) {
         if (floating) {
             int exponent = value.signum() == 0 ? 0 : Math.getExponent(value.doubleValue());

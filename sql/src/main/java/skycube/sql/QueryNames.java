@@ -11,7 +11,7 @@ import skycube.cube.Schema;
 /** What names mean in one query. Case never matters. */
 record QueryNames(Schema schema, List<Syntax.Item> items) {
     Optional<Column> column(Syntax.Word word) {
-        return schema.columns().stream()
+        return schema.columnsWithTimes().stream()
                 .filter(column -> word.is(column.name()))
                 .findFirst();
     }
@@ -20,7 +20,37 @@ record QueryNames(Schema schema, List<Syntax.Item> items) {
         return column(word)
                 .orElseThrow(() -> word.at()
                         .refuse("there is no column " + word.text() + "; the columns are "
-                                + schema.columns().stream().map(Column::name).collect(Collectors.joining(", "))));
+                                + schema.columnsWithTimes().stream()
+                                        .map(Column::name)
+                                        .collect(Collectors.joining(", "))));
+    }
+
+    Column inSteps(Syntax.TimeBucket bucket) {
+        if (requireColumn(bucket.time()) instanceof Column.Time time) {
+            return time.inSteps(bucket.step(), bucket.origin());
+        }
+        throw bucket.time().at().refuse(bucket.time().text() + " is no time; use ts or event_ts");
+    }
+
+    /**
+     * The column that a term of GROUP BY stands for. A column comes before an alias of its name. But a declared column
+     * that has the alias {@code ts} or {@code event_ts} keeps it, since stored queries may be older than those two.
+     */
+    Column key(Syntax term) {
+        Column named = term instanceof Syntax.Word word ? column(word).orElse(null) : null;
+        if (named != null && !(named instanceof Column.Time)) {
+            return named;
+        }
+        OptionalInt item = item(term);
+        Syntax value = item.isPresent() ? items.get(item.getAsInt()).value() : term;
+        if (value instanceof Syntax.Word word && !(requireColumn(word) instanceof Column.Time)) {
+            return requireColumn(word);
+        }
+        return switch (named != null ? term : value) {
+            case Syntax.Word word -> requireColumn(word);
+            case Syntax.TimeBucket bucket -> inSteps(bucket);
+            default -> throw term.at().refuse("GROUP BY takes plain columns, and times in steps");
+        };
     }
 
     /** Which item of SELECT has that alias. */

@@ -12,7 +12,7 @@ import skycube.cube.Filter.Between;
 record Ranges(Column column, List<Between> ranges) {
     static Ranges of(Between between) {
         long low = Math.max(0, between.low());
-        long high = Math.min(Column.MAX_INTEGER, between.high());
+        long high = Math.min(between.column().greatest(), between.high());
         return new Ranges(between.column(), low > high ? List.of() : List.of(new Between(between.column(), low, high)));
     }
 
@@ -56,7 +56,7 @@ record Ranges(Column column, List<Between> ranges) {
             gaps.add(new Between(column, from, range.low() - 1));
             from = range.high() + 1;
         }
-        gaps.add(new Between(column, from, Column.MAX_INTEGER));
+        gaps.add(new Between(column, from, column.greatest()));
         gaps.removeIf(gap -> gap.low() > gap.high());
         return new Ranges(column, gaps);
     }
@@ -69,6 +69,6 @@ record Ranges(Column column, List<Between> ranges) {
                     .toList());
         }
         Between only = ranges.getFirst();
-        return only.low() == 0 && only.high() == Column.MAX_INTEGER ? Filter.ALL : only;
+        return only.low() == 0 && only.high() == column.greatest() ? Filter.ALL : only;
     }
 }

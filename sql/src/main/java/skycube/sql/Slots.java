@@ -12,7 +12,7 @@ import skycube.cube.View.Measure;
 
 /** Numbers the totals and percentiles that a query needs, in the order in which they are first asked for. */
 final class Slots {
-    private record Quantile(Distribution distribution, double fraction) {}
+    private record Quantile(Distribution distribution, double fraction, Plan.Pick pick) {}
 
     private final List<Measure> measures = new ArrayList<>(List.of(Measure.RECORDS));
     private final List<Distribution> distributions = new ArrayList<>();
@@ -27,9 +27,9 @@ final class Slots {
     }
 
     /** Percentiles follow the measures, so the number holds only once all of those are known. */
-    int of(Distribution distribution, double fraction) {
+    int of(Distribution distribution, double fraction, Plan.Pick pick) {
         indexIn(distributions, distribution);
-        return measures.size() + indexIn(quantiles, new Quantile(distribution, fraction));
+        return measures.size() + indexIn(quantiles, new Quantile(distribution, fraction, pick));
     }
 
     int size() {
@@ -46,7 +46,8 @@ final class Slots {
                         (Distribution distribution) -> distribution.column().name())
                 .thenComparing(distribution -> distribution.filter().canonical()));
         quantiles.sort(Comparator.comparing((Quantile quantile) -> distributions.indexOf(quantile.distribution()))
-                .thenComparing(Quantile::fraction));
+                .thenComparing(Quantile::fraction)
+                .thenComparing(Quantile::pick));
     }
 
     View view(Filter filter, List<Column> keys) {
@@ -58,7 +59,8 @@ final class Slots {
                 .map(quantile -> new Plan.Percentile(
                         distributions.indexOf(quantile.distribution()),
                         counter(quantile.distribution().filter()),
-                        quantile.fraction()))
+                        quantile.fraction(),
+                        quantile.pick()))
                 .toList();
     }
 

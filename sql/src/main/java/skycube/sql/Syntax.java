@@ -33,11 +33,19 @@ sealed interface Syntax {
 
     record Arithmetic(Position at, Operator operator, Syntax left, Syntax right) implements Syntax {}
 
-    /** @param argument null for {@code *} */
+    /** A TIMESTAMP, in milliseconds since the epoch. */
+    record Timestamp(Position at, BigDecimal millis) implements Syntax {}
+
+    record Duration(Position at, long millis) implements Syntax {}
+
+    /** A time that is rounded down to steps, of which one begins at the origin. Both are in milliseconds. */
+    record TimeBucket(Position at, Word time, long step, long origin) implements Syntax {}
+
+    /** @param arguments none for {@code *} */
     record Call(
             Position at,
             String function,
-            @Nullable Syntax argument,
+            List<Syntax> arguments,
             @Nullable Sort within,
             @Nullable Syntax filter) implements Syntax {}
 

@@ -9,7 +9,14 @@ import skycube.cube.Column;
  * A number computed from a group. It can be bounded quickly, or computed slowly and exactly if its totals are known.
  */
 sealed interface Term
-        permits Total, Average, Term.Constant, Term.KeyValue, Term.Floating, Term.Arithmetic, Term.Quotient {
+        permits Total,
+                Average,
+                Interpolation,
+                Term.Constant,
+                Term.KeyValue,
+                Term.Floating,
+                Term.Arithmetic,
+                Term.Quotient {
     /** Sets and returns the group's {@link Cursor#register} of that depth, and may use deeper ones. */
     Interval bound(Cursor group, int depth);
 

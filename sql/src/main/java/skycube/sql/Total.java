@@ -63,7 +63,7 @@ sealed interface Total extends Term {
     }
 
     /** A minimum or maximum. It needs no counter, since no value equals its fold's identity. */
-    record Extreme(int slot, Fold fold, boolean filtered) implements Total {
+    record Extreme(int slot, Fold fold, boolean filtered, boolean isTime) implements Total {
         @Override
         public Interval bound(Cursor group, int depth) {
             if (isEmpty(group)) {

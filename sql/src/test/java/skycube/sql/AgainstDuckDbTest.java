@@ -3,6 +3,7 @@ package skycube.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
@@ -61,6 +62,36 @@ class AgainstDuckDbTest {
                                 .isEqualTo(row.getLast());
                     }
                 }
+            }
+        }
+    }
+
+    @Test
+    void aContinuousPercentileHasDuckDbsLastBit() throws SQLException {
+        var random = new SplittableRandom(1);
+        try (var duck = new Duck()) {
+            for (int count = 1; count < 60; count++) {
+                List<Request> requests = Stream.generate(() -> Request.random(random))
+                        .limit(count)
+                        .toList();
+                duck.load(requests);
+                String fraction = BigDecimal.valueOf(random.nextLong(1_000_000_000_000_000L), 15)
+                        .setScale(1 + count % 15, RoundingMode.DOWN)
+                        .toPlainString();
+                String sql = """
+                        SELECT median(bytes), quantile_cont(bytes, %1$s), quantile_cont(status, %1$s),
+                               percentile_cont(%1$s) WITHIN GROUP (ORDER BY bytes DESC) FROM requests""".formatted(fraction);
+                Plan plan = Plan.compile(Schema.CDN, sql);
+
+                Row row = plan.evaluate(Knowledge.exact(plan, requests))
+                        .page(0, 1)
+                        .getFirst();
+
+                assertThat(row.values())
+                        .as(sql)
+                        .isEqualTo(duck.rows(sql).getFirst().stream()
+                                .map(Row.Exact::new)
+                                .toList());
             }
         }
     }

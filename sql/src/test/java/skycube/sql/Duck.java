@@ -3,6 +3,9 @@ package skycube.sql;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -18,12 +21,16 @@ final class Duck implements AutoCloseable {
     }
 
     void load(List<Request> requests) throws SQLException {
-        List<Column> columns = Schema.CDN.columns();
+        List<Column> columns = Schema.CDN.columnsWithTimes();
         run(columns.stream()
-                .map(column -> column.name() + (column.type() == Column.Type.TEXT ? " TEXT" : " BIGINT"))
+                .map(column -> column.name()
+                        + (column instanceof Column.Time
+                                ? " TIMESTAMP"
+                                : column.type() == Column.Type.TEXT ? " TEXT" : " BIGINT"))
                 .collect(Collectors.joining(", ", "CREATE OR REPLACE TABLE requests (", ")")));
-        try (var insert = connection.prepareStatement(
-                "INSERT INTO requests VALUES (?" + ", ?".repeat(columns.size() - 1) + ")")) {
+        try (var insert = connection.prepareStatement(columns.stream()
+                .map(column -> column instanceof Column.Time ? "epoch_ms(?::BIGINT)" : "?")
+                .collect(Collectors.joining(", ", "INSERT INTO requests VALUES (", ")")))) {
             for (Request request : requests) {
                 for (int i = 0; i < columns.size(); i++) {
                     insert.setObject(i + 1, request.get(columns.get(i).name()));
@@ -40,12 +47,17 @@ final class Duck implements AutoCloseable {
             while (result.next()) {
                 var row = new ArrayList<>();
                 for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                    row.add(result.getObject(column));
+                    Object value = result.getObject(column);
+                    row.add(value instanceof Timestamp ? millis(result.getObject(column, LocalDateTime.class)) : value);
                 }
                 rows.add(row);
             }
             return rows;
         }
+    }
+
+    private static Object millis(LocalDateTime time) {
+        return time.toInstant(ZoneOffset.UTC).toEpochMilli();
     }
 
     private void run(String sql) throws SQLException {

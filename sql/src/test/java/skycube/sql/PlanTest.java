@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import skycube.cube.Column;
 import skycube.cube.Filter;
 import skycube.cube.Place;
 import skycube.cube.Schema;
@@ -92,11 +93,22 @@ class PlanTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             SELECT count(*) FROM logs                                 | 22 | the only one is requests
-            SELECT count(*) FROM requests WHERE staus = 1             | 37 | the columns are domain
+            SELECT count(*) FROM requests WHERE staus = 1             | 37 | the columns are ts, event_ts, domain
             SELECT domain, count(*) FROM requests                     |  8 | must be in GROUP BY
-            SELECT count(*) FROM requests GROUP BY bytes              | 40 | is a measure
+            SELECT count(*) FROM requests GROUP BY bytes + 1          | 40 | plain columns
+            SELECT sum(ts) FROM requests                              |  8 | take min or max
+            SELECT max(ts) - min(ts) FROM requests                    |  8 | this is a time
+            SELECT count(*) FROM requests WHERE ts > 1799000000000    | 42 | is a time
+            SELECT count(*) FROM requests WHERE bytes > epoch_ms(5)   | 45 | plain number
+            SELECT count(*) FROM requests HAVING count(*) > epoch_ms(5) | 38 | this is no time
+            SELECT count(*) FROM requests WHERE ts > TIMESTAMP '2027-02-30' | 42 | write a time in UTC
+            SELECT count(*) FROM requests GROUP BY date_trunc('month', ts) | 40 | millisecond to week
+            SELECT count(*) FROM requests GROUP BY date_trunc('day', bytes) | 58 | is no time
+            SELECT count(*) FROM requests GROUP BY time_bucket(INTERVAL 0 SECOND, ts) | 40 | from 1 ms
+            SELECT date_trunc('day', ts) AS ts FROM requests GROUP BY ts |  8 | must be in GROUP BY
+            SELECT quantile_cont(bytes) FROM requests                 |  8 | quantile_cont(column, p)
             SELECT count(DISTINCT domain) FROM requests               | 14 | DISTINCT is not supported
-            SELECT median(bytes) FROM requests                        |  8 | no function median
+            SELECT stddev(bytes) FROM requests                        |  8 | no function stddev
             SELECT sum(domain) FROM requests                          | 12 | needs an integer column
             SELECT sum(bytes * 8) FROM requests                       |  8 | do arithmetic outside it
             SELECT count(*) FROM requests WHERE status = '200'        | 46 | plain number
@@ -134,6 +146,29 @@ class PlanTest {
                 "count(*) AS a0" + doubling)) {
             assertThatThrownBy(() -> plan("SELECT " + value + " FROM requests")).isInstanceOf(SqlException.class);
         }
+    }
+
+    @Test
+    void stepsOfTimeShareAViewHoweverTheyAreSpelled() {
+        assertThat(Stream.of(
+                                "date_trunc('MINUTE', ts)",
+                                "time_bucket(INTERVAL 60 SECOND, ts)",
+                                "time_bucket(INTERVAL '1 minute', ts, epoch_ms(120000))")
+                        .map(key -> plan("SELECT count(*) FROM requests GROUP BY " + key)
+                                .view())
+                        .distinct())
+                .hasSize(1);
+    }
+
+    @Test
+    void aDeclaredColumnHidesTheTimeOfItsName() {
+        var declared = new Column.Field("event_ts", Column.Type.INTEGER, 0, true);
+
+        Plan plan = Plan.compile(
+                new Schema("t", List.of(declared), List.of()), "SELECT max(event_ts), max(ts), avg(event_ts) FROM t");
+
+        assertThat(plan.outputTypes())
+                .containsExactly(Plan.OutputType.INTEGER, Plan.OutputType.TIMESTAMP, Plan.OutputType.DOUBLE);
     }
 
     @Test

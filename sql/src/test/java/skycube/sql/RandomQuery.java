@@ -12,18 +12,35 @@ import java.util.stream.Stream;
 record RandomQuery(String sql, String oracleSql, String ungatedSql, int keyCount) {
     private static final List<String> KEYS =
             List.of("domain", "path", "status", "site", "region", "parent_domain", "section", "status_class");
+    private static final List<String> RARER_KEYS = List.of(
+            "bytes",
+            "latency_us",
+            "ts",
+            "event_ts",
+            "date_trunc('second', ts)",
+            "date_trunc('minute', event_ts)",
+            "date_trunc('hour', event_ts)",
+            "date_trunc('day', ts)",
+            "date_trunc('week', ts)",
+            "time_bucket(INTERVAL 7 SECOND, ts)",
+            "time_bucket(INTERVAL '11 minutes', event_ts)",
+            "time_bucket(INTERVAL '5 days', event_ts)",
+            "time_bucket(INTERVAL '15001 milliseconds', ts, TIMESTAMP '2030-01-01 00:00:01')");
     private static final List<String> COMPARISONS = List.of("=", "<>", "<", "<=", ">", ">=", "!=");
 
     /** The group columns come first in SELECT, so that a row's key is its first values. */
     static RandomQuery of(SplittableRandom random) {
         var draw = new Draw(random);
-        List<String> keys = Stream.generate(() -> draw.one(KEYS))
-                .limit(random.nextInt(4))
+        List<String> keys = Stream.generate(() -> draw.one(random.nextInt(4) == 0 ? RARER_KEYS : KEYS))
+                .limit(random.nextInt(random.nextInt(8) == 0 ? 12 : 4))
                 .distinct()
                 .toList();
         var items = new ArrayList<>(keys);
         items.add(draw.aggregate() + " AS v0");
         IntStream.range(1, 1 + random.nextInt(3)).forEach(i -> items.add(draw.value(2, keys) + " AS v" + i));
+        if (random.nextInt(4) == 0) {
+            items.add(draw.timeAggregate() + " AS t");
+        }
         String groups = "SELECT " + String.join(", ", items) + " FROM requests"
                 + (random.nextBoolean() ? " WHERE " + draw.filter(2) : "")
                 + clause(" GROUP BY ", keys.stream());
@@ -45,7 +62,8 @@ record RandomQuery(String sql, String oracleSql, String ungatedSql, int keyCount
 
     private record Draw(SplittableRandom random) {
         String filter(int depth) {
-            return switch (random.nextInt(depth == 0 ? 3 : 0, 9)) {
+            return switch (random.nextInt(depth == 0 ? 3 : 0, 11)) {
+                case 9, 10 -> timeTest(one("ts", "event_ts"));
                 case 0 -> "(" + filter(depth - 1) + " AND " + filter(depth - 1) + ")";
                 case 1 -> "(" + filter(depth - 1) + " OR " + filter(depth - 1) + ")";
                 case 2 -> "NOT " + filter(depth - 1);
@@ -75,18 +93,49 @@ record RandomQuery(String sql, String oracleSql, String ungatedSql, int keyCount
             };
         }
 
+        String timeTest(String subject) {
+            return switch (random.nextInt(4)) {
+                case 0 -> subject + one(" ", " NOT ") + "IN (" + time() + ", " + time() + ")";
+                case 1 -> subject + one(" ", " NOT ") + "BETWEEN " + time() + " AND " + time();
+                case 2 -> time() + " " + one(COMPARISONS) + " " + subject;
+                default -> subject + " " + one(COMPARISONS) + " " + time();
+            };
+        }
+
+        String time() {
+            return random.nextBoolean()
+                    ? "epoch_ms(" + Request.random(random).booked() + ")"
+                    : "TIMESTAMP '"
+                            + one(
+                                    "2027-01-04",
+                                    "2027-01-03 23:59:05",
+                                    "2027-01-03T23:58:30.001",
+                                    "2027-01-04 00:00:00.0005",
+                                    "1960-01-01",
+                                    "9999-12-31")
+                            + "'";
+        }
+
+        String timeAggregate() {
+            return one("min", "max") + one("(ts)", "(event_ts)") + one("", " FILTER (WHERE " + filter(0) + ")");
+        }
+
         String text(String column) {
             return "'" + String.valueOf(Request.random(random).get(column)).replace("'", "''") + "'";
         }
 
         String aggregate() {
             String column = one("bytes", "latency_us", "status");
-            String call = switch (random.nextInt(5)) {
+            String fraction = one("0", "0.07", "0.5", "0.55", "0.99", "1.0");
+            String call = switch (random.nextInt(6)) {
+                case 5 ->
+                    one("median(%s)", "quantile_disc(%s, %s)", "quantile_cont(%s, %s)")
+                            .formatted(column, fraction);
                 case 0, 1 -> "count(*)";
                 case 2, 3 -> one("sum", "sum", "min", "max", "avg") + "(" + column + ")";
                 default ->
-                    "percentile_disc(" + one("0", "0.07", "0.5", "0.55", "0.99", "1.0") + ") WITHIN GROUP (ORDER BY "
-                            + column + one("", " DESC") + ")";
+                    one("percentile_disc(", "percentile_disc(", "percentile_cont(") + fraction
+                            + ") WITHIN GROUP (ORDER BY " + column + one("", " DESC") + ")";
             };
             return call + (random.nextInt(3) == 0 ? " FILTER (WHERE " + filter(1) + ")" : "");
         }
@@ -104,18 +153,26 @@ record RandomQuery(String sql, String oracleSql, String ungatedSql, int keyCount
 
         String having(int depth, List<String> keys) {
             String key = keys.isEmpty() ? "status" : one(keys);
-            return switch (random.nextInt(depth == 0 ? 3 : 0, 8)) {
+            return switch (random.nextInt(depth == 0 ? 3 : 0, 9)) {
+                case 8 -> timeTest(timeAggregate());
                 case 0, 1 -> "(" + having(depth - 1, keys) + one(" AND ", " OR ") + having(depth - 1, keys) + ")";
                 case 2 -> "NOT " + having(depth - 1, keys);
-                case 3 -> keys.isEmpty() ? "v0 IN (1, 2)" : key.startsWith("status") ? integerTest(key) : textTest(key);
+                case 3 -> keys.isEmpty() ? "v0 IN (1, 2)" : keyTest(key);
                 case 4 -> "v0 BETWEEN 2 AND 500.5";
                 default -> value(1, keys) + " " + one(COMPARISONS) + " " + one("3", "0.5", "v0", "1000");
             };
         }
 
+        String keyTest(String key) {
+            if (key.matches(".*\\b(event_)?ts\\b.*")) {
+                return timeTest(key);
+            }
+            return key.matches("status.*|bytes|latency_us") ? integerTest(key) : textTest(key);
+        }
+
         String sort(List<String> keys) {
             String key = keys.isEmpty() ? "1" : one(keys);
-            return one("v0", "v0", "count(*)", key, aggregate() + " - " + value(1, keys))
+            return one("v0", "v0", "count(*)", key, timeAggregate(), aggregate() + " - " + value(1, keys))
                     + one(" DESC", " DESC", "", " ASC NULLS LAST");
         }
 

@@ -9,7 +9,15 @@ import skycube.cube.Filter;
 import skycube.cube.Place;
 
 /** A record of the default schema, with its columns and filters worked out in the plainest way. */
-record Request(String domain, String path, long status, long bytes, long latency, Place place) {
+record Request(
+        String domain, String path, long status, long bytes, long latency, Place place, long booked, long happened) {
+    /** A Sunday's last minute but one, so that every unit of time has a boundary among the records. */
+    static final long START = 1_799_020_680_000L;
+
+    Request(String domain, String path, long status, long bytes, long latency, Place place) {
+        this(domain, path, status, bytes, latency, place, START, START);
+    }
+
     /** Some sort differently by UTF-8 bytes than by UTF-16 units. */
     private static final List<String> DOMAINS =
             List.of("a.com", "a.b.com", "www.b.com", "b.com", "\uff21.de", "\ud83d\ude00.de", "it's.x.org", "");
@@ -19,17 +27,22 @@ record Request(String domain, String path, long status, long bytes, long latency
             List.of(new Place("fra", "europe"), new Place("ams", "europe"), new Place("gru", "america"));
 
     static Request random(SplittableRandom random) {
+        long booked = START + random.nextInt(40) * 5_000L + random.nextInt(-1, 2);
         return new Request(
                 DOMAINS.get(random.nextInt(1 + random.nextInt(DOMAINS.size()))),
                 PATHS.get(random.nextInt(PATHS.size())),
                 new long[] {200, 200, 200, 204, 404, 500, 503}[random.nextInt(7)],
                 random.nextInt(4) == 0 ? 0 : random.nextLong(1L << random.nextInt(41)),
                 random.nextInt(600),
-                PLACES.get(random.nextInt(PLACES.size())));
+                PLACES.get(random.nextInt(PLACES.size())),
+                booked,
+                booked - (random.nextInt(4) == 0 ? random.nextInt(200_000_000) : 0));
     }
 
     Object get(String column) {
         return switch (column) {
+            case "ts" -> booked;
+            case "event_ts" -> happened;
             case "domain" -> domain;
             case "path" -> path;
             case "status" -> status;
@@ -45,6 +58,9 @@ record Request(String domain, String path, long status, long bytes, long latency
     }
 
     long integer(Column column) {
+        if (column instanceof Column.Time(boolean isBooked, long step, long offset)) {
+            return ((isBooked ? booked : happened) - offset) / step * step + offset;
+        }
         return (Long) get(column.name());
     }
 

@@ -137,16 +137,17 @@ public final class Aggregator {
 
     private void totalGathered() {
         if (gathering.size() > 0) {
-            total(gathering.take(), gatheredSpan);
+            List<Booked> parts = gathering.batches();
+            total(gathering.take(), parts, gatheredSpan);
         }
     }
 
-    private void total(Batch batch, Span span) {
+    private void total(Batch batch, List<Booked> parts, Span span) {
         long[] times = batch.times();
         left.selectAll(batch.size());
         left.keepBetween(times, span.start(), span.end() - 1);
         if (left.size > 0) {
-            columns.turnTo(batch);
+            columns.turnTo(batch, parts);
             router.prepare();
         }
         while (left.size > 0) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import skycube.cube.Column;
 import skycube.cube.Filter;
 import skycube.cube.Filter.And;
@@ -26,25 +27,38 @@ public final class Binding {
 
     /** A view of the same shape, and with the same totals at that place, that names no location. */
     public static View bind(View view, Place place) {
-        return new View(
-                bind(view.filter(), place),
+        return settle(
+                view,
                 view.keys(),
+                test -> test instanceof Between
+                        ? test
+                        : settle(TextMatcher.of(test), place).orElse(test));
+    }
+
+    /**
+     * The view with those keys, and with simpler filters.
+     *
+     * @param verdicts turns each single test into {@link Filter#ALL} or {@link Filter#NONE}, or leaves it as it is
+     */
+    static View settle(View view, List<Column> keys, UnaryOperator<Filter> verdicts) {
+        return new View(
+                bind(view.filter(), verdicts),
+                keys,
                 view.measures().stream()
                         .map(measure ->
-                                new View.Measure(measure.fold(), measure.column(), bind(measure.filter(), place)))
+                                new View.Measure(measure.fold(), measure.column(), bind(measure.filter(), verdicts)))
                         .toList(),
                 view.distributions().stream()
-                        .map(values -> new View.Distribution(values.column(), bind(values.filter(), place)))
+                        .map(values -> new View.Distribution(values.column(), bind(values.filter(), verdicts)))
                         .toList());
     }
 
-    private static Filter bind(Filter filter, Place place) {
+    private static Filter bind(Filter filter, UnaryOperator<Filter> verdicts) {
         return switch (filter) {
-            case And(var terms) -> join(terms, place, Filter.ALL, Filter.NONE, And::new);
-            case Or(var terms) -> join(terms, place, Filter.NONE, Filter.ALL, Or::new);
-            case Not(var term) -> negate(bind(term, place));
-            case Between between -> between;
-            case In _, Before _, Like _ -> settle(TextMatcher.of(filter), place).orElse(filter);
+            case And(var terms) -> join(terms, verdicts, Filter.ALL, Filter.NONE, And::new);
+            case Or(var terms) -> join(terms, verdicts, Filter.NONE, Filter.ALL, Or::new);
+            case Not(var term) -> negate(bind(term, verdicts));
+            case Between _, In _, Before _, Like _ -> verdicts.apply(filter);
         };
     }
 
@@ -61,9 +75,13 @@ public final class Binding {
     }
 
     private static Filter join(
-            List<Filter> terms, Place place, Filter neutral, Filter deciding, Function<List<Filter>, Filter> joiner) {
+            List<Filter> terms,
+            UnaryOperator<Filter> verdicts,
+            Filter neutral,
+            Filter deciding,
+            Function<List<Filter>, Filter> joiner) {
         List<Filter> left = terms.stream()
-                .map(term -> bind(term, place))
+                .map(term -> bind(term, verdicts))
                 .filter(term -> !term.equals(neutral))
                 .toList();
         return left.contains(deciding) ? deciding : left.size() == 1 ? left.getFirst() : joiner.apply(left);

@@ -2,6 +2,7 @@ package skycube.cube.aggregate;
 
 import com.github.luben.zstd.Zstd;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Cells;
@@ -31,19 +32,37 @@ public record Chunk(byte[] totals, byte[] values) {
 
     /** @param runs by distribution, then by the row of its histogram */
     static Chunk of(Partial partial, List<List<byte[]>> runs) {
-        var totals = new ByteWriter();
         var values = new ByteWriter();
-        write(partial.groups(), totals);
         for (int distribution = 0; distribution < runs.size(); distribution++) {
             Cells histogram = partial.histograms().get(distribution);
-            write(histogram, totals);
             values.varint(histogram.size());
             for (int cell = 0; cell < histogram.size(); cell++) {
                 values.bytes(histogram.keys().get(cell))
                         .bytes(runs.get(distribution).get(cell));
             }
         }
-        return new Chunk(pack(totals.toArray()), values.toArray());
+        return new Chunk(totalsOf(partial), values.toArray());
+    }
+
+    static byte[] totalsOf(Partial partial) {
+        var totals = new ByteWriter();
+        write(partial.groups(), totals);
+        partial.histograms().forEach(histogram -> write(histogram, totals));
+        return pack(totals.toArray());
+    }
+
+    /** A chunk's second part, with each cell's key replaced. */
+    static byte[] withOtherKeys(byte[] values, UnaryOperator<byte[]> replacement) {
+        var in = new ByteReader(values);
+        var out = new ByteWriter();
+        while (in.remaining() > 0) {
+            int cells = in.count();
+            out.varint(cells);
+            for (int cell = 0; cell < cells; cell++) {
+                out.bytes(replacement.apply(in.bytes())).bytes(in.bytes());
+            }
+        }
+        return out.toArray();
     }
 
     public long size() {

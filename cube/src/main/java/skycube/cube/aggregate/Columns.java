@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import skycube.cube.Batch;
+import skycube.cube.Booked;
 import skycube.cube.Column;
 
 /** The columns of the batch at hand. Each is worked out when the first view needs it, and then shared by all. */
@@ -11,15 +12,22 @@ final class Columns {
     private final Map<Column, TextColumn> texts = new HashMap<>();
     private final Map<Column, IntegerColumn> integers = new HashMap<>();
     private Batch batch = new Batch(0, new long[0], List.of());
+    private List<Booked> parts = List.of();
     private long turn;
 
-    void turnTo(Batch next) {
+    /** @param next the records of those parts in one batch, with the times at which they are booked */
+    void turnTo(Batch next, List<Booked> nextParts) {
         batch = next;
+        parts = nextParts;
         turn++;
     }
 
     Batch batch() {
         return batch;
+    }
+
+    List<Booked> parts() {
+        return parts;
     }
 
     /** Changes with each batch, which tells a cache that it is stale. It is 0 before the first. */
@@ -44,6 +52,7 @@ final class Columns {
         return switch (column) {
             case Column.Field field -> field;
             case Column.Level level -> level.source();
+            case Column.Time _ -> throw new IllegalArgumentException(column.name() + " comes from no field");
             case Column.Location _ -> throw new IllegalArgumentException(column.name() + " must be bound first");
         };
     }

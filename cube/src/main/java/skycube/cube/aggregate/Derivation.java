@@ -47,8 +47,9 @@ public final class Derivation {
                                 columnsOf(wanted.filter()),
                                 wanted.measures().stream().flatMap(measure -> columnsOf(measure.filter())))
                         .flatMap(columns -> columns)
-                        .allMatch(column ->
-                                source.keys().contains(column) || source.keys().contains(Columns.source(column)));
+                        .allMatch(column -> source.keys().contains(column)
+                                || (column instanceof Column.Level level
+                                        && source.keys().contains(level.source())));
         return possible ? Optional.of(new Derivation(source, wanted)) : Optional.empty();
     }
 

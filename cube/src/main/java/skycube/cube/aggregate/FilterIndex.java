@@ -35,11 +35,15 @@ final class FilterIndex {
                                     .map(text -> name(new Key().text(text)))
                                     .toList()));
                 case Filter.Between(var column, long low, long high)
-                when low == high && low >= 0 && !Columns.source(column).isMeasure() ->
+                when low == high && low >= 0 && hasFewValues(column) ->
                     Optional.of(new Equality(column, List.of(name(new Key().integer(low)))));
                 case Filter.Or(var terms) -> union(terms);
                 default -> Optional.empty();
             };
+        }
+
+        private static boolean hasFewValues(Column column) {
+            return !(column instanceof Column.Time) && !Columns.source(column).isMeasure();
         }
 
         private static Optional<Equality> union(List<Filter> terms) {

@@ -4,44 +4,67 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import skycube.cube.Batch;
+import skycube.cube.Booked;
 import skycube.cube.Column;
 import skycube.cube.Key;
 
-/** An integer field or level. Filters and measures read its values; only a group column needs its dictionary. */
+/** An integer field, a level or a time. Filters and measures read its values; only a group column needs its dictionary. */
 final class IntegerColumn extends CodedColumn {
     /** Values below this, such as every status, find their entry in an array. */
     private static final int SMALL = 1024;
 
     private final Columns columns;
     private final Column column;
-    private final Column.Field source;
     private final int[] smallEntries = new int[SMALL];
     private final LongArrayList valueOfEntry = new LongArrayList();
-    private long[] coarsened = {};
-    private long coarsenedTurn;
+    private long[] computed = {};
+    private long computedTurn;
 
     IntegerColumn(Columns columns, Column column) {
         super(columns);
         this.columns = columns;
         this.column = column;
-        this.source = Columns.source(column);
     }
 
     /** By record. */
     long[] values() {
         Batch batch = columns.batch();
-        long[] fine = batch.integers(source);
-        if (!(column instanceof Column.Level level)) {
-            return fine;
+        if (column instanceof Column.Field field) {
+            return batch.integers(field);
         }
-        if (coarsenedTurn != columns.turn()) {
-            coarsenedTurn = columns.turn();
-            coarsened = coarsened.length >= batch.size() ? coarsened : new long[batch.size()];
-            for (int record = 0; record < batch.size(); record++) {
-                coarsened[record] = level.rule().apply(fine[record]);
+        if (computedTurn != columns.turn()) {
+            computedTurn = columns.turn();
+            computed = computed.length >= batch.size() ? computed : new long[batch.size()];
+            compute(batch);
+        }
+        return computed;
+    }
+
+    private void compute(Batch batch) {
+        switch (column) {
+            case Column.Level level -> coarsen(level, batch.integers(level.source()), batch.size());
+            case Column.Time time when time.isBooked() -> roundDown(time, batch.times(), batch.size(), 0);
+            case Column.Time time -> {
+                int at = 0;
+                for (Booked part : columns.parts()) {
+                    roundDown(time, part.batch().times(), part.batch().size(), at);
+                    at += part.batch().size();
+                }
             }
+            case Column.Field _, Column.Location _ -> throw new IllegalStateException(column + " is not computed");
         }
-        return coarsened;
+    }
+
+    private void coarsen(Column.Level level, long[] fine, int size) {
+        for (int record = 0; record < size; record++) {
+            computed[record] = level.rule().apply(fine[record]);
+        }
+    }
+
+    private void roundDown(Column.Time time, long[] times, int size, int at) {
+        for (int record = 0; record < size; record++) {
+            computed[at + record] = time.stepOf(times[record]);
+        }
     }
 
     @Override

@@ -52,7 +52,7 @@ class ConditionsTest {
             batch.add(0, "example.com", "/", 200L, bytes, 1L);
         }
         var columns = new Columns();
-        columns.turnTo(batch.build());
+        columns.turnTo(batch.build(), List.of());
         var selection = new Selection();
         selection.selectAll(records);
         new Conditions(columns).of(new Filter.Or(List.copyOf(ranges))).narrow(selection);

@@ -132,6 +132,7 @@ public final class Truth implements AutoCloseable {
                 .map(column -> switch (column) {
                     case Column.Field field -> '"' + field.name() + '"';
                     case Column.Level level -> coarsened('"' + level.source().name() + '"', level.rule());
+                    case Column.Time time -> throw new IllegalArgumentException(time.name() + " is not declared");
                     case Column.Location location -> Duck.quote(location.of(place));
                 })
                 .collect(Collectors.joining(", "));

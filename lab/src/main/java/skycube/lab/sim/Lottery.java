@@ -187,7 +187,7 @@ final class Lottery {
             queries.add(standing(Question.by("site", Value.HITS).where(REGION_FILTER), true));
         }
         if (seed > SEEDS_WITH_FEW_REGION_CHANGES) {
-            Question byRegion = question(Question.by(one("region", "region domain"), one(Value.values()))
+            Question byRegion = question(Question.by(one("region", "region domain"), one(Value.USUAL))
                     .where(one(Where.ALL, REGION_FILTER, FEW_SITES.getLast())));
             queries.add(standing(byRegion, false));
             lookBacks = List.of(byRegion);
@@ -232,7 +232,7 @@ final class Lottery {
 
     private Question plain() {
         List<Value> common = List.of(Value.HITS, Value.HITS, Value.TOTAL_BYTES, Value.ERROR_RATE);
-        Value[] values = Stream.generate(() -> random.nextBoolean() ? one(common) : one(Value.values()))
+        Value[] values = Stream.generate(() -> random.nextBoolean() ? one(common) : one(Value.USUAL))
                 .limit(random.nextInt(1, 4))
                 .distinct()
                 .toArray(Value[]::new);

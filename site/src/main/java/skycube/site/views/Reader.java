@@ -163,7 +163,9 @@ final class Reader {
                         retained.shelf(ask.view, ask.snapshot),
                         panes.shelf(ask.view, ask.snapshot),
                         memory,
-                        standing.shelf(ask.view, ask.snapshot)));
+                        standing.shelf(ask.view, ask.snapshot),
+                        TimelessShelf.of(ask.view, timeless -> panes.shelf(timeless, ask.snapshot)),
+                        TimelessShelf.of(ask.view, timeless -> standing.shelf(timeless, ask.snapshot))));
     }
 
     private Cover.Extent extent(Ask ask) {

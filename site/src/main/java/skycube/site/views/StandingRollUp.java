@@ -15,6 +15,7 @@ import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.View.Measure;
 import skycube.cube.aggregate.Derivation;
+import skycube.cube.aggregate.TimeBinding;
 import skycube.site.Horizon;
 import skycube.site.Records;
 
@@ -76,7 +77,8 @@ final class StandingRollUp {
      * @throws RollUpPendingException if a node that is out of reach may have one, or if a fresh copy could not be read
      */
     boolean copyLacking(Reader.Ask ask, Set<Span> copied) {
-        if (Derivation.of(view.view(), ask.view().view()).isEmpty()) {
+        if (Derivation.of(view.view(), TimeBinding.withinAllLimits(ask.view().view()))
+                .isEmpty()) {
             return false;
         }
         Horizon horizon = records.get().horizon();

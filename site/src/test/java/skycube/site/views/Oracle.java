@@ -30,8 +30,12 @@ import skycube.cube.View;
 final class Oracle {
     static final Place PLACE = new Place("fra", "europe");
 
-    record Saved(long position, long time, String domain, String path, long status, long bytes, long latency) {
+    record Saved(
+            long position, long time, long ownTime, String domain, String path, long status, long bytes, long latency) {
         Object get(Column column) {
+            if (column instanceof Column.Time(boolean isBooked, long step, long offset)) {
+                return ((isBooked ? time : ownTime) - offset) / step * step + offset;
+            }
             int secondSlash = path.indexOf('/', path.indexOf('/') + 1);
             return switch (column.name()) {
                 case "domain" -> domain;
@@ -59,6 +63,7 @@ final class Oracle {
             saved.add(new Saved(
                     booked.position(),
                     booked.time(i),
+                    batch.times()[i],
                     batch.texts(fields.get(0)).text(i),
                     batch.texts(fields.get(1)).text(i),
                     batch.integers(fields.get(2))[i],

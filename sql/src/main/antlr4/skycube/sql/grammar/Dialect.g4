@@ -26,10 +26,12 @@ test        : IN '(' sum (',' sum)* ')' | BETWEEN sum AND sum | LIKE sum ;
 
 sum         : product (operators+=('+' | '-') product)* ;
 product     : factor (operators+=('*' | '/') factor)* ;
-factor      : sign=('+' | '-') factor | NUMBER | STRING | '(' expression ')' | name call? ;
-call        : '(' ('*' | argument=sum) ')'
+factor      : sign=('+' | '-') factor | NUMBER | STRING | '(' expression ')' | name (call | constant)? ;
+call        : '(' ('*' | arguments+=sum (',' arguments+=sum)*) ')'
               (WITHIN GROUP '(' ORDER BY sort ')')?
               (FILTER '(' WHERE expression ')')? ;
+// What follows TIMESTAMP or INTERVAL. Those are no keywords, since queries may use them as names.
+constant    : STRING | NUMBER unit=WORD ;
 name        : WORD | QUOTED | LAST | NULLS ;
 
 AND: 'and';  AS: 'as';  ASC: 'asc';  BETWEEN: 'between';  BY: 'by';  DESC: 'desc';  FILTER: 'filter';  FROM: 'from';

@@ -12,9 +12,30 @@ public record Hit(
         String section,
         long status,
         long bytes,
-        long latency) {
+        long latency,
+        long booked) {
+    /** One that is not late. */
+    public Hit(
+            long time,
+            Place place,
+            String domain,
+            String parent,
+            String path,
+            String section,
+            long status,
+            long bytes,
+            long latency) {
+        this(time, place, domain, parent, path, section, status, bytes, latency, time);
+    }
+
     Hit at(Place other) {
-        return new Hit(time, other, domain, parent, path, section, status, bytes, latency);
+        return new Hit(time, other, domain, parent, path, section, status, bytes, latency, booked);
+    }
+
+    Hit savedAfterSeal(long sealedBefore) {
+        return time >= sealedBefore
+                ? this
+                : new Hit(time, place, domain, parent, path, section, status, bytes, latency, sealedBefore);
     }
 
     Object get(String column) {
@@ -25,6 +46,13 @@ public record Hit(
             case "section" -> section;
             case "status" -> status;
             case "status_class" -> status / 100;
+            case "bytes" -> bytes;
+            case "latency_us" -> latency;
+            case "ts" -> booked;
+            case "date_trunc('second',ts)" -> booked - booked % 1_000;
+            case "date_trunc('minute',ts)" -> booked - booked % 60_000;
+            case "date_trunc('second',event_ts)" -> time - time % 1_000;
+            case "date_trunc('minute',event_ts)" -> time - time % 60_000;
             case "site" -> place.site();
             case "region" -> place.region();
             default -> throw new IllegalArgumentException("cannot group by " + column);

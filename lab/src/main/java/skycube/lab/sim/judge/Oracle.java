@@ -181,7 +181,8 @@ public final class Oracle {
     private void checkRollups(Answer answer, List<Hit> hits) {
         if (!answer.rollups().isEmpty()) {
             List<String> keys = answer.rollupColumns().stream()
-                    .filter(column -> Schema.CDN.column(column).isPresent())
+                    .filter(column -> Schema.CDN.column(column).isPresent()
+                            || question.keys().contains(column))
                     .toList();
             var groups = question.groups(keys, hits);
             answer.rollups()

@@ -63,7 +63,8 @@ final class Receipts {
 
     void add(SiteLog.Receipt receipt, List<Hit> hits, long now) {
         hits.stream()
-                .collect(Collectors.groupingBy(hit -> Span.sliceOf(Math.max(hit.time(), receipt.sealedBefore()))))
+                .map(hit -> hit.savedAfterSeal(receipt.sealedBefore()))
+                .collect(Collectors.groupingBy(hit -> Span.sliceOf(hit.booked())))
                 .forEach((slice, booked) -> {
                     long late = booked.stream()
                             .filter(hit -> hit.time() < receipt.sealedBefore())

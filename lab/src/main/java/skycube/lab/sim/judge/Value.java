@@ -30,7 +30,16 @@ public enum Value {
     P99("percentile_disc(0.99) WITHIN GROUP (ORDER BY latency_us)", hits -> percentile(99, latencies(hits.stream()))),
     P90_ERROR_BYTES(
             "percentile_disc(0.9) WITHIN GROUP (ORDER BY bytes) FILTER (WHERE status >= 500)",
-            hits -> percentile(90, errors(hits).mapToLong(Hit::bytes)));
+            hits -> percentile(90, errors(hits).mapToLong(Hit::bytes))),
+    MEDIAN("median(latency_us)", hits -> interpolated(0.5, latencies(hits.stream()))),
+    SMOOTH_P95_ERROR_BYTES(
+            "quantile_cont(bytes, 0.95) FILTER (WHERE status >= 500)",
+            hits -> interpolated(0.95, errors(hits).mapToLong(Hit::bytes))),
+    NEWEST("max(ts)", hits -> percentile(100, hits.stream().mapToLong(Hit::booked))),
+    OLDEST_EVENT("min(event_ts)", hits -> percentile(0, hits.stream().mapToLong(Hit::time)));
+
+    /** What the usual seeds draw from. One more would give each of them other queries, and lose the bugs that they pin. */
+    public static final List<Value> USUAL = List.of(values()).subList(0, MEDIAN.ordinal());
 
     private final String sql;
     private final ToDoubleFunction<List<Hit>> function;
@@ -58,7 +67,7 @@ public enum Value {
     }
 
     boolean isPercentile() {
-        return sql.startsWith("percentile_disc");
+        return sql.matches("(percentile|quantile|median).*");
     }
 
     private static Stream<Hit> errors(List<Hit> hits) {
@@ -82,6 +91,16 @@ public enum Value {
         BigDecimal quotient = new BigDecimal(BigInteger.valueOf(sum).shiftLeft(shift))
                 .divide(BigDecimal.valueOf(count), 0, RoundingMode.HALF_EVEN);
         return Math.scalb(quotient.toBigInteger().doubleValue(), -shift);
+    }
+
+    private static double interpolated(double fraction, LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        if (sorted.length == 0) {
+            return Double.NaN;
+        }
+        double place = fraction * (sorted.length - 1);
+        double weight = place - Math.floor(place);
+        return sorted[(int) place] * (1 - weight) + sorted[(int) Math.ceil(place)] * weight;
     }
 
     private static double percentile(int percent, LongStream values) {
