@@ -13,6 +13,7 @@
     <module>testing</module>
     <module>cube</module>
     <module>sql</module>
+    <module>duckdb</module>
     <module>wire</module>
     <module>site</module>
     <module>hub</module>

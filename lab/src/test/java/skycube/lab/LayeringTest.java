@@ -27,13 +27,16 @@ class LayeringTest {
         var layers = layeredArchitecture()
                 .consideringOnlyDependenciesInLayers()
                 .ensureAllClassesAreContainedInArchitecture();
-        for (String module : List.of("cube", "sql", "wire", "site", "hub", "shipper", "app", "lab", "testing")) {
+        for (String module :
+                List.of("cube", "sql", "duckdb", "wire", "site", "hub", "shipper", "app", "lab", "testing")) {
             layers = layers.layer(module).definedBy("skycube." + module + "..");
         }
         layers.whereLayer("cube")
                 .mayNotAccessAnyLayer()
                 .whereLayer("sql")
                 .mayOnlyAccessLayers("cube")
+                .whereLayer("duckdb")
+                .mayNotAccessAnyLayer()
                 .whereLayer("wire")
                 .mayOnlyAccessLayers("cube")
                 .whereLayer("site")

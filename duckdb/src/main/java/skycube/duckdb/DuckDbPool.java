@@ -1,0 +1,140 @@
+package skycube.duckdb;
+
+import static skycube.duckdb.DuckDbException.Kind.UNAVAILABLE;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Starts children when sessions need them, and ends those that have long been idle. It is safe for any thread. */
+public final class DuckDbPool implements AutoCloseable {
+    /**
+     * @param children how many sessions may be open at once
+     * @param queryBytes the memory that DuckDB allows itself
+     * @param resultBytes the size of one result
+     */
+    public record Limits(int children, long queryBytes, long resultBytes) {
+        static final long CHILD_HEAP_BYTES = 192 << 20;
+
+        /** The JVM's other memory, and DuckDB's allocations that its own limit misses. */
+        private static final long SLACK_BYTES = 320 << 20;
+
+        public static Limits of(int children) {
+            return new Limits(children, 512 << 20, 64 << 20);
+        }
+
+        /** What the kernel allows one child. */
+        public long processBytes() {
+            return queryBytes + CHILD_HEAP_BYTES + SLACK_BYTES;
+        }
+    }
+
+    private static final Duration IDLE_LIFE = Duration.ofMinutes(10);
+
+    /** Most sessions take milliseconds and a start takes a second, so a session first waits this long for a busy child. */
+    private static final long PATIENCE_MILLIS = 250;
+
+    private record Idle(ChildProcess child, long sinceNanos) {}
+
+    private final Limits limits;
+    /** One for each child that is neither running nor starting. */
+    private final Semaphore unstarted;
+    /** The most recently used is first, so that the others can grow old. */
+    private final Deque<Idle> idle = new ConcurrentLinkedDeque<>();
+
+    private final Semaphore idleCount = new Semaphore(0, true);
+    private volatile boolean isClosed;
+
+    public DuckDbPool(Limits limits) {
+        this.limits = limits;
+        unstarted = new Semaphore(limits.children());
+    }
+
+    /**
+     * @param timeoutMillis how long to wait for a child, and then how long the session may last
+     * @param isAbandoned another thread tests it, and kills the child once it holds
+     * @throws DuckDbException if no child is to be had
+     */
+    public DuckDbSession open(long timeoutMillis, BooleanSupplier isAbandoned) throws InterruptedException {
+        for (long waited = 0; !isAbandoned.getAsBoolean() && waited <= timeoutMillis; waited += PATIENCE_MILLIS) {
+            boolean hasNoChild = unstarted.availablePermits() == limits.children();
+            ChildProcess child = hasNoChild ? null : takeIdle();
+            if (child == null && unstarted.tryAcquire()) {
+                child = start();
+            }
+            if (child != null) {
+                return new DuckDbSession(this, child, limits, timeoutMillis, isAbandoned);
+            }
+        }
+        throw new DuckDbException(UNAVAILABLE, "all " + limits.children() + " processes that run SQL are busy");
+    }
+
+    public int runningChildren() {
+        return limits.children() - unstarted.availablePermits();
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        while (idleCount.tryAcquire()) {
+            discard(idle.removeFirst().child());
+        }
+    }
+
+    void giveBack(ChildProcess child) {
+        idle.addFirst(new Idle(child, System.nanoTime()));
+        idleCount.release();
+        if (isClosed) {
+            close();
+        }
+    }
+
+    void discard(ChildProcess child) {
+        child.kill();
+        unstarted.release();
+    }
+
+    private @Nullable ChildProcess takeIdle() throws InterruptedException {
+        while (idleCount.tryAcquire(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)) {
+            ChildProcess child = idle.removeFirst().child();
+            if (child.isAlive()) {
+                return child;
+            }
+            discard(child);
+        }
+        return null;
+    }
+
+    private ChildProcess start() {
+        ChildProcess child;
+        try {
+            child = ChildProcess.start(limits);
+        } catch (IOException e) {
+            unstarted.release();
+            throw new DuckDbException(UNAVAILABLE, "the process that runs SQL did not start: " + e.getMessage());
+        }
+        Thread.startVirtualThread(() -> retireOnceIdle(child));
+        return child;
+    }
+
+    private void retireOnceIdle(ChildProcess child) {
+        while (child.isAlive()) {
+            LockSupport.parkNanos(IDLE_LIFE.toNanos() / 10);
+            if (idleCount.tryAcquire()) {
+                Idle oldest = idle.removeLast();
+                if (System.nanoTime() - oldest.sinceNanos() > IDLE_LIFE.toNanos()) {
+                    discard(oldest.child());
+                } else {
+                    idle.addLast(oldest);
+                    idleCount.release();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package skycube.duckdb;
+
+import static java.util.stream.Collectors.joining;
+import static skycube.duckdb.DuckDbException.Kind.TOO_LARGE;
+import static skycube.duckdb.DuckDbException.Kind.TOO_SLOW;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * One thread's use of one child. It begins with no tables, and its own are gone once it is closed. Each method throws a
+ * {@link DuckDbException} if it fails, and the session can go on only if that is of the kind {@code INVALID}.
+ */
+public final class DuckDbSession implements AutoCloseable {
+    /** The schema in which rows are appended. SQL sees them through views that have the declared names and types. */
+    static final String STAGING = "_staging";
+
+    private static final int MAX_KEPT_TABLES = 4;
+    private static final long WATCH_MILLIS = 50;
+    private static final String DESCRIBE = "DESCRIBE ";
+
+    private interface Exchange<T> {
+        T run() throws IOException;
+    }
+
+    private final DuckDbPool pool;
+    private final ChildProcess child;
+    private final DuckDbPool.Limits limits;
+    private final long timeoutMillis;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    /** Whoever sets it decides the child's fate: the watch kills it, and {@link #close} may give it back. */
+    private final AtomicBoolean isDecided = new AtomicBoolean();
+
+    private final List<String> cleanUp = new ArrayList<>();
+    private boolean isChildSpoilt;
+
+    DuckDbSession(
+            DuckDbPool pool,
+            ChildProcess child,
+            DuckDbPool.Limits limits,
+            long timeoutMillis,
+            BooleanSupplier isAbandoned) {
+        this.pool = pool;
+        this.child = child;
+        this.limits = limits;
+        this.timeoutMillis = timeoutMillis;
+        Thread.startVirtualThread(() -> watch(isAbandoned));
+    }
+
+    public void load(Table table) {
+        String staged = table.version().map(child.keptTables::remove).orElseGet(() -> stage(table));
+        table.version()
+                .ifPresentOrElse(
+                        version -> child.keptTables.put(version, staged), () -> cleanUp.add("DROP TABLE " + staged));
+        cleanUp.addFirst("DROP VIEW IF EXISTS " + table.qualifiedName());
+        String columns = IntStream.range(0, table.columns().size())
+                .mapToObj(place -> "CAST(c%d AS %s) AS %s"
+                        .formatted(
+                                place,
+                                table.columns().get(place).type(),
+                                Quoting.identifier(table.columns().get(place).name())))
+                .collect(joining(", "));
+        String schema = table.schema().isEmpty()
+                ? ""
+                : "CREATE SCHEMA IF NOT EXISTS " + Quoting.identifier(table.schema()) + "; ";
+        execute(schema + "CREATE OR REPLACE VIEW " + table.qualifiedName() + " AS SELECT " + columns + " FROM "
+                + staged);
+    }
+
+    /** @param sql one SELECT. The child is reused, so a caller must never pass a user's text that could be anything else */
+    public ResultTable query(String sql) {
+        return exchange(() -> {
+            send(Protocol.QUERY, sql);
+            child.out.flush();
+            awaitReply();
+            return ResultTable.read(Protocol.readColumns(child.in), child.in);
+        });
+    }
+
+    /** The columns that a SELECT would give. */
+    public List<TypedColumn> describe(String sql) {
+        try {
+            return query(DESCRIBE + sql).stream()
+                    .map(row -> new TypedColumn(String.valueOf(row.get(0)), String.valueOf(row.get(1))))
+                    .toList();
+        } catch (DuckDbException e) {
+            throw e.shiftedBy(-DESCRIBE.length());
+        }
+    }
+
+    @Override
+    public void close() {
+        while (child.keptTables.size() > MAX_KEPT_TABLES) {
+            cleanUp.add("DROP TABLE " + child.keptTables.pollFirstEntry().getValue());
+        }
+        try {
+            if (!isChildSpoilt) {
+                cleanUp.add("SELECT 1"); // It fails if an internal error has invalidated the database.
+                execute(String.join("; ", cleanUp));
+            }
+        } catch (DuckDbException _) {
+            isChildSpoilt = true;
+        }
+        if (isDecided.compareAndSet(false, true) && !isChildSpoilt) {
+            pool.giveBack(child);
+        } else {
+            pool.discard(child);
+        }
+        closed.countDown();
+    }
+
+    private String stage(Table table) {
+        String name = child.newStagingName();
+        List<TypedColumn> columns = IntStream.range(0, table.columns().size())
+                .mapToObj(place -> new TypedColumn(
+                        "c" + place, stagedType(table.columns().get(place).type())))
+                .toList();
+        execute("CREATE SCHEMA IF NOT EXISTS %s; CREATE TABLE %1$s.%s (%s)"
+                .formatted(
+                        STAGING,
+                        name,
+                        columns.stream().map(c -> c.name() + " " + c.type()).collect(joining(", "))));
+        isChildSpoilt = true; // The rows' source can throw while the child waits for more.
+        exchange(() -> append(name, columns, table.rows()));
+        isChildSpoilt = false;
+        return STAGING + "." + name;
+    }
+
+    private static String stagedType(String type) {
+        return switch (type) {
+            case "BOOLEAN", "HUGEINT" -> type;
+            case "TINYINT", "SMALLINT", "INTEGER", "BIGINT" -> "BIGINT";
+            case "FLOAT", "DOUBLE" -> "DOUBLE";
+            case "DATE", "TIMESTAMP", "TIMESTAMP WITH TIME ZONE" -> "TIMESTAMP";
+            default -> "VARCHAR";
+        };
+    }
+
+    private int append(String name, List<TypedColumn> columns, Iterable<? extends List<?>> rows) throws IOException {
+        send(Protocol.APPEND, name);
+        Protocol.writeColumns(columns, child.out);
+        for (List<?> row : rows) {
+            child.out.writeByte(Protocol.ROW);
+            for (Object value : row) {
+                Protocol.writeValue(value, child.out);
+            }
+        }
+        child.out.writeByte(Protocol.END);
+        child.out.flush();
+        return awaitReply();
+    }
+
+    private void execute(String sql) {
+        exchange(() -> {
+            send(Protocol.EXECUTE, sql);
+            child.out.flush();
+            return awaitReply();
+        });
+    }
+
+    private void send(int kind, String text) throws IOException {
+        child.out.writeByte(kind);
+        Protocol.writeText(text, child.out);
+    }
+
+    private int awaitReply() throws IOException {
+        int kind = child.in.readByte();
+        if (kind == Protocol.FAILED) {
+            throw Protocol.readFailure(child.in);
+        }
+        return kind;
+    }
+
+    private <T> T exchange(Exchange<T> exchange) {
+        try {
+            return exchange.run();
+        } catch (DuckDbException e) {
+            isChildSpoilt |= e.kind() == TOO_LARGE;
+            throw e;
+        } catch (IOException _) {
+            isChildSpoilt = true;
+            throw isDecided.get()
+                    ? new DuckDbException(
+                            TOO_SLOW, "it was stopped, since it may take " + timeoutMillis + " ms at most")
+                    : DuckDbException.outOfMemory(limits.queryBytes()); // Hardly anything else ends a child.
+        }
+    }
+
+    private void watch(BooleanSupplier isAbandoned) {
+        long began = System.nanoTime();
+        try {
+            while (!closed.await(WATCH_MILLIS, TimeUnit.MILLISECONDS)) {
+                boolean isOver = (System.nanoTime() - began) / 1_000_000 > timeoutMillis || isAbandoned.getAsBoolean();
+                if (isOver && isDecided.compareAndSet(false, true)) {
+                    child.kill();
+                }
+            }
+        } catch (InterruptedException e) {
+            throw new IllegalStateException("nobody else knows this thread", e);
+        }
+    }
+}

@@ -1,0 +1,4 @@
+package skycube.duckdb;
+
+/** A list, struct or map in a result, as JSON text. */
+public record JsonValue(String text) {}

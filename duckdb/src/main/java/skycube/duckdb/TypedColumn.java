@@ -1,0 +1,4 @@
+package skycube.duckdb;
+
+/** @param type as DuckDB prints it, such as {@code BIGINT} or {@code DECIMAL(18,3)} */
+public record TypedColumn(String name, String type) {}
