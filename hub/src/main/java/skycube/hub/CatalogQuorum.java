@@ -10,6 +10,7 @@ import skycube.cube.Now;
 import skycube.hub.links.DiskLosses;
 import skycube.hub.links.Links;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
 import skycube.wire.Session;
@@ -33,7 +34,7 @@ final class CatalogQuorum {
     /** A site can be away for days, and each check looks at all sites. */
     private static final long CHECK_MILLIS = 250;
 
-    private static final byte[] KEY = {'c'};
+    private static final byte[] KEY = StoreTable.CATALOG_REPLIES.prefix();
 
     private final Store store;
     private final Links links;

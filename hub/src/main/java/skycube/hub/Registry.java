@@ -9,6 +9,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.model.CatalogKeys;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
@@ -23,8 +24,8 @@ import skycube.wire.SignedEntry;
  */
 final class Registry {
 
-    private static final char DEFINITIONS = 'q';
-    private static final char DELETED_IDS = 'Q';
+    private static final StoreTable DEFINITIONS = StoreTable.DEFINITIONS;
+    private static final StoreTable DELETED_IDS = StoreTable.DELETED_IDS;
 
     private final Store store;
     private final CatalogKeys keys;
@@ -39,8 +40,8 @@ final class Registry {
         this.keys = keys;
         this.workerPool = workerPool;
         var stored = new ArrayList<SignedEntry>();
-        store.scan(new byte[] {DEFINITIONS}, (_, value) -> stored.add(load(value, Definition::read)));
-        store.scan(new byte[] {DELETED_IDS}, (_, value) -> stored.add(load(value, DeletedIds::read)));
+        store.scan(DEFINITIONS.prefix(), (_, value) -> stored.add(load(value, Definition::read)));
+        store.scan(DELETED_IDS.prefix(), (_, value) -> stored.add(load(value, DeletedIds::read)));
         catalog = Catalog.EMPTY.with(stored);
         stored.forEach(signed -> quota.add(signed.entry()));
         replaceBy(catalog);
@@ -122,10 +123,7 @@ final class Registry {
 
     private static byte[] key(Catalog.Entry entry) {
         return entry instanceof DeletedIds ids
-                ? new ByteWriter().oneByte(DELETED_IDS).fixed(ids.first()).toArray()
-                : new ByteWriter()
-                        .oneByte(DEFINITIONS)
-                        .fixed(((Definition) entry).id())
-                        .toArray();
+                ? DELETED_IDS.key().fixed(ids.first()).toArray()
+                : DEFINITIONS.key().fixed(((Definition) entry).id()).toArray();
     }
 }

@@ -25,6 +25,7 @@ import skycube.hub.ledger.WindowId;
 import skycube.hub.links.KnownViews;
 import skycube.hub.model.Lookup;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.hub.model.Suspension;
 import skycube.sql.Plan;
 import skycube.wire.Definition;
@@ -34,7 +35,7 @@ import skycube.wire.FleetSite;
 /** The catalog's queries, compiled and sorted by plan and view. It notes on disk how far each has become final. */
 final class SharedPlans implements KnownViews {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPlans.class);
-    private static final char PROGRESS = 'p';
+    private static final StoreTable PROGRESS = StoreTable.QUERY_PROGRESS;
 
     private final Store store;
     private final Finals finals;
@@ -251,6 +252,6 @@ final class SharedPlans implements KnownViews {
     }
 
     private static byte[] key(Definition definition) {
-        return new ByteWriter().oneByte(PROGRESS).fixed(definition.id()).toArray();
+        return PROGRESS.key().fixed(definition.id()).toArray();
     }
 }

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 
 /**
  * Changes of any size that reach the store all or none, in bounded memory. Those that outgrow it are staged on the disk, and take
@@ -18,8 +19,8 @@ import skycube.hub.model.Store;
  * </pre>
  */
 final class AtomicWrite implements Consumer<Store.Change> {
-    private static final char PIECES = 'x';
-    private static final byte[] COUNT_KEY = {'X'};
+    private static final StoreTable PIECES = StoreTable.STAGED_PIECES;
+    private static final byte[] COUNT_KEY = StoreTable.STAGED_COUNT.prefix();
     private static final int PIECE_BYTES = 1 << 20;
 
     /** For a change's objects, and its place in the store's own batch. */
@@ -42,7 +43,7 @@ final class AtomicWrite implements Consumer<Store.Change> {
         if (store.get(COUNT_KEY) instanceof byte[] count) {
             applyStaged(store, new ByteReader(count).varint());
         } else if (store.get(keyOf(0)) != null) {
-            store.write(List.of(new Store.Delete(new byte[] {PIECES})));
+            store.write(List.of(new Store.Delete(PIECES.prefix())));
         }
     }
 
@@ -99,6 +100,6 @@ final class AtomicWrite implements Consumer<Store.Change> {
     }
 
     private static byte[] keyOf(long serial) {
-        return new ByteWriter().oneByte(PIECES).fixed(serial).toArray();
+        return PIECES.key().fixed(serial).toArray();
     }
 }

@@ -9,6 +9,7 @@ import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.wire.Chain;
 import skycube.wire.Plain;
 import skycube.wire.Report;
@@ -20,7 +21,7 @@ import skycube.wire.Report.Status;
  * position.
  */
 final class CoverageTracker {
-    static final char TABLE = 'm';
+    static final StoreTable TABLE = StoreTable.COVERAGE;
 
     private static final long ABANDONED_MILLIS = 600_000;
 
@@ -166,7 +167,7 @@ final class CoverageTracker {
     }
 
     static byte[] keyOf(long view, String site) {
-        return new ByteWriter().oneByte(TABLE).fixed(view).text(site).toArray();
+        return TABLE.key().fixed(view).text(site).toArray();
     }
 
     Store.Put save(long view, String site) {

@@ -8,6 +8,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Keys;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 
 /**
  * A {@link WindowTotals} on disk.
@@ -21,7 +22,7 @@ import skycube.hub.model.Store;
  * Keys that would make a value too long go before it, in entries that have an empty site and no body.
  */
 final class Entries {
-    static final char TABLE = 'b';
+    static final StoreTable TABLE = StoreTable.WINDOW_ENTRIES;
 
     record Entry(String site, byte[] body) {}
 

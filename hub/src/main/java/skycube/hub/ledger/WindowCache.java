@@ -22,6 +22,7 @@ import skycube.cube.CorruptException;
 import skycube.cube.Now;
 import skycube.cube.Shape;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Plain;
 
@@ -32,7 +33,7 @@ import skycube.wire.Plain;
  * whenever one is loaded or grows, and one that has changed must not be looked for again until its changes are written.
  */
 final class WindowCache {
-    private static final char INDEX = 'i';
+    private static final StoreTable INDEX = StoreTable.WINDOW_INDEX;
     private static final long IDLE_MILLIS = 120_000;
     private static final int MOST_DISCARDED_AT_ONCE = 20_000;
 
@@ -75,7 +76,7 @@ final class WindowCache {
         this.workerPool = workerPool;
         now = start.elapsed();
         var shapes = new HashMap<Shape, Shape>();
-        store.scan(new byte[] {INDEX}, (key, value) -> {
+        store.scan(INDEX.prefix(), (key, value) -> {
             var in = new ByteReader(value);
             Slot slot = slots.computeIfAbsent(WindowId.ofKey(key), _ -> new Slot());
             slot.wasCleared = in.flag();

@@ -3,6 +3,7 @@ package skycube.hub.ledger;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Span;
+import skycube.hub.model.StoreTable;
 
 /** One window of one view. */
 public record WindowId(long view, Span window) implements Comparable<WindowId> {
@@ -11,8 +12,8 @@ public record WindowId(long view, Span window) implements Comparable<WindowId> {
         return view != other.view ? Long.compare(view, other.view) : window.compareTo(other.window);
     }
 
-    ByteWriter key(char table) {
-        return new ByteWriter().oneByte(table).fixed(view).fixed(window.start()).fixed(window.end());
+    ByteWriter key(StoreTable table) {
+        return table.key().fixed(view).fixed(window.start()).fixed(window.end());
     }
 
     static WindowId ofKey(byte[] key) {

@@ -29,6 +29,7 @@ import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.model.Capacity;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Chain;
 import skycube.wire.FleetSite;
@@ -39,9 +40,9 @@ import skycube.wire.Report;
 
 /** Every site's facts. They take effect in memory and reach the disk in one step, {@link #commit}. */
 public final class WindowStore {
-    private static final char KNOWN_LOGS = 's';
+    private static final StoreTable KNOWN_LOGS = StoreTable.KNOWN_LOGS;
     /** A known log's position is also stored alone, so that a frame does not write all the log's epochs again. */
-    private static final char POSITIONS = 'S';
+    private static final StoreTable POSITIONS = StoreTable.KNOWN_POSITIONS;
 
     /** The other hub may still be asking about a window that is final here. */
     public static final long LINGER_MILLIS = 20_000;
@@ -89,15 +90,15 @@ public final class WindowStore {
         windowCache = new WindowCache(store, workerPool, heapBytes, now);
         quota = new SiteQuota(capacity.heapBytes(), store);
         budget = new WindowTotalsBudget(capacity, store, windowCache);
-        store.scan(new byte[] {CoverageTracker.TABLE}, (key, value) -> {
+        store.scan(CoverageTracker.TABLE.prefix(), (key, value) -> {
             var in = new ByteReader(Arrays.copyOfRange(key, 1, key.length));
             coverageTracker.computeIfAbsent(in.fixed(), _ -> new TreeMap<>()).put(in.text(), CoverageTracker.of(value));
         });
-        store.scan(new byte[] {KNOWN_LOGS}, (_, value) -> {
+        store.scan(KNOWN_LOGS.prefix(), (_, value) -> {
             var in = new ByteReader(value);
             logs.put(in.text(), KnownLog.read(in));
         });
-        store.scan(new byte[] {POSITIONS}, (_, value) -> {
+        store.scan(POSITIONS.prefix(), (_, value) -> {
             var in = new ByteReader(value);
             String site = in.text();
             logs.put(site, knownLog(site).at(in.varint()));
@@ -374,9 +375,9 @@ public final class WindowStore {
         return hasOnlyMoved ? List.of(position) : List.of(putOfSite(KNOWN_LOGS, site, log::write), position);
     }
 
-    private static Store.Put putOfSite(char table, String site, Consumer<ByteWriter> value) {
+    private static Store.Put putOfSite(StoreTable table, String site, Consumer<ByteWriter> value) {
         var out = new ByteWriter().text(site);
         value.accept(out);
-        return new Store.Put(new ByteWriter().oneByte(table).text(site).toArray(), out.toArray());
+        return new Store.Put(table.key().text(site).toArray(), out.toArray());
     }
 }

@@ -12,6 +12,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.wire.Message;
 import skycube.wire.Session;
 
@@ -28,7 +29,7 @@ import skycube.wire.Session;
  * </pre>
  */
 public final class ClusterTime {
-    private static final byte[] KEY = {'C'};
+    private static final byte[] KEY = StoreTable.CLUSTER_TIME.prefix();
     private static final long TELL_MILLIS = 10_000;
 
     private record PeerClock(Message.Clock told, long toldAt) {

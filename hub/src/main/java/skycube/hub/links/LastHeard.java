@@ -6,6 +6,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 
 /**
  * Stores when each site was last heard, so that a restart of the hub does not make a silent site look reachable. The time is
@@ -16,7 +17,7 @@ import skycube.hub.model.Store;
  * </pre>
  */
 final class LastHeard {
-    private static final char TABLE = 'H';
+    private static final StoreTable TABLE = StoreTable.LAST_HEARD;
     private static final int VERSION = 2;
     private static final long SAVE_MILLIS = 1_000;
 
@@ -55,6 +56,6 @@ final class LastHeard {
     }
 
     private static byte[] key(String site) {
-        return new ByteWriter().oneByte(TABLE).oneByte(VERSION).text(site).toArray();
+        return TABLE.key().oneByte(VERSION).text(site).toArray();
     }
 }

@@ -17,6 +17,7 @@ import skycube.cube.Now;
 import skycube.hub.ledger.KnownLog;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.wire.Message.LogHeard;
 import skycube.wire.Message.LogsHeard;
 import skycube.wire.Message.PositionHeard;
@@ -34,8 +35,8 @@ import skycube.wire.Session;
  */
 final class LogExchange {
     private static final Logger LOG = LoggerFactory.getLogger(LogExchange.class);
-    private static final char LOGS = 'o';
-    private static final char POSITIONS = 'O';
+    private static final StoreTable LOGS = StoreTable.PEER_LOGS;
+    private static final StoreTable POSITIONS = StoreTable.PEER_POSITIONS;
 
     /** A history of the most epochs takes some 25 kB, so those of a full fleet would not fit in one message. */
     private static final int LOGS_PER_MESSAGE = 100;
@@ -154,7 +155,7 @@ final class LogExchange {
         }
     }
 
-    private static byte[] keyOf(char table, String site) {
-        return new ByteWriter().oneByte(table).text(site).toArray();
+    private static byte[] keyOf(StoreTable table, String site) {
+        return table.key().text(site).toArray();
     }
 }

@@ -21,6 +21,7 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.model.CatalogKeys;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.hub.model.WorkerPool;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
@@ -48,7 +49,7 @@ import skycube.wire.SignedEntry;
  */
 public final class SiteEntryCheck {
     private static final Logger LOG = LoggerFactory.getLogger(SiteEntryCheck.class);
-    private static final char VETTED = 'V';
+    private static final StoreTable VETTED = StoreTable.VETTED_SITES;
 
     /** A signature takes up to a millisecond to check. */
     private static final int CHECKS_IN_A_TURN = 512;
@@ -77,7 +78,7 @@ public final class SiteEntryCheck {
         this.store = store;
         this.workerPool = workerPool;
         authority = new ByteWriter().fixed(keys.authority()).toArray();
-        store.scan(new byte[] {VETTED}, (key, value) -> {
+        store.scan(VETTED.prefix(), (key, value) -> {
             if (Arrays.equals(value, authority)) {
                 vetted.add(new String(key, 1, key.length - 1, UTF_8));
             }
@@ -141,7 +142,9 @@ public final class SiteEntryCheck {
             session.confirmWithAnyProof(catalog, now);
         }
         if (session.hasTheirCatalog() && vetted.add(site)) {
-            store.write(List.of(new Store.Put((VETTED + site).getBytes(UTF_8), authority)));
+            byte[] name = site.getBytes(UTF_8);
+            store.write(
+                    List.of(new Store.Put(VETTED.key().raw(name, 0, name.length).toArray(), authority)));
             doubts.remove(site);
         }
     }

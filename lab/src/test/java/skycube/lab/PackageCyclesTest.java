@@ -1,0 +1,33 @@
+package skycube.lab;
+
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import org.junit.jupiter.api.Test;
+
+class PackageCyclesTest {
+    /** The few classes that close a cycle are frozen here. The list may only shrink. */
+    @Test
+    void packagesFormNoCycle() {
+        slices().matching("skycube.(**)")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(nameMatching("skycube\\.app\\.Node(Options)?(\\$.*)?"), alwaysTrue())
+                .ignoreDependency(alwaysTrue(), nameMatching("skycube\\.site\\.log\\.LogConfig(\\$.*)?"))
+                .ignoreDependency("skycube.wire.FrameCodec", "skycube.wire.codec.LearningCodec")
+                .check(LayeringTest.ALL);
+    }
+
+    @Test
+    void aHubsAnswersSeeNoConnectionOrFrame() {
+        noClasses()
+                .that()
+                .resideInAPackage("skycube.hub.answers..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("skycube\\.hub\\.links\\.(Links|Connections|CatalogExchange|FrameIntake)")
+                .check(LayeringTest.ALL);
+    }
+}
