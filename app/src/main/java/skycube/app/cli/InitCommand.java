@@ -2,6 +2,7 @@ package skycube.app.cli;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,6 +13,9 @@ import skycube.app.security.ClusterIdFile;
 import skycube.app.security.Provisioning;
 import skycube.app.security.Secrets;
 import skycube.app.topology.Topology;
+import skycube.cube.Column;
+import skycube.cube.Schema;
+import skycube.site.RollUpDimensions;
 
 @Command(name = "init", description = "Fill the secrets folder with certificates and tokens. What is there is kept.")
 public final class InitCommand implements Subcommand, Runnable {
@@ -53,6 +57,7 @@ public final class InitCommand implements Subcommand, Runnable {
         var topology = Topology.load(file);
         var idFile = new ClusterIdFile(file, new Secrets(topology.secrets()));
         ClusterId id = clusterId(idFile);
+        RollUpDimensions rollUp = topology.rollUp(id.isFromFirstRelease());
         int written = Provisioning.fill(topology, id, idFile.authoritiesOf(id), Duration.ofDays(days), renew)
                 .size();
         idFile.recordAuthority(id);
@@ -60,6 +65,18 @@ public final class InitCommand implements Subcommand, Runnable {
                 written == 0
                         ? topology.secrets() + " is complete, for cluster " + id + "."
                         : "Wrote " + written + " files to " + topology.secrets() + ", for cluster " + id + ".");
+        reportLeftOut(topology.schema(), rollUp);
+    }
+
+    private static void reportLeftOut(Schema schema, RollUpDimensions rollUp) {
+        List<String> leftOut = RollUpDimensions.ALL.keptIn(schema).stream()
+                .filter(dimension -> !rollUp.keptIn(schema).contains(dimension))
+                .map(Column::name)
+                .toList();
+        if (!leftOut.isEmpty()) {
+            System.out.println("The long-term roll-up leaves out " + String.join(", ", leftOut)
+                    + ": those values end with their records. To keep a dimension, mark it `rollup: true`.");
+        }
     }
 
     private ClusterId clusterId(ClusterIdFile idFile) {

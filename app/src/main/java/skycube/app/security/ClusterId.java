@@ -15,6 +15,13 @@ import skycube.app.Failure;
  */
 public record ClusterId(String text) {
     private static final String DIGITS = "[0-9a-f]{16}";
+
+    /**
+     * Every node has the id from its first start, also with an empty disk and no link, and it never changes. So it can say
+     * which defaults the cluster was founded with. Release 0.1 drew all 16 digits at random.
+     */
+    private static final String FOUNDED_SINCE_0_2 = "5cbe0002";
+
     private static final String NAME_PREFIX = "CN=skycube,OU=";
     private static final Pattern AUTHORITY_NAME = Pattern.compile(NAME_PREFIX + "(" + DIGITS + ")");
 
@@ -25,7 +32,12 @@ public record ClusterId(String text) {
     }
 
     public static ClusterId random() {
-        return new ClusterId(HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
+        return new ClusterId(FOUNDED_SINCE_0_2 + HexFormat.of().toHexDigits(new SecureRandom().nextInt()));
+    }
+
+    /** Whether release 0.1 founded the cluster. Such a cluster keeps that release's defaults for what it stores. */
+    public boolean isFromFirstRelease() {
+        return !text.startsWith(FOUNDED_SINCE_0_2);
     }
 
     /** The result is empty if the certificate was not made by this version of {@code init}. */

@@ -83,6 +83,7 @@ final class SiteNode {
         cube = new SiteCube(cubeParts());
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());
+        cube.rollUpBy(() -> log.settings().rollUp());
         opened.complete(log);
         catalog = new CompiledCatalog(log, schema, confirmed, place(), cube::keepFor);
         TlsDialer dialer = node.dialer(loop);
@@ -189,8 +190,11 @@ final class SiteNode {
                 tls.keys(),
                 tls.trust(),
                 SiteSettings.of(
-                        new Retention(retention.recordsMillis(), retention.minutesMillis(), retention.hoursMillis()),
-                        node.site().latenessMillis()),
+                                new Retention(
+                                        retention.recordsMillis(), retention.minutesMillis(), retention.hoursMillis()),
+                                node.site().latenessMillis())
+                        .with(node.topology()
+                                .rollUp(node.credentials().cluster().isFromFirstRelease())),
                 () -> hubsNeedFrom.getAsLong(),
                 cube::rolledUpBefore,
                 cube::retainedBefore,

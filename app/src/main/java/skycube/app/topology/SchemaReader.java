@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import skycube.cube.Coarsening;
 import skycube.cube.Column;
 import skycube.cube.Schema;
@@ -25,8 +26,17 @@ final class SchemaReader {
         return new Schema(schema.get("table").as(SchemaReader::identifier, "requests"), reader.fields, reader.levels);
     }
 
+    /** Call it after {@link #read}, which checks the names. */
+    static RollUpMarks rollUpMarks(Setting schema) {
+        return new RollUpMarks(schema.get("dimensions").items().stream()
+                .filter(dimension -> dimension.get("rollup").isPresent())
+                .collect(Collectors.toMap(
+                        dimension -> dimension.get("name").text(),
+                        dimension -> dimension.get("rollup").flag(false))));
+    }
+
     private void dimension(Setting dimension) {
-        dimension.allowing("name", "type", "levels");
+        dimension.allowing("name", "type", "levels", "rollup");
         var type = dimension.get("type").as(SchemaReader::type, Column.Type.TEXT);
         var field = field(dimension.get("name"), type, false);
         for (Setting level : dimension.get("levels").items()) {

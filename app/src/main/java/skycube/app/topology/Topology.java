@@ -7,11 +7,18 @@ import java.util.List;
 import java.util.Map;
 import skycube.app.Failure;
 import skycube.cube.Schema;
+import skycube.site.RollUpDimensions;
 import skycube.wire.Layout;
 
 /** The cluster, as its topology file describes it. {@code docs/topology.md} lists the keys. */
 public record Topology(
-        Path secrets, boolean https, Schema schema, Retention retention, List<Hub> hubs, List<Site> sites) {
+        Path secrets,
+        boolean https,
+        Schema schema,
+        RollUpMarks rollUpMarks,
+        Retention retention,
+        List<Hub> hubs,
+        List<Site> sites) {
     /** @param via by hub, the address that stands in for its {@code link} */
     public record Hub(String name, Address http, Address link, Map<String, Address> via) {}
 
@@ -38,6 +45,15 @@ public record Topology(
             throw new Failure(file + ": " + e.getMessage());
         } catch (IOException e) {
             throw new Failure("cannot read the topology: " + e);
+        }
+    }
+
+    /** @throws Failure if the marks cannot be followed */
+    public RollUpDimensions rollUp(boolean isFromFirstRelease) {
+        try {
+            return rollUpMarks.choose(schema, isFromFirstRelease);
+        } catch (IllegalArgumentException e) {
+            throw new Failure("schema.dimensions: " + e.getMessage());
         }
     }
 

@@ -34,6 +34,7 @@ final class TopologyReader {
                         .normalize(),
                 root.get("https").flag(true),
                 root.get("schema").isPresent() ? SchemaReader.read(root.get("schema")) : Schema.CDN,
+                SchemaReader.rollUpMarks(root.get("schema")),
                 retention(root.get("retention").allowing("records", "minutes", "hours", "finals")),
                 root.get("hubs").items().stream().map(this::hub).toList(),
                 root.get("sites").items().stream().map(this::site).toList());

@@ -146,8 +146,14 @@ class LinkSecurityTest {
                 cluster.topology().hub("east").link(),
                 Map.of());
         Topology real = cluster.topology();
-        var misled =
-                new Topology(real.secrets(), false, real.schema(), real.retention(), List.of(westAtEast), real.sites());
+        var misled = new Topology(
+                real.secrets(),
+                false,
+                real.schema(),
+                real.rollUpMarks(),
+                real.retention(),
+                List.of(westAtEast),
+                real.sites());
 
         try (var site = new Peer(new Node(misled, node.identity(), node.credentials(), node.data(), null))) {
             Connection dialed = site.dial("west", new byte[1]);

@@ -84,7 +84,7 @@ final class SettingsRequest {
                 lastRun.settings.byName(),
                 lastRun.historyCount,
                 inForce.byName(),
-                own.retentionsShorterThan(inForce));
+                own.keepingLessThan(inForce));
         SiteSettings wanted =
                 own.differingFrom(lastRun.settings).differingFrom(inForce).without(outdated);
         if (wanted.isEmpty()) {
@@ -149,7 +149,7 @@ final class SettingsRequest {
                 throw new IOException("expected version " + VERSION + " and a checksum that fits");
             }
             var in = new ByteReader(Arrays.copyOfRange(bytes, 1, end));
-            return Optional.of(new LastRun(SiteSettings.read(in), in.varint()));
+            return Optional.of(new LastRun(SiteSettings.INITIAL.with(SiteSettings.read(in)), in.varint()));
         } catch (IOException e) {
             LOG.warn("Cannot read {}, so this node's topology asks for no change: {}", file, e.toString());
             return Optional.empty();

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,16 +29,16 @@ final class DurablePanes {
     }
 
     private final RollUpSource.Family family;
-    private final List<BoundView> required;
+    private final Predicate<PaneFormat.Directory> isUsable;
     private final Panes panes;
     private final Supplier<List<RollUpSource>> peers;
     private final Set<Span> givenUp = ConcurrentHashMap.newKeySet();
     private final AtomicLong copied = new AtomicLong();
 
-    /** @param required the views without which a file is of no use */
-    DurablePanes(SiteCube.Parts parts, RollUpSource.Family family, List<BoundView> required) {
+    /** @param isUsable tells by its directory whether a file has the views that it must have */
+    DurablePanes(SiteCube.Parts parts, RollUpSource.Family family, Predicate<PaneFormat.Directory> isUsable) {
         this.family = family;
-        this.required = required;
+        this.isUsable = isUsable;
         this.panes = new Panes(parts, family.name().toLowerCase(Locale.ROOT), true);
         this.peers = parts.peers();
     }
@@ -56,11 +57,11 @@ final class DurablePanes {
     }
 
     void checkDirectory(Panes.Pane pane) {
-        panes.check(pane, required, false);
+        panes.check(pane, isUsable, false);
     }
 
     void checkWhole(Panes.Pane pane) {
-        panes.check(pane, required, true);
+        panes.check(pane, isUsable, true);
     }
 
     /** Copies the file from another node, unless this one has it. */
@@ -71,7 +72,7 @@ final class DurablePanes {
         Copy outcome = Copy.NOWHERE;
         for (RollUpSource peer : peers.get()) {
             try {
-                if (panes.copyChecked(span, required, offset -> peer.readRollUp(family, span, offset))) {
+                if (panes.copyChecked(span, isUsable, offset -> peer.readRollUp(family, span, offset))) {
                     copied.incrementAndGet();
                     return Copy.HERE;
                 }

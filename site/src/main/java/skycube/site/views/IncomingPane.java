@@ -3,7 +3,7 @@ package skycube.site.views;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.function.Predicate;
 import skycube.cube.CorruptException;
 import skycube.cube.Span;
 
@@ -36,13 +36,13 @@ final class IncomingPane implements AutoCloseable {
         }
     }
 
-    /** @throws CorruptException if the file is damaged, lacks a required view, or was made from another log */
-    void publishIfSound(List<BoundView> required, Span span, long sealPosition) {
+    /** @throws CorruptException if the file is damaged, is of no use, or was made from another log */
+    void publishIfSound(Predicate<PaneFormat.Directory> isUsable, Span span, long sealPosition) {
         try {
             PaneFormat.Directory directory = PaneFormat.readDirectory(draft::read, bytes, span, sealPosition);
-            directory.lacking(required).ifPresent(view -> {
-                throw new CorruptException("expected the view " + Long.toHexString(view.id()) + ", found only others");
-            });
+            if (!isUsable.test(directory)) {
+                throw new CorruptException("it was made under another schema");
+            }
             PaneFormat.verify(draft::read, directory.allRows());
             draft.publish(true);
         } catch (EOFException _) {

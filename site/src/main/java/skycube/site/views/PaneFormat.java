@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import skycube.cube.CorruptException;
 import skycube.cube.Disk;
@@ -118,9 +117,8 @@ final class PaneFormat {
             return 128 + tail.capacity();
         }
 
-        /** Returns one of those views that the file lacks, as it does if it was made under other rules for a level. */
-        Optional<BoundView> lacking(List<BoundView> views) {
-            return views.stream().filter(view -> rowsOf(view.id()).isEmpty()).findFirst();
+        boolean has(long view) {
+            return !rowsOf(view).isEmpty();
         }
 
         /** None if the view is not in the pane. */

@@ -102,17 +102,23 @@ final class Panes {
     }
 
     Optional<ChunkSource> find(BoundView view, Span span) {
-        for (Pane pane : filesOf(span)) {
-            List<Row> rows = directory(pane)
-                    .map(directory -> directory.rowsOf(view.id()))
-                    .orElse(List.of());
-            if (!rows.isEmpty()) {
-                return Optional.of((part, reader) -> rows.stream()
+        return filesOf(span).stream().flatMap(pane -> find(view, pane).stream()).findFirst();
+    }
+
+    Optional<ChunkSource> find(BoundView view, Pane pane) {
+        return directory(pane)
+                .map(directory -> directory.rowsOf(view.id()))
+                .filter(rows -> !rows.isEmpty())
+                .map(rows -> (part, reader) -> rows.stream()
                         .filter(row -> row.totals().length() > 0)
                         .forEach(row -> reader.accept(read(pane, row, part))));
-            }
+    }
+
+    /** Deletes a pane that a newer file of its span has made needless. */
+    void remove(Pane pane) {
+        if (forget(pane)) {
+            delete(pane);
         }
-        return Optional.empty();
     }
 
     /** Writes a pane that is whole for those views. If that fails, or the filling throws, nothing is left of it. */
@@ -172,12 +178,12 @@ final class Panes {
     }
 
     /**
-     * Copies another node's file, and keeps it only if it is sound and has the required views, so that damage cannot spread.
+     * Copies another node's file, and keeps it only if it is sound and usable, so that damage cannot spread.
      *
      * @return false if that node has no sound copy
      * @throws IOException if that node fails. This node's disk throws {@link UncheckedIOException}.
      */
-    boolean copyChecked(Span span, List<BoundView> required, Remote remote) throws IOException {
+    boolean copyChecked(Span span, Predicate<Directory> isUsable, Remote remote) throws IOException {
         byte[] chunk = remote.chunkAt(0);
         if (chunk.length == 0) {
             return false;
@@ -189,7 +195,7 @@ final class Panes {
                 chunk = remote.chunkAt(incoming.bytes());
                 incoming.append(chunk);
             }
-            incoming.publishIfSound(required, span, sealPosition(span));
+            incoming.publishIfSound(isUsable, span, sealPosition(span));
             addReplacing(new Pane(name, span, incoming.bytes(), 0));
             return true;
         } catch (CorruptException e) {
@@ -199,14 +205,13 @@ final class Panes {
         }
     }
 
-    /** Drops the pane if it lacks a required view or is damaged. Only its directory is read, unless {@code isThorough}. */
-    void check(Pane pane, List<BoundView> required, boolean isThorough) {
+    /** Drops the pane if it is unusable or damaged. Only its directory is read, unless {@code isThorough}. */
+    void check(Pane pane, Predicate<Directory> isUsable, boolean isThorough) {
         PaneFormat.Bytes file = (offset, length) -> store.read(pane.name, offset, length);
         try {
             Directory directory = PaneFormat.readDirectory(file, pane.bytes, pane.span, sealPosition(pane.span));
-            if (directory.lacking(required).orElse(null) instanceof BoundView view) {
-                throw new IOException("it was made under another schema, so it lacks "
-                        + view.view().canonical());
+            if (!isUsable.test(directory)) {
+                throw new IOException("it was made under another schema");
             }
             PaneFormat.verify(file, isThorough ? directory.allRows() : List.of());
         } catch (IOException | CorruptException e) {
@@ -270,7 +275,8 @@ final class Panes {
         }
     }
 
-    private Optional<Directory> directory(Pane pane) {
+    /** Empty if the pane is lost. */
+    Optional<Directory> directory(Pane pane) {
         try {
             return Optional.of(directories.get(pane.name, () -> readDirectory(pane)));
         } catch (LostPaneException _) {
@@ -362,7 +368,7 @@ final class Panes {
                 .toList();
     }
 
-    private synchronized List<Pane> filesOf(Span span) {
+    synchronized List<Pane> filesOf(Span span) {
         return List.copyOf(bySpan.getOrDefault(span, List.of()));
     }
 

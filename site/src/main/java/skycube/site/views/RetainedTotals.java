@@ -46,7 +46,7 @@ final class RetainedTotals {
     private volatile List<Need> needs = List.of();
 
     RetainedTotals(SiteCube.Parts parts, Scanner scanner) {
-        this.files = new DurablePanes(parts, RollUpSource.Family.RETAINED, List.of());
+        this.files = new DurablePanes(parts, RollUpSource.Family.RETAINED, _ -> true);
         this.scanner = scanner;
         this.records = parts.records();
     }

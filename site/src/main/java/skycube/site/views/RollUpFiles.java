@@ -7,9 +7,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import skycube.cube.Column.Field;
 import skycube.cube.Span;
+import skycube.cube.aggregate.Derivation;
 import skycube.site.Horizon;
 import skycube.site.Records;
+import skycube.site.RollUpDimensions;
 import skycube.site.RollUpSource;
 
 /**
@@ -19,16 +22,19 @@ import skycube.site.RollUpSource;
  */
 final class RollUpFiles {
 
-    private final BoundView view;
+    private final RollUpLayout all;
+    private final Supplier<RollUpDimensions> kept;
     private final Panes panes;
     private final Scanner scanner;
     private final Supplier<Records> records;
     private final DurablePanes durable;
     private final long scratchBytes;
 
-    RollUpFiles(SiteCube.Parts parts, BoundView view, Scanner scanner) {
-        this.view = view;
-        this.durable = new DurablePanes(parts, RollUpSource.Family.STANDING, List.of(view));
+    RollUpFiles(SiteCube.Parts parts, Supplier<RollUpDimensions> kept, Scanner scanner) {
+        this.all = RollUpLayout.ofAll(parts.schema(), parts.place());
+        this.kept = kept;
+        this.durable = new DurablePanes(
+                parts, RollUpSource.Family.STANDING, file -> layoutOf(file).isPresent());
         this.panes = durable.panes();
         this.scanner = scanner;
         this.records = parts.records();
@@ -50,25 +56,87 @@ final class RollUpFiles {
         return durable;
     }
 
-    Optional<ChunkSource> find(Span span) {
-        return panes.find(view, span);
+    /** What new files hold. An older file is used for no more than this, whatever else it holds. */
+    RollUpLayout layout() {
+        return all.keepingOnly(kept.get().keptIn(all.schema()));
+    }
+
+    /** The dimensions that are not to be erased. */
+    List<Field> spared() {
+        return kept.get().sparedIn(all.schema());
+    }
+
+    /** The span's totals of that view, if it has a file from which they can be derived. */
+    Optional<ChunkSource> find(BoundView wanted, Span span) {
+        return panes.filesOf(span).stream()
+                .flatMap(pane -> derive(wanted, pane).stream())
+                .findFirst();
     }
 
     /** Returns the work that makes the file, if this node has what it is made from. */
     Optional<Runnable> maker(Span span, Snapshot snapshot) {
-        return filling(span, snapshot)
-                .map(filling -> () -> panes.write(span, List.of(view), snapshot.sealedBefore(), filling));
+        if (Grain.of(span) == Grain.HOUR) {
+            RollUpLayout common = commonLayoutOfMinutesIn(span);
+            BoundView view = common.view();
+            return Cover.whole(Cover.Extent.of(span, snapshot, records.get()), minute -> find(view, minute))
+                    .map(minutes -> () -> writeMerged(span, common, minutes, snapshot.sealedBefore()));
+        }
+        if (span.start() < records.get().keptFrom()) {
+            return Optional.empty();
+        }
+        RollUpLayout layout = layout();
+        var scan = new Scanner.Scan(span, snapshot.position());
+        Consumer<PaneWriter> filling = writer -> scanner.chunks(scan, List.of(layout.view()), writer::add);
+        return Optional.of(() -> panes.write(span, layout.directoryEntries(), snapshot.sealedBefore(), filling));
     }
 
-    private Optional<Consumer<PaneWriter>> filling(Span span, Snapshot snapshot) {
-        if (Grain.of(span) == Grain.HOUR) {
-            return Cover.whole(Cover.Extent.of(span, snapshot, records.get()), this::find)
-                    .map(minutes -> writer -> writer.addMerged(view, minutes, scratchBytes));
+    /** If the file holds a dimension that is to be erased, a file without it takes its place. */
+    void eraseDimensions(Panes.Pane pane, long sealedBefore) {
+        // While a node replays its log, the setting may be older than a file that the horizon does not reach yet.
+        if (pane.span().end() > records.get().horizon().rollUpBefore()
+                || !panes.filesOf(pane.span()).contains(pane)) {
+            return;
         }
-        var scan = new Scanner.Scan(span, snapshot.position());
-        return span.start() < records.get().keptFrom()
-                ? Optional.empty()
-                : Optional.of(writer -> scanner.chunks(scan, List.of(view), writer::add));
+        layoutOf(pane).ifPresent(held -> {
+            RollUpLayout rest = held.keepingOnly(spared());
+            if (!rest.equals(held) && derive(rest.view(), pane).orElse(null) instanceof ChunkSource totals) {
+                writeMerged(pane.span(), rest, List.of(totals), sealedBefore);
+                panes.remove(pane);
+            }
+        });
+    }
+
+    private RollUpLayout commonLayoutOfMinutesIn(Span hour) {
+        return panes.endingIn(hour.start(), hour.end()).stream()
+                .flatMap(minute -> layoutOf(minute).stream())
+                .reduce(layout(), (common, minute) -> common.keepingOnly(minute.dimensions()));
+    }
+
+    private void writeMerged(Span span, RollUpLayout layout, List<ChunkSource> sources, long sealedBefore) {
+        panes.write(
+                span,
+                layout.directoryEntries(),
+                sealedBefore,
+                writer -> writer.addMerged(layout.view(), sources, scratchBytes));
+    }
+
+    private Optional<ChunkSource> derive(BoundView wanted, Panes.Pane pane) {
+        return layoutOf(pane).map(RollUpLayout::view).flatMap(held -> {
+            Optional<ChunkSource> totals = panes.find(held, pane);
+            return held.id() == wanted.id()
+                    ? totals
+                    : Derivation.of(held.view(), wanted.view())
+                            .flatMap(derivation -> totals.map(source -> (_, reader) ->
+                                    source.read(Part.TOTALS, chunk -> reader.accept(derivation.apply(chunk)))));
+        });
+    }
+
+    private Optional<RollUpLayout> layoutOf(Panes.Pane pane) {
+        return panes.directory(pane).flatMap(this::layoutOf);
+    }
+
+    private Optional<RollUpLayout> layoutOf(PaneFormat.Directory file) {
+        return RollUpLayout.of(file, all.schema(), all.place());
     }
 
     private static Stream<Span> spans(Grain grain, long from, long end) {

@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.cube.Column;
 import skycube.cube.Span;
 import skycube.site.Horizon;
 import skycube.site.LostRecordsException;
@@ -15,7 +16,8 @@ import skycube.site.Records;
 
 /**
  * Brings this node's roll-up files into line with the log's {@link Horizon}. It deletes those that have expired, finds
- * those that are damaged, and gets those that are lacking. The leader makes each new file and the followers copy it.
+ * those that are damaged, erases dimensions from them, and gets the files that are lacking.
+ * The leader makes each new file and the followers copy it.
  * One thread at a time calls {@link #tend}; any may call the other methods.
  */
 final class RollUpKeeper {
@@ -44,6 +46,7 @@ final class RollUpKeeper {
     private volatile boolean isBehind;
     private volatile Horizon tended = Horizon.NONE;
     private long waitingSince = NOT_WAITING;
+    private List<Column.Field> scrubbedDimensions = List.of();
     private long askedAgainAt;
     private boolean hasFailed;
 
@@ -89,7 +92,7 @@ final class RollUpKeeper {
         tended = horizon;
         inventory.advanceTo(horizon);
         try {
-            scrubber.step(snapshot.sealedBefore());
+            scrub(snapshot.sealedBefore());
             getLacking(horizon, snapshot);
             hasFailed = false;
         } catch (UncheckedIOException | LostPaneException | ExpiredException e) {
@@ -99,6 +102,15 @@ final class RollUpKeeper {
             }
             hasFailed = true;
         }
+    }
+
+    private void scrub(long sealedBefore) {
+        List<Column.Field> dimensions = files.spared();
+        if (!dimensions.equals(scrubbedDimensions)) {
+            scrubbedDimensions = dimensions;
+            scrubber.startOver();
+        }
+        scrubber.step(sealedBefore, pane -> files.eraseDimensions(pane, sealedBefore));
     }
 
     private void getLacking(Horizon horizon, Snapshot snapshot) {

@@ -2,6 +2,7 @@ package skycube.site.views;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 
 /**
  * Finds the durable panes that have vanished or are damaged, and drops them, so that their keeper gets them
@@ -23,7 +24,18 @@ final class RollUpScrubber {
         this.files = files;
     }
 
+    /** Begins a new round at the next seal, without waiting for the day to pass. */
+    void startOver() {
+        toRead.clear();
+        nextRoundAt = 0;
+    }
+
     void step(long sealedBefore) {
+        step(sealedBefore, _ -> {});
+    }
+
+    /** @param afterReading is given each file that has had its turn in the round */
+    void step(long sealedBefore, Consumer<Panes.Pane> afterReading) {
         if (sealedBefore == steppedAt) {
             return;
         }
@@ -39,6 +51,7 @@ final class RollUpScrubber {
         for (long bytes = 0; bytes < BYTES_PER_SEAL && !toRead.isEmpty(); ) {
             Panes.Pane pane = toRead.removeLast();
             files.checkWhole(pane);
+            afterReading.accept(pane);
             bytes += pane.bytes();
         }
     }

@@ -26,6 +26,7 @@ import skycube.cube.aggregate.Aggregator;
 import skycube.site.Cube;
 import skycube.site.PaneSource;
 import skycube.site.Records;
+import skycube.site.RollUpDimensions;
 import skycube.site.RollUpSource;
 import skycube.site.Silence;
 import skycube.site.SiteLog;
@@ -103,6 +104,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     private final SpanReader.Desk desk;
     private final AtomicLong feedSerials = new AtomicLong();
     private volatile BooleanSupplier knowsAllQueries = () -> false;
+    private volatile Supplier<RollUpDimensions> rollUpDimensions = () -> RollUpDimensions.ALL;
     private volatile long logPosition;
     private volatile long memoryBytes;
     private volatile Silence silence = Silence.NONE;
@@ -121,7 +123,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         this.parts = parts;
         scanner = new Scanner(parts.records, parts.settings);
         panes = new ViewPanes(parts, scanner, () -> kept, () -> leader);
-        var standing = new StandingRollUp(parts, scanner);
+        var standing = new StandingRollUp(parts, () -> rollUpDimensions.get(), scanner);
         rollUp = standing.files().durable();
         keeper = new RollUpKeeper(standing.files(), parts.records, () -> leader.isPresent());
         retained = new RetainedTotals(parts, scanner);
@@ -220,6 +222,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
      */
     public void retainTotalsWhile(BooleanSupplier knowsAllQueries) {
         this.knowsAllQueries = knowsAllQueries;
+    }
+
+    /** @param inForce the choice in the site's log, as far as this node has applied it */
+    public void rollUpBy(Supplier<RollUpDimensions> inForce) {
+        rollUpDimensions = inForce;
     }
 
     /**

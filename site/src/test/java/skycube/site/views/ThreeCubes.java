@@ -23,6 +23,7 @@ import skycube.site.Horizon;
 import skycube.site.LostRecordsException;
 import skycube.site.Records;
 import skycube.site.Retention;
+import skycube.site.RollUpDimensions;
 import skycube.site.RollUpSource;
 import skycube.site.log.state.Holdings;
 import skycube.site.log.state.MemoryRecords;
@@ -40,6 +41,8 @@ final class ThreeCubes {
     Retention retention = new Retention(2 * MINUTE, 2 * HOUR, 48 * HOUR);
     /** A node reads it when it starts. */
     Schema schema = Schema.CDN;
+
+    RollUpDimensions rollUp = RollUpDimensions.ALL;
 
     /** What the hubs say that they need, and the queries that the nodes are given when they start. */
     long neededFrom = Long.MAX_VALUE;
@@ -88,6 +91,7 @@ final class ThreeCubes {
             cube = new SiteCube(new SiteCube.Parts(
                     schema, Oracle.PLACE, () -> watchedRecords, () -> peers, store, tasks::add, Rig.rollingUp()));
             cube.follow(this == nodes.getFirst() ? Optional.empty() : Optional.of((_, _, _) -> new byte[0]));
+            cube.rollUpBy(() -> rollUp);
             cube.keepFor(demands);
             cube.retainTotalsWhile(() -> this == nodes.getFirst());
             cube.onReset(position, sealedBefore);

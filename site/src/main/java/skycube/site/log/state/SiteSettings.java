@@ -3,6 +3,7 @@ package skycube.site.log.state;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -14,9 +15,11 @@ import java.util.stream.Collectors;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.site.Retention;
+import skycube.site.RollUpDimensions;
 
 /**
- * Values of the settings that a site's three nodes must agree on: all of them, or only those that are to change.
+ * Values of the settings that a site's three nodes must agree on: all of them, or only those that are to change. Most are
+ * milliseconds; those about the roll-up are the bits of {@link RollUpDimensions}.
  *
  * <pre>
  * count (key millis)*     a key is its place in {@link Key}
@@ -27,12 +30,32 @@ public record SiteSettings(Map<Key, Long> millis) {
         RECORDS("retention.records"),
         MINUTES("retention.minutes"),
         HOURS("retention.hours"),
-        LATENESS("lateness");
+        LATENESS("lateness"),
+        ROLLUP_LEFT_OUT("the dimensions that the roll-up leaves out"),
+        ROLLUP_ERASED("the dimensions with rollup: false");
 
         private final String inTopology;
 
         Key(String inTopology) {
             this.inTopology = inTopology;
+        }
+
+        /** Whether the site would delete something under the one value that it keeps under the other. */
+        private boolean keepsLess(long value, long other) {
+            return switch (this) {
+                case RECORDS, MINUTES, HOURS -> value < other;
+                case ROLLUP_ERASED -> (value & ~other) != 0;
+                case LATENESS, ROLLUP_LEFT_OUT -> false;
+            };
+        }
+
+        private String format(long value) {
+            if (this == ROLLUP_LEFT_OUT || this == ROLLUP_ERASED) {
+                return BitSet.valueOf(new long[] {value << 1}).toString();
+            }
+            return value % 3_600_000 == 0
+                    ? value / 3_600_000 + "h"
+                    : value % 1_000 == 0 ? value / 1_000 + "s" : value + "ms";
         }
     }
 
@@ -52,10 +75,20 @@ public record SiteSettings(Map<Key, Long> millis) {
 
     public static SiteSettings of(Retention retention, long latenessMillis) {
         return new SiteSettings(Map.of(
-                Key.RECORDS, retention.recordsMillis(),
-                Key.MINUTES, retention.minutesMillis(),
-                Key.HOURS, retention.hoursMillis(),
-                Key.LATENESS, latenessMillis));
+                        Key.RECORDS, retention.recordsMillis(),
+                        Key.MINUTES, retention.minutesMillis(),
+                        Key.HOURS, retention.hoursMillis(),
+                        Key.LATENESS, latenessMillis))
+                .with(RollUpDimensions.ALL);
+    }
+
+    public SiteSettings with(RollUpDimensions rollUp) {
+        return with(new SiteSettings(
+                Map.of(Key.ROLLUP_LEFT_OUT, rollUp.leftOutBits(), Key.ROLLUP_ERASED, rollUp.erasedBits())));
+    }
+
+    public RollUpDimensions rollUp() {
+        return new RollUpDimensions(get(Key.ROLLUP_LEFT_OUT), get(Key.ROLLUP_ERASED));
     }
 
     public Retention retention() {
@@ -88,14 +121,14 @@ public record SiteSettings(Map<Key, Long> millis) {
     /** The values by their names in the topology. */
     public SortedMap<String, String> byName() {
         var values = new TreeMap<String, String>();
-        millis.forEach((key, value) -> values.put(key.inTopology, format(value)));
+        millis.forEach((key, value) -> values.put(key.inTopology, key.format(value)));
         return values;
     }
 
-    /** The names of the retentions that are shorter here than in the other settings. */
-    public Set<String> retentionsShorterThan(SiteSettings other) {
+    /** The names of the settings under which the site would delete what it keeps under the other values. */
+    public Set<String> keepingLessThan(SiteSettings other) {
         return millis.keySet().stream()
-                .filter(key -> key != Key.LATENESS && get(key) < other.get(key))
+                .filter(key -> key.keepsLess(get(key), other.get(key)))
                 .map(key -> key.inTopology)
                 .collect(Collectors.toSet());
     }
@@ -123,17 +156,11 @@ public record SiteSettings(Map<Key, Long> millis) {
     @Override
     public String toString() {
         return millis.entrySet().stream()
-                .map(entry -> entry.getKey().inTopology + " " + format(entry.getValue()))
+                .map(entry -> entry.getKey().inTopology + " " + entry.getKey().format(entry.getValue()))
                 .collect(Collectors.joining(", "));
     }
 
     private long get(Key key) {
         return requireNonNull(millis.get(key), key.inTopology);
-    }
-
-    private static String format(long millis) {
-        return millis % 3_600_000 == 0
-                ? millis / 3_600_000 + "h"
-                : millis % 1_000 == 0 ? millis / 1_000 + "s" : millis + "ms";
     }
 }
