@@ -56,6 +56,11 @@ public record Node(
         return topology.site(identity.member());
     }
 
+    /** Whether release 0.1 founded the cluster, which then keeps that release's defaults for what it stores. */
+    public boolean isFromFirstRelease() {
+        return credentials.cluster().isFromFirstRelease();
+    }
+
     public Secrets secrets() {
         return new Secrets(topology.secrets());
     }

@@ -104,7 +104,7 @@ record HubProcess(HttpServer http) {
                 new SplittableRandom(new SecureRandom().nextLong()),
                 runtime.maxMemory() / 4,
                 Capacity.USUAL.within(runtime.maxMemory()),
-                node.topology().retention().finalsMillis(),
+                node.topology().retention().finalsMillis(node.isFromFirstRelease()),
                 wakingUp(loop, threadsNamed("decoder-")));
     }
 

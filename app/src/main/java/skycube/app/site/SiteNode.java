@@ -193,8 +193,7 @@ final class SiteNode {
                                 new Retention(
                                         retention.recordsMillis(), retention.minutesMillis(), retention.hoursMillis()),
                                 node.site().latenessMillis())
-                        .with(node.topology()
-                                .rollUp(node.credentials().cluster().isFromFirstRelease())),
+                        .with(node.topology().rollUp(node.isFromFirstRelease())),
                 () -> hubsNeedFrom.getAsLong(),
                 cube::rolledUpBefore,
                 cube::retainedBefore,

@@ -3,8 +3,10 @@ package skycube.app.topology;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import skycube.app.Failure;
 import skycube.cube.Schema;
 import skycube.site.RollUpDimensions;
@@ -35,7 +37,12 @@ public record Topology(
 
     public record SiteNode(String name, Address http, Address log) {}
 
-    public record Retention(long recordsMillis, long minutesMillis, long hoursMillis, long finalsMillis) {}
+    public record Retention(long recordsMillis, long minutesMillis, long hoursMillis, OptionalLong finals) {
+        /** The default lets the longest month be billed during the next. A cluster from the first release keeps its own. */
+        public long finalsMillis(boolean isFromFirstRelease) {
+            return finals.orElse(Duration.ofDays(isFromFirstRelease ? 30 : 62).toMillis());
+        }
+    }
 
     /** @throws Failure naming the file, and the key or the line that is wrong */
     public static Topology load(Path file) {

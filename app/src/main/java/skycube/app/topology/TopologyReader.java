@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import skycube.cube.Place;
 import skycube.cube.Schema;
@@ -41,15 +42,20 @@ final class TopologyReader {
     }
 
     private static Topology.Retention retention(Setting retention) {
+        Setting finals = retention.get("finals");
         return new Topology.Retention(
                 period(retention.get("records"), "24h"),
                 period(retention.get("minutes"), "7d"),
                 period(retention.get("hours"), "400d"),
-                period(retention.get("finals"), "30d"));
+                finals.isPresent() ? OptionalLong.of(period(finals)) : OptionalLong.empty());
     }
 
     private static long period(Setting setting, String otherwise) {
-        long millis = setting.as(Times::duration, Times.duration(otherwise));
+        return setting.isPresent() ? period(setting) : Times.duration(otherwise);
+    }
+
+    private static long period(Setting setting) {
+        long millis = setting.as(Times::duration);
         setting.require(millis > 0, "must be longer than nothing");
         return millis;
     }

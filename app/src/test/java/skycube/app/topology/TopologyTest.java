@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +63,10 @@ class TopologyTest {
         assertThat(topology.hub("east").via()).isEqualTo(Map.of("west", new Address("::1", 9000)));
         assertThat(topology.site("fra").latenessMillis()).isEqualTo(30_000);
         long day = 86_400_000;
-        assertThat(topology.retention()).isEqualTo(new Topology.Retention(7_200_000, 7 * day, 400 * day, 30 * day));
+        assertThat(topology.retention())
+                .isEqualTo(new Topology.Retention(7_200_000, 7 * day, 400 * day, OptionalLong.empty()));
+        assertThat(topology.retention().finalsMillis(false)).isEqualTo(62 * day);
+        assertThat(topology.retention().finalsMillis(true)).isEqualTo(30 * day);
     }
 
     @ParameterizedTest

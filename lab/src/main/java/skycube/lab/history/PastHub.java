@@ -52,7 +52,7 @@ final class PastHub implements AutoCloseable {
                         new SplittableRandom(name.hashCode()),
                         MEMORY_BYTES,
                         Capacity.USUAL,
-                        topology.retention().finalsMillis()),
+                        topology.retention().finalsMillis(false)),
                 start);
     }
 
