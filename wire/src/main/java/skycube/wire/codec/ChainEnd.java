@@ -2,8 +2,6 @@ package skycube.wire.codec;
 
 import java.util.ArrayList;
 import java.util.List;
-import skycube.cube.Column;
-import skycube.cube.Fold;
 import skycube.cube.Partial;
 import skycube.cube.Shape;
 import skycube.cube.Span;
@@ -15,7 +13,6 @@ import skycube.wire.codec.Fields.Field;
 final class ChainEnd {
     private static final Report NO_REPORT =
             new Report(0, new Shape(List.of(), List.of(), 0), 0, List.of(), false, List.of(), List.of());
-    private static final List<Fold> COUNT = List.of(Fold.COUNT);
 
     private final Fields fields = new Fields();
     private final Views views = new Views(fields);
@@ -73,25 +70,11 @@ final class ChainEnd {
                     : new Block(List.of(), Partial.empty(view.shape));
             List<Span> spans = windows.list(block.windows());
             Regime regime = windows.regime(view.regimes.of(block, report));
-            tables(view, regime, spans.isEmpty() ? WindowCoder.NO_WINDOW : spans.getFirst(), block.totals());
+            Span window = spans.isEmpty() ? WindowCoder.NO_WINDOW : spans.getFirst();
+            new BlockCoder(fields, memory, view, regime, window, position).code(block.totals());
             blocks.add(new Block(spans, block.totals()));
         }
         view.regimes.onSent(report);
         return blocks;
-    }
-
-    private void tables(Views.Known view, Regime regime, Span window, Partial totals) {
-        Coder coder = fields.coder();
-        Shape shape = view.shape;
-        var occasion = new Occasion(regime.isComplete(), window.start(), position);
-        memory.lane(coder, regime.lane(view.number, window, Lane.GROUPS), shape.keys(), shape.folds())
-                .code(coder, totals.groups(), occasion);
-        for (int table = 0; table < shape.distributions(); table++) {
-            coder.spend(shape.keys().size());
-            var types = new ArrayList<>(shape.keys());
-            types.add(Column.Type.INTEGER);
-            memory.lane(coder, regime.lane(view.number, window, table), types, COUNT)
-                    .code(coder, totals.histograms().get(table), occasion);
-        }
     }
 }

@@ -35,6 +35,7 @@ final class Fields {
         SPLITS,
         RANGE,
         PIECES,
+        TIME_STEPS,
         SILENT_PRODUCERS
     }
 

@@ -29,10 +29,13 @@ import skycube.wire.Report.Withheld;
 final class RandomReports {
     private static final long[] EXTREMES = {0, -1, Long.MAX_VALUE, Long.MAX_VALUE - 1, Long.MIN_VALUE, 1L << 40};
 
+    private static final long TIME = 1_800_000_000_000L;
+
     private final RandomGenerator random;
     private final List<Shape> shapes;
     private List<Series> series = List.of();
     private long position;
+    private boolean hasTimes;
 
     RandomReports(RandomGenerator random) {
         this.random = random;
@@ -45,6 +48,7 @@ final class RandomReports {
     }
 
     private Report report() {
+        hasTimes = random.nextInt(3) == 0;
         int view = random.nextInt(shapes.size());
         Shape shape = rarely() ? shape() : shapes.get(view);
         series = rarely() ? some(3, () -> new Series(time(), time(), time())) : series;
@@ -119,7 +123,7 @@ final class RandomReports {
         for (Column.Type type : types) {
             long value = random.nextLong(1L << random.nextInt(14));
             if (type == Column.Type.INTEGER) {
-                key.integer(value);
+                key.integer(hasTimes && !rarely() ? TIME + 60_000 * (value % 5) : value);
             } else {
                 key.text(value == 0 ? "" : Long.toString(value, 36) + (value % 7 == 0 ? "\0é" : ".example"));
             }

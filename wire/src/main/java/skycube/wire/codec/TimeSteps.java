@@ -1,0 +1,140 @@
+package skycube.wire.codec;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import skycube.cube.Cells;
+import skycube.cube.Column;
+import skycube.cube.Key;
+import skycube.cube.Partial;
+import skycube.cube.Shape;
+import skycube.cube.Sums;
+
+/**
+ * A block that is cut into one block for each step of a time key, without that key. With the time in it, every key would
+ * be new to its {@link Lane} at each step, and nothing that was learned of a domain would help with the next minute.
+ *
+ * <p>Only an encoder chooses, and no choice is wrong. It takes an integer above those of any field for a time.
+ *
+ * @param column the time's place among the keys
+ * @param rest the cells of the steps that are not worth a block, with their whole keys
+ */
+record TimeSteps(Shape shape, int column, SortedMap<Long, Partial> steps, Partial rest) {
+    static final int MAX_STEPS = 64;
+
+    /** A step with under this share of the cells, such as that of a few late records, would mislead its lane. */
+    private static final double LEAST_SHARE = 1.0 / MAX_STEPS;
+
+    private static final int NOWHERE = -1;
+
+    /** For a decoder, which adds the steps. */
+    TimeSteps(Shape shape, int column, Partial rest) {
+        this(shape, column, new TreeMap<>(), rest);
+    }
+
+    /** Empty if the block has no time key, or no step that is worth a block. */
+    static Optional<TimeSteps> of(Shape shape, Partial totals) {
+        return IntStream.range(0, totals.groups().size() == 0 ? 0 : shape.keys().size())
+                .filter(column -> shape.keys().get(column) == Column.Type.INTEGER)
+                .mapToObj(column -> new TimeSteps(shape, column, Partial.empty(shape)))
+                .filter(cut -> cut.timeOf(totals.groups().keys().get(0)) > Column.MAX_INTEGER)
+                .filter(cut -> cut.take(totals))
+                .findFirst();
+    }
+
+    Shape shapeOfSteps() {
+        var keys = new ArrayList<>(shape.keys());
+        keys.remove(column);
+        return new Shape(keys, shape.folds(), shape.distributions());
+    }
+
+    /** Puts the cells of a step back among the rest. */
+    void restore(long time, Partial step) {
+        var whole = new Key();
+        for (int table = 0; table <= shape.distributions(); table++) {
+            Cells from = table(step, table);
+            for (int row = 0; row < from.size(); row++) {
+                byte[] key = from.keys().get(row);
+                int at = startOfTime(key);
+                Coder.require(at != NOWHERE, "a key with too few columns");
+                copy(
+                        from,
+                        row,
+                        table(rest, table),
+                        whole.clear().encoded(key, 0, at).integer(time).encoded(key, at, key.length));
+            }
+        }
+    }
+
+    /** Shares out the cells, unless no step is worth it. */
+    private boolean take(Partial totals) {
+        chooseSteps(totals.groups());
+        var shorter = new Key();
+        for (int table = 0; table <= shape.distributions() && !steps.isEmpty(); table++) {
+            Cells from = table(totals, table);
+            for (int row = 0; row < from.size(); row++) {
+                byte[] key = from.keys().get(row);
+                if (steps.get(timeOf(key)) instanceof Partial step) {
+                    int at = startOfTime(key);
+                    shorter.clear().encoded(key, 0, at).encoded(key, at + 1 + key[at], key.length);
+                    copy(from, row, table(step, table), shorter);
+                } else {
+                    copy(from, row, table(rest, table), shorter.clear().encoded(key, 0, key.length));
+                }
+            }
+        }
+        return !steps.isEmpty();
+    }
+
+    private void chooseSteps(Cells groups) {
+        var cellsByTime = new Long2IntOpenHashMap();
+        for (int row = 0; row < groups.size(); row++) {
+            cellsByTime.addTo(timeOf(groups.keys().get(row)), 1);
+        }
+        cellsByTime.forEach((time, cells) -> {
+            if (time != NOWHERE && cells >= LEAST_SHARE * groups.size()) {
+                steps.put(time, Partial.empty(shapeOfSteps()));
+            }
+        });
+    }
+
+    /** {@link #NOWHERE} unless the key has a time that {@link Key#integer} would write in the same bytes. */
+    private long timeOf(byte[] key) {
+        int at = startOfTime(key);
+        boolean isTime = at != NOWHERE && at + 6 < key.length && key[at] == 6 && key[at + 1] != 0;
+        return isTime ? Key.integerAt(key, at) : NOWHERE;
+    }
+
+    private int startOfTime(byte[] key) {
+        int at = 0;
+        for (int before = 0; before < column && at <= key.length; before++) {
+            if (shape.keys().get(before) == Column.Type.INTEGER && at < key.length) {
+                at += key[at] & 0xff;
+            } else {
+                while (at < key.length && key[at] != 0) {
+                    at++;
+                }
+            }
+            at++;
+        }
+        return at <= key.length ? at : NOWHERE;
+    }
+
+    private static Cells table(Partial totals, int table) {
+        return table == 0 ? totals.groups() : totals.histograms().get(table - 1);
+    }
+
+    private static void copy(Cells from, int row, Cells to, Key key) {
+        int target = to.size();
+        Coder.require(to.row(key) == target, "a key twice");
+        for (int measure = 0; measure < from.width(); measure++) {
+            to.set(target, measure, from.get(row, measure));
+            if (from.hasLargeSums() && from.isLargeSum(row, measure) && Sums.isFinite(from.sum(row, measure))) {
+                to.setSum(target, measure, from.sum(row, measure));
+            }
+        }
+    }
+}
