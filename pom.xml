@@ -24,6 +24,7 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <protobuf.version>4.36.2</protobuf.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- bin/skycube builds elsewhere, so that it never disturbs a build or a test that is under way. -->
     <output>target</output>
@@ -52,6 +53,11 @@
         <groupId>com.dynatrace.hash4j</groupId>
         <artifactId>hash4j</artifactId>
         <version>0.31.0</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.protobuf</groupId>
+        <artifactId>protobuf-java</artifactId>
+        <version>${protobuf.version}</version>
       </dependency>
       <dependency>
         <groupId>com.github.luben</groupId>

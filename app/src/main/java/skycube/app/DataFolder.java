@@ -1,5 +1,6 @@
 package skycube.app;
 
+import skycube.wire.FormatVersions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -33,11 +34,10 @@ import skycube.cube.Disk;
  */
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-    /** Raise it with any change to what nodes store. An older release would take new files for damage, and drop them. */
-    private static final int VERSION = 7;
+    private static final int VERSION = FormatVersions.FOLDER.newest();
 
     /** Such a folder is still read. It gets the present label before anything else is written. */
-    private static final int OLDEST_VERSION = 4;
+    private static final int OLDEST_VERSION = FormatVersions.FOLDER.oldest();
 
     private static final String LABEL_FILE = "identity";
     private static final int MAX_LABEL_BYTES = 512;

@@ -76,6 +76,11 @@ public final class Session {
         return greeting != null;
     }
 
+    /** The newest version of the link protocol that both ends speak. Until the greeting it is this end's oldest. */
+    public int version() {
+        return greeting == null ? FormatVersions.LINK.oldest() : FormatVersions.LINK.agreeWith(greeting.versions());
+    }
+
     public long peerTerm() {
         return greeting == null ? 0 : greeting.term();
     }

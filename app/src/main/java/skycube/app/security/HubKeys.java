@@ -58,26 +58,26 @@ public final class HubKeys implements CatalogKeys {
     }
 
     @Override
-    public SignedEntry sign(Catalog.Entry entry) {
+    public Proof prove(byte[] content) {
         try {
             var signature = Signature.getInstance(Credential.SIGNATURE_ALGORITHM);
             signature.initSign(key);
             signature.update(PURPOSE);
-            signature.update(SignedEntry.contentOf(entry));
-            return new SignedEntry(entry, new Proof(authority, certificate, signature.sign()));
+            signature.update(content);
+            return new Proof(authority, certificate, signature.sign());
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("cannot sign with this hub's key", e);
         }
     }
 
     @Override
-    public boolean verifies(SignedEntry signed) {
+    public boolean proves(Proof proof, byte[] content) {
         try {
             var signature = Signature.getInstance(Credential.SIGNATURE_ALGORITHM);
-            signature.initVerify(hubKeyIn(signed.proof()));
+            signature.initVerify(hubKeyIn(proof));
             signature.update(PURPOSE);
-            signature.update(SignedEntry.contentOf(signed.entry()));
-            return signature.verify(signed.proof().signature());
+            signature.update(content);
+            return signature.verify(proof.signature());
         } catch (GeneralSecurityException | RuntimeException _) {
             return false; // The JDK's parsers do not declare all that they throw at malformed bytes.
         }

@@ -1,10 +1,11 @@
 package skycube.hub.model;
 
+import skycube.wire.vote.Motion;
 import skycube.wire.Catalog;
 import skycube.wire.Proof;
 import skycube.wire.SignedEntry;
 
-/** Signs catalog entries with a key that no site has, and checks the proofs of either hub. Safe for any thread. */
+/** Signs catalog entries and motions with a key that no site has, and checks the proofs of either hub. Safe for any thread. */
 public interface CatalogKeys {
     /** Names the secrets that this hub runs with. It is never that of {@link Proof#NONE}. */
     long authority();
@@ -12,8 +13,25 @@ public interface CatalogKeys {
     /** Whether the cluster is known to have had other secrets before, and so is not new. */
     boolean followsEarlierSecrets();
 
-    SignedEntry sign(Catalog.Entry entry);
+    /** Signs the {@linkplain SignedEntry#contentOf content of an entry} or {@linkplain Motion#content of a motion}. */
+    Proof prove(byte[] content);
 
-    /** Whether a hub of this cluster signed that entry, under these secrets or under earlier ones that this hub knows. */
-    boolean verifies(SignedEntry signed);
+    /** Whether a hub of this cluster signed those bytes, under these secrets or under earlier ones that this hub knows. */
+    boolean proves(Proof proof, byte[] content);
+
+    default SignedEntry sign(Catalog.Entry entry) {
+        return new SignedEntry(entry, prove(SignedEntry.contentOf(entry)));
+    }
+
+    default Motion sign(Motion motion) {
+        return motion.with(prove(motion.content()));
+    }
+
+    default boolean verifies(SignedEntry signed) {
+        return proves(signed.proof(), SignedEntry.contentOf(signed.entry()));
+    }
+
+    default boolean verifies(Motion motion) {
+        return proves(motion.proof(), motion.content());
+    }
 }

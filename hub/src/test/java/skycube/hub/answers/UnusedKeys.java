@@ -1,5 +1,6 @@
 package skycube.hub.answers;
 
+import skycube.wire.Proof;
 import skycube.hub.model.CatalogKeys;
 import skycube.wire.Catalog;
 import skycube.wire.SignedEntry;
@@ -17,12 +18,12 @@ final class UnusedKeys implements CatalogKeys {
     }
 
     @Override
-    public SignedEntry sign(Catalog.Entry entry) {
+    public Proof prove(byte[] content) {
         throw new AssertionError("there is no entry to sign");
     }
 
     @Override
-    public boolean verifies(SignedEntry signed) {
+    public boolean proves(Proof proof, byte[] content) {
         throw new AssertionError("there is no entry to check");
     }
 }

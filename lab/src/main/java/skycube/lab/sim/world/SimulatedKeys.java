@@ -27,8 +27,8 @@ public record SimulatedKeys(long authority, Set<Long> former) implements Catalog
     }
 
     @Override
-    public SignedEntry sign(Catalog.Entry entry) {
-        return signedUnder(authority, entry);
+    public Proof prove(byte[] content) {
+        return proofUnder(authority, content);
     }
 
     public List<SignedEntry> signed(List<? extends Catalog.Entry> entries) {
@@ -36,15 +36,15 @@ public record SimulatedKeys(long authority, Set<Long> former) implements Catalog
     }
 
     @Override
-    public boolean verifies(SignedEntry signed) {
-        long claimed = signed.proof().authority();
+    public boolean proves(Proof proof, byte[] content) {
+        long claimed = proof.authority();
         return (claimed == authority || former.contains(claimed))
-                && signed.equals(signedUnder(claimed, signed.entry()));
+                && proof.equals(proofUnder(claimed, content));
     }
 
-    private static SignedEntry signedUnder(long authority, Catalog.Entry entry) {
-        byte[] signature = noise(Digest.of(SignedEntry.contentOf(entry)) + authority, SIGNATURE_BYTES);
-        return new SignedEntry(entry, new Proof(authority, noise(authority, CERTIFICATE_BYTES), signature));
+    private static Proof proofUnder(long authority, byte[] content) {
+        byte[] signature = noise(Digest.of(content) + authority, SIGNATURE_BYTES);
+        return new Proof(authority, noise(authority, CERTIFICATE_BYTES), signature);
     }
 
     private static byte[] noise(long seed, int length) {

@@ -1,0 +1,36 @@
+package skycube.wire;
+
+import skycube.cube.CorruptException;
+
+/**
+ * The versions of a format that a release can read. It writes the newest. A release raises each number at most once,
+ * however much it changes.
+ */
+public record FormatVersions(int oldest, int newest) {
+    /** What crosses a link. Two nodes speak the newest version that both know. */
+    public static final FormatVersions LINK = new FormatVersions(19, 19);
+
+    /** A node's folder. Any change to what nodes store raises it, since an older release would take new files for damage. */
+    public static final FormatVersions FOLDER = new FormatVersions(4, 8);
+
+    /** The checkpoint of a site's log. */
+    public static final FormatVersions CHECKPOINT = new FormatVersions(4, 10);
+
+    public boolean contains(int version) {
+        return oldest <= version && version <= newest;
+    }
+
+    /** @throws CorruptException if the two ends of a link have no version in common */
+    public int agreeWith(FormatVersions peer) {
+        int version = Math.min(newest, peer.newest);
+        if (!contains(version) || !peer.contains(version)) {
+            throw new CorruptException("expected version " + this + " of the link protocol, found " + peer);
+        }
+        return version;
+    }
+
+    @Override
+    public String toString() {
+        return oldest == newest ? String.valueOf(newest) : oldest + " to " + newest;
+    }
+}

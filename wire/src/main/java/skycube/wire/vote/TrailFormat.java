@@ -1,0 +1,78 @@
+package skycube.wire.vote;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import skycube.cube.CorruptException;
+import skycube.cube.Span;
+
+/** The part of {@link ControlMessages} that is about {@link LogTrail}s. */
+final class TrailFormat {
+    /** In slices. The most steps of this size still add up to a time. */
+    private static final long LONGEST_STEP = 1L << 44;
+
+    private TrailFormat() {}
+
+    static List<Proto.SiteTrail> toProto(SortedMap<String, LogTrail> bySite) {
+        return bySite.entrySet().stream()
+                .map(log -> toProto(log.getKey(), log.getValue()))
+                .toList();
+    }
+
+    static Proto.SiteTrail toProto(String site, LogTrail trail) {
+        return Proto.SiteTrail.newBuilder()
+                .setSite(site)
+                .setTrail(toProto(trail))
+                .build();
+    }
+
+    static Proto.Trail toProto(LogTrail trail) {
+        var out = Proto.Trail.newBuilder().setTimes(toProto(trail.times()));
+        trail.marks().forEach(mark -> out.addDigests(mark.digest()));
+        return out.build();
+    }
+
+    static Proto.Times toProto(List<Long> times) {
+        var out = Proto.Times.newBuilder();
+        long before = 0;
+        for (long time : times) {
+            out.addSteps((time - before) / Span.SLICE_MILLIS);
+            before = time;
+        }
+        return out.build();
+    }
+
+    static SortedMap<String, LogTrail> trailsOf(List<Proto.SiteTrail> in) {
+        var bySite = new TreeMap<String, LogTrail>();
+        in.forEach(log -> bySite.put(log.getSite(), trailOf(log.getTrail())));
+        return bySite;
+    }
+
+    static LogTrail trailOf(Proto.Trail in) {
+        List<Long> times = timesOf(in.getTimes());
+        if (times.size() != in.getDigestsCount()) {
+            throw new CorruptException("a trail has " + times.size() + " times, but " + in.getDigestsCount() + " digests");
+        }
+        return new LogTrail(IntStream.range(0, times.size())
+                .mapToObj(i -> new LogMark(times.get(i), in.getDigests(i)))
+                .toList());
+    }
+
+    static List<Long> timesOf(Proto.Times in) {
+        if (in.getStepsCount() > LogTrail.MAX_MARKS) {
+            throw new CorruptException("a trail has " + in.getStepsCount() + " marks");
+        }
+        var times = new ArrayList<Long>();
+        long time = 0;
+        for (long step : in.getStepsList()) {
+            if (step <= 0 || step > LONGEST_STEP) {
+                throw new CorruptException("the marks of a trail are " + step + " slices apart");
+            }
+            time += step * Span.SLICE_MILLIS;
+            times.add(time);
+        }
+        return times;
+    }
+}
