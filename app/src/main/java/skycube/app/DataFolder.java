@@ -1,6 +1,5 @@
 package skycube.app;
 
-import skycube.wire.FormatVersions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -24,6 +23,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Disk;
+import skycube.wire.FormatVersions;
 
 /**
  * A node's folder, locked against a second process, closed to other users and labelled with its owner.

@@ -104,12 +104,12 @@ class DataFolderTest {
                 "skycube 1 hub east %08x\n".formatted(Disk.checksum(owner, 0, owner.length)));
         assertRefusedUnchanged("hub east", "an older version of Skycube, in format 1");
 
-        Files.writeString(folder.resolve("identity"), new OwnerLabel(8, "hub east").line());
-        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format 8");
+        Files.writeString(folder.resolve("identity"), new OwnerLabel(9, "hub east").line());
+        assertRefusedUnchanged("hub east", "a newer version of Skycube, in format 9");
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {4, 5, 6})
+    @ValueSource(ints = {4, 5, 6, 7})
     void aFolderOfAnEarlierReleaseIsTakenAndThenLabelledSoThatThatReleaseRefusesIt(int format) throws IOException {
         var before = new OwnerLabel(format, "hub east");
         Files.writeString(folder.resolve("identity"), before.line());
@@ -119,7 +119,7 @@ class DataFolderTest {
 
         DataFolder.lock(folder, "hub east").close();
 
-        var now = new OwnerLabel(7, "hub east");
+        var now = new OwnerLabel(8, "hub east");
         assertThat(folder.resolve("identity")).hasContent(now.line());
         assertThat(folder.resolve(now.fileName())).exists();
         assertThat(folder.resolve(before.fileName())).doesNotExist();

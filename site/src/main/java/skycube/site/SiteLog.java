@@ -12,7 +12,7 @@ import skycube.wire.LogHistory;
  * One node's handle on the site's replicated log, which is the only truth. Each batch and each seal has a position of
  * its own. Safe for any thread.
  */
-public interface SiteLog extends CatalogKeeper, AutoCloseable {
+public interface SiteLog extends ControlLog, AutoCloseable {
     /** Hears of committed entries, in order, one at a time, after {@link Records} has them. Blocking slows the log. */
     interface Listener {
         /**

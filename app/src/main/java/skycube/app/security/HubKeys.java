@@ -13,9 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import skycube.cube.Digest;
 import skycube.hub.model.CatalogKeys;
-import skycube.wire.Catalog;
 import skycube.wire.Proof;
-import skycube.wire.SignedEntry;
 
 /**
  * A hub signs catalog entries with the key of its own certificate. A proof is valid if its certificate names a hub, and was

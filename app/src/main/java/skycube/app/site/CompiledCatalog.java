@@ -3,6 +3,7 @@ package skycube.app.site;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,7 +12,7 @@ import skycube.cube.Demand;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.hub.Demands;
-import skycube.site.CatalogKeeper;
+import skycube.site.ControlLog;
 import skycube.site.SiteLog;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
@@ -20,13 +21,16 @@ import skycube.wire.FleetSite;
 import skycube.wire.Layout;
 import skycube.wire.SignedEntry;
 import skycube.wire.TopologyRefusedException;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
 
 /**
  * The log's catalog, shown only once its SQL is compiled and the cube keeps its views. That happens on a thread of its
  * own, on every node, so thousands of new queries hold up neither the log nor the link, and a new leader has no work
  * left to do.
  */
-final class CompiledCatalog implements CatalogKeeper {
+final class CompiledCatalog implements ControlLog {
     private static final Logger LOG = LoggerFactory.getLogger(CompiledCatalog.class);
 
     private final SiteLog log;
@@ -57,6 +61,16 @@ final class CompiledCatalog implements CatalogKeeper {
     @Override
     public void remember(List<SignedEntry> entries) {
         log.remember(entries);
+    }
+
+    @Override
+    public CompletableFuture<VoteReply> vote(VoteRequest request) {
+        return log.vote(request);
+    }
+
+    @Override
+    public LogMark newestMark() {
+        return log.newestMark();
     }
 
     @Override

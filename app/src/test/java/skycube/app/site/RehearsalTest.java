@@ -21,7 +21,7 @@ import skycube.cube.Schema;
 import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Aggregator;
-import skycube.site.CatalogKeeper;
+import skycube.site.ControlLog;
 import skycube.site.Cube;
 import skycube.site.ingest.NdjsonReader;
 import skycube.site.uplink.OutboxBudget;
@@ -114,7 +114,7 @@ class RehearsalTest {
                 new Layout(Schema.CDN, List.of("east"), List.of(site)),
                 site,
                 untouchable(Cube.class),
-                untouchable(CatalogKeeper.class),
+                untouchable(ControlLog.class),
                 List::of,
                 OptionalLong::empty,
                 () -> LogHistory.EMPTY,

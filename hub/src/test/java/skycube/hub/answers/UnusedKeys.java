@@ -1,9 +1,7 @@
 package skycube.hub.answers;
 
-import skycube.wire.Proof;
 import skycube.hub.model.CatalogKeys;
-import skycube.wire.Catalog;
-import skycube.wire.SignedEntry;
+import skycube.wire.Proof;
 
 /** For the parts of a hub that has no catalog. */
 final class UnusedKeys implements CatalogKeys {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import skycube.app.Node;
 import skycube.app.security.Identity;
@@ -22,7 +23,7 @@ import skycube.hub.Demands;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Source;
 import skycube.lab.traffic.Traffic;
-import skycube.site.CatalogKeeper;
+import skycube.site.ControlLog;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
@@ -40,9 +41,12 @@ import skycube.wire.Catalog;
 import skycube.wire.FrameCodec;
 import skycube.wire.LinkBudget;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
 
 /** A site's leader that runs through the past without Raft. At the end all three nodes get its files. */
-final class PastSite implements CatalogKeeper {
+final class PastSite implements ControlLog {
     private static final long TERM = 1;
     private static final long MEMORY_BYTES = 512 << 20;
     private static final int PRODUCERS = 4;
@@ -130,6 +134,16 @@ final class PastSite implements CatalogKeeper {
         state.apply(new Command.Remember(entries));
         demands = compiler.of(state.catalog());
         cube.keepFor(demands);
+    }
+
+    @Override
+    public CompletableFuture<VoteReply> vote(VoteRequest request) {
+        return CompletableFuture.completedFuture(state.vote(request));
+    }
+
+    @Override
+    public LogMark newestMark() {
+        return state.newestMark();
     }
 
     @Override

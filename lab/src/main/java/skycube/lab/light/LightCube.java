@@ -258,7 +258,7 @@ public final class LightCube implements Cube, Feed {
         return reel.track(Binding.bind(view, place));
     }
 
-    private long sealedBefore() {
+    long sealedBefore() {
         return Span.sliceOf(1000 * position - LATENESS_MILLIS);
     }
 

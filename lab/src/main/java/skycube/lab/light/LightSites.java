@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,7 +34,7 @@ import skycube.lab.load.Receipt;
 import skycube.lab.load.ReceiptFile;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Query;
-import skycube.site.CatalogKeeper;
+import skycube.site.ControlLog;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
@@ -44,6 +45,11 @@ import skycube.wire.LinkBudget;
 import skycube.wire.LogHistory;
 import skycube.wire.Report;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.LogTrail;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
+import skycube.wire.vote.Votes;
 
 /** The uplinks of some of a topology's sites, each on its own thread as in a real leader, with what they can share. */
 public final class LightSites implements AutoCloseable {
@@ -158,9 +164,10 @@ public final class LightSites implements AutoCloseable {
         return plans.computeIfAbsent(sql, _ -> Plan.compile(topology.schema(), sql));
     }
 
-    private static final class Keeper implements CatalogKeeper {
+    private static final class Keeper implements ControlLog {
         private final LightCube cube;
         private final Demands compiler;
+        private final Votes votes = new Votes();
         private List<Demand> demands = List.of();
         private Catalog catalog = Catalog.EMPTY;
 
@@ -180,8 +187,31 @@ public final class LightSites implements AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<VoteReply> vote(VoteRequest request) {
+            return CompletableFuture.completedFuture(
+                    request instanceof VoteRequest.ReadLog read
+                            ? new VoteReply.LogRead(
+                                    read.id(),
+                                    0,
+                                    new LogTrail(read.times().stream()
+                                            .map(Keeper::markAt)
+                                            .toList()))
+                            : votes.apply(request, catalog.fleet()));
+        }
+
+        @Override
+        public LogMark newestMark() {
+            return markAt(cube.sealedBefore());
+        }
+
+        @Override
         public void forget(List<Long> digests) {
             show(catalog.without(digests));
+        }
+
+        /** A light site has only one history. */
+        private static LogMark markAt(long time) {
+            return new LogMark(time, 1);
         }
 
         private void show(Catalog next) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import skycube.cube.Demand;
@@ -17,12 +18,15 @@ import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.Timeline;
 import skycube.lab.sim.world.World;
 import skycube.lab.traffic.Query;
-import skycube.site.CatalogKeeper;
+import skycube.site.ControlLog;
 import skycube.site.uplink.OutboxBudget;
 import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
 
 /** Runs one {@link Setup} until all its windows are final. */
 final class Trial implements Seams {
@@ -123,13 +127,13 @@ final class Trial implements Seams {
         });
     }
 
-    private static final class Keeper implements CatalogKeeper {
-        private final CatalogKeeper log;
+    private static final class Keeper implements ControlLog {
+        private final ControlLog log;
         private final LightCube cube;
         private final Supplier<List<Demand>> demands;
         private Catalog kept = Catalog.EMPTY;
 
-        Keeper(CatalogKeeper log, LightCube cube, Supplier<List<Demand>> demands) {
+        Keeper(ControlLog log, LightCube cube, Supplier<List<Demand>> demands) {
             this.log = log;
             this.cube = cube;
             this.demands = demands;
@@ -147,6 +151,16 @@ final class Trial implements Seams {
         @Override
         public void remember(List<SignedEntry> entries) {
             log.remember(entries);
+        }
+
+        @Override
+        public CompletableFuture<VoteReply> vote(VoteRequest request) {
+            return log.vote(request);
+        }
+
+        @Override
+        public LogMark newestMark() {
+            return log.newestMark();
         }
 
         @Override

@@ -29,7 +29,7 @@ import skycube.hub.model.Store;
 import skycube.lab.sim.Fault.Kind;
 import skycube.lab.sim.judge.Promise;
 import skycube.lab.sim.world.Seams;
-import skycube.site.CatalogKeeper;
+import skycube.site.ControlLog;
 import skycube.site.Cube;
 import skycube.site.SiteLog;
 import skycube.site.log.state.Command;
@@ -65,9 +65,9 @@ enum Bug implements Seams {
             var shown = new IdentityHashMap<Catalog, Catalog>();
             return replace(
                     parts,
-                    CatalogKeeper.class,
+                    ControlLog.class,
                     changing(
-                            CatalogKeeper.class,
+                            ControlLog.class,
                             parts.catalog(),
                             "catalog",
                             (Catalog real) -> shown.computeIfAbsent(real, _ -> {

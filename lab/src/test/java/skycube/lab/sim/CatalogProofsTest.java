@@ -282,12 +282,12 @@ class CatalogProofsTest {
         }
 
         @Override
-        public SignedEntry sign(Catalog.Entry entry) {
-            return new SignedEntry(entry, Proof.NONE);
+        public Proof prove(byte[] content) {
+            return Proof.NONE;
         }
 
         @Override
-        public boolean verifies(SignedEntry signed) {
+        public boolean proves(Proof proof, byte[] content) {
             return true;
         }
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.CorruptException;
@@ -24,6 +25,8 @@ import skycube.site.log.store.CheckpointFile;
 import skycube.wire.Catalog;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
+import skycube.wire.vote.ControlMessages;
+import skycube.wire.vote.LogMark;
 
 /** This node's copy of the replicated state. Entries are applied under its lock; the getters need none. */
 final class Replica {
@@ -70,6 +73,7 @@ final class Replica {
             0);
 
     private volatile int producerCount;
+    private volatile Supplier<LogMark> newestMark = () -> LogMark.NONE;
 
     /** @param onEpoch is told the sealed time at which each epoch begins */
     Replica(Schema schema, BiConsumer<String, Batch> onNamedBatch, LongConsumer onEpoch) {
@@ -82,6 +86,11 @@ final class Replica {
         return summary;
     }
 
+    /** Unlike the summary, it has a seal before the listener hears of it. */
+    LogMark newestMark() {
+        return newestMark.get();
+    }
+
     int producerCount() {
         return producerCount;
     }
@@ -89,6 +98,7 @@ final class Replica {
     /** The listener hears nothing more until {@link #announceTo}. */
     synchronized void reset(Checkpoint checkpoint) {
         state = checkpoint.state();
+        newestMark = state::newestMark;
         entries = new RaftEntries();
         publish(new EntryId(checkpoint.term(), checkpoint.index()), state, 0);
     }
@@ -106,6 +116,10 @@ final class Replica {
         for (Command command : decode(id, entry)) {
             // Only the leader that began an epoch may write in it, or two forks of the log could share the epoch.
             long commandTerm = command instanceof Command.BeginEpoch epoch ? epoch.term() : applying.epochTerm();
+            if (command instanceof Command.Vote(var request)) {
+                outcomes.add(commandTerm == id.term() ? ControlMessages.encode(applying.vote(request)) : new byte[0]);
+                continue;
+            }
             Optional<SiteLog.Outcome> outcome =
                     commandTerm == id.term() ? applying.apply(command) : Optional.of(NO_EPOCH);
             if (applying.history() != summary.history()) {

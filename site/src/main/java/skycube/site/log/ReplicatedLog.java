@@ -48,6 +48,10 @@ import skycube.site.log.store.SegmentStore;
 import skycube.wire.Catalog;
 import skycube.wire.LogHistory;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.ControlMessages;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
 
 /** One node's part in its site's log, on Apache Ratis. {@code docs/site-log.md} tells how it works and fails. */
 public final class ReplicatedLog implements SiteLog {
@@ -218,6 +222,20 @@ public final class ReplicatedLog implements SiteLog {
         if (!news.isEmpty() && remembering.isDone()) {
             remembering = route(Commands.encode(new Command.Remember(news)));
         }
+    }
+
+    @Override
+    public CompletableFuture<VoteReply> vote(VoteRequest request) {
+        // A vote passes neither admission nor the pacer, so a site votes while it is flooded, and from its disks'
+        // reserve.
+        return leadingTerm().isEmpty()
+                ? CompletableFuture.failedFuture(new IOException("this node does not lead"))
+                : propose(Commands.encode(new Command.Vote(request))).thenApply(ControlMessages::decodeReply);
+    }
+
+    @Override
+    public LogMark newestMark() {
+        return replica.newestMark();
     }
 
     @Override

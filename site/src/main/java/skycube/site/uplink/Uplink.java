@@ -1,6 +1,5 @@
 package skycube.site.uplink;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +18,7 @@ import skycube.cube.CorruptException;
 import skycube.cube.Demand;
 import skycube.cube.Now;
 import skycube.cube.Spill;
-import skycube.site.CatalogKeeper;
+import skycube.site.ControlLog;
 import skycube.site.Cube;
 import skycube.site.RecordsBehindException;
 import skycube.wire.Catalog;
@@ -41,7 +41,6 @@ import skycube.wire.Message.Relayed;
 import skycube.wire.Messages;
 import skycube.wire.SchemaFormat;
 import skycube.wire.Session;
-import skycube.wire.SignedEntry;
 
 /** A site's side of the wide-area protocol. It runs on every node, and speaks only while that node leads. */
 public final class Uplink implements Endpoint {
@@ -53,10 +52,6 @@ public final class Uplink implements Endpoint {
     private static final long ABANDON_MILLIS = 45_000;
     /** A hub that keeps losing the chain must not keep the other from getting anything out of it. */
     private static final long CHAIN_GAP_MILLIS = 2_000;
-
-    private static final long REMEMBER_MILLIS = 100;
-    /** Each hub sends its own news, and the other's soon after. Waiting for that saves sending it back. */
-    private static final long ECHO_MILLIS = 2_000;
 
     private static final long TURN_MILLIS = 40;
 
@@ -72,7 +67,7 @@ public final class Uplink implements Endpoint {
             Layout layout,
             Layout.Site site,
             Cube cube,
-            CatalogKeeper catalog,
+            ControlLog catalog,
             Supplier<List<Demand>> demands,
             Supplier<OptionalLong> leadingTerm,
             Supplier<LogHistory> history,
@@ -90,7 +85,7 @@ public final class Uplink implements Endpoint {
                 Layout layout,
                 Layout.Site site,
                 Cube cube,
-                CatalogKeeper catalog,
+                ControlLog catalog,
                 Supplier<List<Demand>> demands,
                 Supplier<OptionalLong> leadingTerm,
                 Supplier<LogHistory> history,
@@ -135,6 +130,7 @@ public final class Uplink implements Endpoint {
     private final Parts parts;
     private final LinkControl budget;
     private final List<HubConnection> lines;
+    private final ControlHandler control;
     private final LogThrottle hangUps = new LogThrottle();
 
     private OptionalLong term = OptionalLong.empty();
@@ -144,13 +140,6 @@ public final class Uplink implements Endpoint {
     private @Nullable Broadcast broadcast;
     private boolean chainHasOrders;
     private long newestEpochOnCopies;
-    private Catalog lastCatalog = Catalog.EMPTY;
-    private long catalogChangedAt;
-    private long rememberedAt = Now.LONG_AGO;
-    private List<SignedEntry> remembering = List.of();
-    /** The digests of forged entries, until the log has dropped them. */
-    private List<Long> forgetting = List.of();
-
     private long turnAt = Now.LONG_AGO;
     private long chainsBegun;
     private long framesSent;
@@ -167,7 +156,7 @@ public final class Uplink implements Endpoint {
     public Uplink(Parts parts) {
         this.parts = parts;
         budget = parts.budget();
-
+        control = new ControlHandler(parts.catalog(), this::fitsRecords);
         lines = parts.layout().hubs().stream()
                 .sorted(Comparator.comparing(hub -> !hub.equals(parts.site().home())))
                 .map(hub -> new HubConnection(parts.site().name(), hub, parts.dialer(), parts.tunnels(), budget))
@@ -224,9 +213,9 @@ public final class Uplink implements Endpoint {
             return;
         }
         Catalog catalog = parts.catalog().catalog();
-        if (!forgetting.isEmpty() && catalog.without(forgetting) == catalog) {
+        control.sendVotes(now);
+        if (control.takeHasForgotten(catalog)) {
             // The forged entries may have replaced genuine ones, which only a new session finds to be missing.
-            forgetting = List.of();
             lines.forEach(line -> line.dialing().restart(0, now));
         }
         for (HubConnection line : lines) {
@@ -351,11 +340,11 @@ public final class Uplink implements Endpoint {
                 needs = HubNeeds.of(
                         lines.stream().filter(each -> each.isIn(catalog)).toList(), catalog);
             }
-            case Message.Unproved(var digests) -> {
-                forgetting = digests;
-                parts.catalog().forget(digests);
-            }
+            case Message.Unproved(var digests) -> control.onUnproved(digests);
+            case Message.ToVoter(var request) -> control.onRequest(request, line::send, now);
             case Message.Refused(String reason) -> line.onRefused(reason, now);
+            case Relayed(String site, Message.ToVoter(var request)) ->
+                control.onRequest(request, (vote, later) -> line.send(new Relayed(site, vote), later), now);
             case Relayed(var _, Message.ToSite inner) ->
                 lines.stream().filter(other -> other != line).forEach(other -> onReply(other, inner, now));
             case Message.ToSite reply -> onReply(line, reply, now);
@@ -382,6 +371,7 @@ public final class Uplink implements Endpoint {
                 hub.abandon(chain);
                 inChain(chain).ifPresent(current -> current.delivery().onLost());
             }
+            case Message.ToVoter _ -> throw new IllegalArgumentException("a request for a vote is not about a chain");
             case Orders orders ->
                 inChain(orders.chain()).ifPresent(current -> {
                     chainHasOrders = true;
@@ -396,30 +386,11 @@ public final class Uplink implements Endpoint {
     }
 
     private void shareCatalog(Catalog catalog, Now now) {
-        if (catalog != lastCatalog) {
-            lastCatalog = catalog;
-            catalogChangedAt = now.elapsed();
-            if (broadcast != null) {
-                broadcast.feed().demand(byView(parts.demands().get()), now);
-            }
-        }
-        var unstored = new ArrayList<SignedEntry>();
-        for (HubConnection line : lines) {
-            Session session = line.dialing().session();
-            if (session != null) {
-                session.confirm(catalog, now);
-                unstored.addAll(session.unstored());
-                session.offer(catalog, now.since(catalogChangedAt) >= ECHO_MILLIS, now);
-            }
-        }
-        List<SignedEntry> news = unstored.stream()
-                .filter(one -> !catalog.has(one) && fitsRecords(one.entry()))
-                .distinct()
+        List<Session> sessions = lines.stream()
+                .flatMap(line -> Stream.ofNullable(line.dialing().session()))
                 .toList();
-        if (!news.isEmpty() && now.since(rememberedAt) >= (news.equals(remembering) ? 10 : 1) * REMEMBER_MILLIS) {
-            parts.catalog().remember(news);
-            remembering = news;
-            rememberedAt = now.elapsed();
+        if (control.shareCatalog(catalog, sessions, now) && broadcast != null) {
+            broadcast.feed().demand(byView(parts.demands().get()), now);
         }
     }
 
@@ -480,7 +451,9 @@ public final class Uplink implements Endpoint {
                     // A deposed leader's cube may have moved on into the next epoch. The next poll ends the chain.
                     .filter(_ -> parts.history().get() == history)
                     .ifPresent(built -> {
-                        delivery.add(built, now);
+                        Message.Progress marked =
+                                built.progress().with(parts.catalog().newestMark());
+                        delivery.add(new FrameScheduler.Built(built.frame(), marked), now);
                         framesSent++;
                         bytesSent += built.frame().length;
                         turnAt = built.frame().length > 10_000 ? Now.LONG_AGO : turnAt;

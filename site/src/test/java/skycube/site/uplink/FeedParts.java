@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import skycube.cube.Place;
 import skycube.cube.Schema;
-import skycube.site.CatalogKeeper;
+import skycube.site.ControlLog;
 import skycube.site.Cube;
 import skycube.wire.Catalog;
 import skycube.wire.FrameCodec;
@@ -15,6 +16,9 @@ import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.LogHistory;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
 
 /** The parts of an uplink that a {@link FrameScheduler} uses. */
 final class FeedParts {
@@ -53,7 +57,7 @@ final class FeedParts {
                 doubt);
     }
 
-    private record NoCatalog() implements CatalogKeeper {
+    private record NoCatalog() implements ControlLog {
         @Override
         public Catalog catalog() {
             return Catalog.EMPTY;
@@ -62,6 +66,16 @@ final class FeedParts {
         @Override
         public void remember(List<SignedEntry> entries) {
             throw new AssertionError("a feed stores no query");
+        }
+
+        @Override
+        public CompletableFuture<VoteReply> vote(VoteRequest request) {
+            throw new AssertionError("a feed does not vote");
+        }
+
+        @Override
+        public LogMark newestMark() {
+            return LogMark.NONE;
         }
 
         @Override

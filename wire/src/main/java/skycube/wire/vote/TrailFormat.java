@@ -53,7 +53,8 @@ final class TrailFormat {
     static LogTrail trailOf(Proto.Trail in) {
         List<Long> times = timesOf(in.getTimes());
         if (times.size() != in.getDigestsCount()) {
-            throw new CorruptException("a trail has " + times.size() + " times, but " + in.getDigestsCount() + " digests");
+            throw new CorruptException(
+                    "a trail has " + times.size() + " times, but " + in.getDigestsCount() + " digests");
         }
         return new LogTrail(IntStream.range(0, times.size())
                 .mapToObj(i -> new LogMark(times.get(i), in.getDigests(i)))

@@ -135,7 +135,8 @@ public final class Votes {
         long lossEpoch = digested.flatMap(fleet -> fleet.site(name))
                 .map(Votes::lossEpochOf)
                 .orElse(0L);
-        LogTrail held = logs.get(name) instanceof WitnessedLog log && log.lossEpoch == lossEpoch ? log.trail : LogTrail.EMPTY;
+        LogTrail held =
+                logs.get(name) instanceof WitnessedLog log && log.lossEpoch == lossEpoch ? log.trail : LogTrail.EMPTY;
         if (!held.isEmpty() && !offered.contains(held.newest()) && !held.contains(offered.newest())) {
             return Optional.of(held);
         }

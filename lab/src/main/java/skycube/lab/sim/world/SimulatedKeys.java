@@ -38,8 +38,7 @@ public record SimulatedKeys(long authority, Set<Long> former) implements Catalog
     @Override
     public boolean proves(Proof proof, byte[] content) {
         long claimed = proof.authority();
-        return (claimed == authority || former.contains(claimed))
-                && proof.equals(proofUnder(claimed, content));
+        return (claimed == authority || former.contains(claimed)) && proof.equals(proofUnder(claimed, content));
     }
 
     private static Proof proofUnder(long authority, byte[] content) {

@@ -10,6 +10,8 @@ import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.Terms;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
 
 /** One history of a site's committed log. */
 public final class SimulatedLog {
@@ -66,6 +68,11 @@ public final class SimulatedLog {
 
     long nextTerm() {
         return ++term;
+    }
+
+    VoteReply vote(VoteRequest request) {
+        commands.add(new Command.Vote(request));
+        return state.vote(request);
     }
 
     Optional<SiteLog.Outcome> append(Command command) {

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Booked;
 import skycube.cube.Demand;
@@ -16,7 +17,7 @@ import skycube.cube.Now;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.hub.Demands;
-import skycube.site.CatalogKeeper;
+import skycube.site.ControlLog;
 import skycube.site.Horizon;
 import skycube.site.PaneSource;
 import skycube.site.RollUpSource;
@@ -37,9 +38,12 @@ import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
 
 /** One node of a site: the real replicated state, cube and uplink, wired as the site process wires them. */
-public final class SimulatedNode implements CatalogKeeper {
+public final class SimulatedNode implements ControlLog {
     private static final long NO_TERM = 0;
     /** Long enough for its site to notice that a leader is gone. */
     private static final long RESTART_MILLIS = 300;
@@ -48,6 +52,9 @@ public final class SimulatedNode implements CatalogKeeper {
     private final SimulatedSite site;
     private final long memoryBytes;
     private final SplittableRandom random;
+    /** These have a source of their own, so that a vote moves no other event of a seed. */
+    private final SplittableRandom voteDelays = new SplittableRandom(1);
+
     private final Machine machine;
     private MemoryRecords records = new MemoryRecords();
     private LogState state = new LogState(records);
@@ -166,6 +173,18 @@ public final class SimulatedNode implements CatalogKeeper {
     @Override
     public void remember(List<SignedEntry> entries) {
         machine.post(random.nextInt(50), () -> site.remember(this, entries));
+    }
+
+    @Override
+    public CompletableFuture<VoteReply> vote(VoteRequest request) {
+        var reply = new CompletableFuture<VoteReply>();
+        machine.post(voteDelays.nextInt(50), () -> site.vote(this, request).ifPresent(reply::complete));
+        return reply;
+    }
+
+    @Override
+    public LogMark newestMark() {
+        return state.newestMark();
     }
 
     @Override

@@ -21,6 +21,8 @@ import skycube.wire.Catalog;
 import skycube.wire.Layout;
 import skycube.wire.LogHistory;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
 
 /**
  * A site's three nodes, with Raft reduced to what it promises: one committed log, which only a leader in touch with
@@ -114,6 +116,11 @@ public final class SimulatedSite {
         if (asker.isInTouch() && leader().isPresent()) {
             commit(new Command.Forget(digests));
         }
+    }
+
+    /** Only the leader is heard. */
+    Optional<VoteReply> vote(SimulatedNode asker, VoteRequest request) {
+        return leader().filter(asker::equals).map(_ -> log.vote(request));
     }
 
     private Optional<SiteLog.Outcome> commit(Command intended) {

@@ -7,13 +7,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import skycube.cube.Batch;
 import skycube.cube.BatchCodec;
 import skycube.cube.Demand;
 import skycube.cube.Span;
 import skycube.hub.Demands;
 import skycube.lab.client.Folders;
-import skycube.site.CatalogKeeper;
+import skycube.site.ControlLog;
 import skycube.site.Horizon;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
@@ -30,9 +31,12 @@ import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
 
 /** A site for long runs: one {@link StoredNode} that always leads, and the real {@link Uplink}. Its records expire. */
-public final class StoredSite implements CatalogKeeper {
+public final class StoredSite implements ControlLog {
     private static final long LATENESS_MILLIS = 2_000;
 
     private final World world;
@@ -101,6 +105,16 @@ public final class StoredSite implements CatalogKeeper {
             node.state().apply(new Command.Remember(entries));
             compileCatalog();
         });
+    }
+
+    @Override
+    public CompletableFuture<VoteReply> vote(VoteRequest request) {
+        return CompletableFuture.completedFuture(node.state().vote(request));
+    }
+
+    @Override
+    public LogMark newestMark() {
+        return node.state().newestMark();
     }
 
     @Override

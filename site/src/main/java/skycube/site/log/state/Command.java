@@ -3,6 +3,7 @@ package skycube.site.log.state;
 import java.util.List;
 import skycube.site.SiteLog;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.VoteRequest;
 
 /** What a log entry can ask for. */
 public sealed interface Command {
@@ -30,6 +31,9 @@ public sealed interface Command {
 
     /** Drops the catalog's entries with those digests. */
     record Forget(List<Long> digests) implements Command {}
+
+    /** A hub asks the site as a voter. {@link LogState#vote} gives the reply. */
+    record Vote(VoteRequest request) implements Command {}
 
     record NoteFleetNews(FleetNews news) implements Command {}
 

@@ -9,6 +9,7 @@ import skycube.site.SiteLog;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.ControlMessages;
 
 /**
  * Commands as bytes, inside log entries that have their own version and checksum.
@@ -25,6 +26,7 @@ import skycube.wire.SignedEntry;
  * 8 asOf keepFrom neededFrom
  * 9 news     see {@link FleetNews}
  * 10 count digest:8*
+ * 11 request     see {@link ControlMessages}
  * </pre>
  *
  * An entry of an earlier release has no context.
@@ -49,6 +51,7 @@ public final class Commands {
                 out.oneByte(7).varint(before).varint(keepFrom).varint(neededFrom);
             case Command.Remember(List<SignedEntry> entries) -> SignedEntry.write(entries, out.oneByte(2));
             case Command.Forget(List<Long> digests) -> out.oneByte(10).list(digests, out::fixed);
+            case Command.Vote(var request) -> out.oneByte(11).bytes(ControlMessages.encode(request));
             case Command.NoteFleetNews(FleetNews news) -> news.write(out.oneByte(9));
             case Command.BeginEpoch(long term, long id, long startMillis, boolean isOnCopies) ->
                 out.oneByte(isOnCopies ? 6 : 3).varint(term).fixed(id).signed(startMillis);
@@ -61,7 +64,7 @@ public final class Commands {
 
     public static Command decode(Schema schema, byte[] bytes) {
         var in = new ByteReader(bytes);
-        return switch (in.below(11)) {
+        return switch (in.below(12)) {
             case 0 -> readSave(schema, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
             case 2 -> new Command.Remember(SignedEntry.read(in));
@@ -71,6 +74,7 @@ public final class Commands {
             case 7 -> new Command.Seal(in.varint(), in.varint(), in.varint());
             case 8 -> new Command.Expire(in.varint(), in.varint(), in.varint());
             case 9 -> new Command.NoteFleetNews(FleetNews.read(in));
+            case 11 -> new Command.Vote(ControlMessages.decodeRequest(in.bytes()));
             case 10 -> new Command.Forget(in.list(in::fixed));
             default -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), true);
         };

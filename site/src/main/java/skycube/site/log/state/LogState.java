@@ -16,26 +16,30 @@ import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteLog.Trouble;
 import skycube.wire.Catalog;
+import skycube.wire.FormatVersions;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
 import skycube.wire.SignedEntry;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
+import skycube.wire.vote.Votes;
 
 /**
  * The replicated state: the same commands in the same order give the same positions, receipts and archive on every
  * node. Position 1 is always a seal, so no receipt lacks a sealed time. Not safe for several threads.
  */
 public final class LogState {
-    /** The version of the checkpoint into which {@link #write} writes. */
-    public static final int VERSION = 9;
-
-    public static final int OLDEST_VERSION = 4;
     private static final int FIRST_VERSION_WITH_MARKS = 5;
     private static final int FIRST_VERSION_WITH_NAME_DIGESTS = 6;
     private static final int FIRST_VERSION_WITH_FLEET_NEWS = 8;
+    private static final int FIRST_VERSION_WITH_VOTES = 10;
 
     private final Archive archive;
     private final Producers producers = new Producers();
     private final Marks marks = new Marks();
+    private final LogDigests digests = new LogDigests();
+    private Votes votes = new Votes();
     private SiteLog.@Nullable Listener listener;
     private Catalog catalog = Catalog.EMPTY;
     private FleetNews fleetNews = FleetNews.NONE;
@@ -67,10 +71,23 @@ public final class LogState {
             case Command.Remember(List<SignedEntry> entries) -> catalog = catalog.with(entries);
             case Command.Forget(List<Long> digests) -> catalog = catalog.without(digests);
             case Command.NoteFleetNews(FleetNews news) -> fleetNews = fleetNews.with(news);
+            case Command.Vote(var request) -> vote(request);
             case Command.BeginEpoch epoch -> begin(epoch);
             case Command.Configure(SiteSettings changes) -> configure(settings.with(changes));
         }
         return Optional.empty();
+    }
+
+    /** Applies a {@link Command.Vote}. */
+    public VoteReply vote(VoteRequest request) {
+        return request instanceof VoteRequest.ReadLog read
+                ? digests.answer(read)
+                : votes.apply(request, catalog.fleet());
+    }
+
+    /** Any thread may ask. */
+    public LogMark newestMark() {
+        return digests.newest();
     }
 
     public long position() {
@@ -121,13 +138,15 @@ public final class LogState {
         history.write(out.varint(epochTerm));
         marks.write(out);
         fleetNews.write(out);
+        votes.write(out);
+        digests.write(out);
     }
 
     public static LogState read(ByteReader in, Archive archive) {
-        return read(in, archive, VERSION);
+        return read(in, archive, FormatVersions.CHECKPOINT.newest());
     }
 
-    /** @param version from {@link #OLDEST_VERSION} to {@link #VERSION} */
+    /** @param version one of {@link FormatVersions#CHECKPOINT} */
     public static LogState read(ByteReader in, Archive archive, int version) {
         var state = new LogState(archive);
         state.position = in.varint();
@@ -148,6 +167,10 @@ public final class LogState {
         if (version >= FIRST_VERSION_WITH_FLEET_NEWS) {
             state.fleetNews = FleetNews.read(in);
         }
+        if (version >= FIRST_VERSION_WITH_VOTES) {
+            state.votes = Votes.read(in);
+            state.digests.read(in);
+        }
         return state;
     }
 
@@ -165,6 +188,7 @@ public final class LogState {
             history = history.with(new LogHistory.Epoch(
                     epoch.id(), position, sealedBefore, epoch.startMillis(), lossAccepted, epoch.isOnCopies()));
             epochTerm = epoch.term();
+            digests.onEpoch(history.newest());
         }
     }
 
@@ -207,6 +231,7 @@ public final class LogState {
         }
         var booked = new Booked(++position, sealedBefore, batch);
         archive.add(booked, encoded);
+        digests.onBatch(batch, encoded);
         if (listener != null) {
             listener.onBatch(booked);
         }
@@ -240,6 +265,7 @@ public final class LogState {
         marks.forgetOld(before);
         archive.seal(
                 ++position, before, archive.horizon().afterSeal(before, keepFrom, neededFrom, settings.retention()));
+        digests.onSeal(before, archive.keptFrom());
         if (listener != null) {
             listener.onSeal(position, before);
         }

@@ -8,13 +8,14 @@ import skycube.cube.CorruptException;
 import skycube.cube.Disk;
 import skycube.site.log.state.Archive;
 import skycube.site.log.state.LogState;
+import skycube.wire.FormatVersions;
 
 /**
  * The state after a Raft entry, which makes the log up to there needless. The records themselves stay in their
  * segments, so it is small however large the cube is.
  *
  * <pre>
- * "SKYCHK" 0 8 term index Index LogState checksum:4     the version follows the magic; CRC-32C of all before it
+ * "SKYCHK" 0 version term index Index LogState checksum:4     CRC-32C of all before it
  * </pre>
  */
 public record Checkpoint(long term, long index, Index records, LogState state) {
@@ -33,8 +34,9 @@ public record Checkpoint(long term, long index, Index records, LogState state) {
         }
         var in = new ByteReader(bytes);
         int version = Arrays.equals(in.raw(HEAD.length), HEAD) ? in.oneByte() : 0;
-        if (version < LogState.OLDEST_VERSION || version > LogState.VERSION) {
-            throw new CorruptException("expected a checkpoint of version " + LogState.VERSION + ", found " + version);
+        if (!FormatVersions.CHECKPOINT.contains(version)) {
+            throw new CorruptException(
+                    "expected a checkpoint of version " + FormatVersions.CHECKPOINT + ", found " + version);
         }
         return new Checkpoint(
                 in.varint(),
@@ -46,7 +48,7 @@ public record Checkpoint(long term, long index, Index records, LogState state) {
     static ByteWriter begin(long term, long index) {
         return new ByteWriter()
                 .raw(HEAD, 0, HEAD.length)
-                .oneByte(LogState.VERSION)
+                .oneByte(FormatVersions.CHECKPOINT.newest())
                 .varint(term)
                 .varint(index);
     }
