@@ -33,6 +33,7 @@ final class MessageRouter {
     private final CatalogExchange catalogs;
     private final Membership membership;
     private final FrameIntake intake;
+    private final VoterLinks voters;
     private final LogThrottle hangUps = new LogThrottle();
 
     MessageRouter(
@@ -41,13 +42,15 @@ final class MessageRouter {
             Connections connections,
             CatalogExchange catalogs,
             Membership membership,
-            FrameIntake intake) {
+            FrameIntake intake,
+            VoterLinks voters) {
         this.parts = parts;
         this.sites = sites;
         this.connections = connections;
         this.catalogs = catalogs;
         this.membership = membership;
         this.intake = intake;
+        this.voters = voters;
         peer = connections.peer();
     }
 
@@ -125,6 +128,8 @@ final class MessageRouter {
                                         catalog.signedFleet().stream().toList(), true),
                                 now);
             case EncodedFrame frame -> onFrame(from, frame, now);
+            case Message.FromVoter(var reply) -> voters.onReply(from.site(), reply);
+            case Relayed(var _, Message.FromVoter vote) -> peer.send(new Relayed(from.site(), vote), now);
             case Message.Gone(long view, Span window) -> {
                 // A refused log cannot speak for the records of the one that counts.
                 if (sites.find(from.site())
@@ -157,6 +162,7 @@ final class MessageRouter {
                 // The site hears of a refusal when it turns to this hub for want of acknowledgements.
                 var _ = intake.onFrame(site, frame, true, arrivedAt, now);
             }
+            case Relayed(String site, Message.FromVoter(var reply)) -> voters.onReply(site, reply);
             case Message.Clock clock -> sites.time().onPeerClock(clock, arrivedAt);
             case Taken taken -> peer.onTaken(taken, now);
             default -> {

@@ -1,0 +1,56 @@
+package skycube.hub.links;
+
+import java.util.ArrayList;
+import java.util.List;
+import skycube.cube.Now;
+import skycube.wire.Message;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
+
+/** Carries requests to the sites as voters, through the other hub if need be, and collects their replies. */
+public final class VoterLinks {
+    /** @param site comes from the sender's certificate, at this hub or at the one that relayed the reply */
+    public record Received<R extends VoteReply>(String site, R reply) {}
+
+    private final Connections connections;
+    private final List<Received<VoteReply.Vote>> votes = new ArrayList<>();
+    private final List<Received<VoteReply>> aboutLogs = new ArrayList<>();
+
+    VoterLinks(Connections connections) {
+        this.connections = connections;
+    }
+
+    /** The request or its reply may be lost, so the caller repeats it. */
+    public void send(String site, VoteRequest request, Now now) {
+        var message = new Message.ToVoter(request);
+        if (connections.sessionsOf(site).stream().anyMatch(session -> session.isInReach(now))) {
+            connections.sendTo(site, message, now);
+        } else {
+            connections.peer().send(new Message.Relayed(site, message), now);
+        }
+    }
+
+    /** The replies to claims and motions since the last call. */
+    public List<Received<VoteReply.Vote>> takeVotes() {
+        return drain(votes);
+    }
+
+    /** The other replies since the last call. */
+    List<Received<VoteReply>> takeRepliesAboutLogs() {
+        return drain(aboutLogs);
+    }
+
+    void onReply(String site, VoteReply reply) {
+        if (reply instanceof VoteReply.Vote vote) {
+            votes.add(new Received<>(site, vote));
+        } else {
+            aboutLogs.add(new Received<>(site, reply));
+        }
+    }
+
+    private static <T> List<T> drain(List<T> queue) {
+        List<T> taken = List.copyOf(queue);
+        queue.clear();
+        return taken;
+    }
+}
