@@ -2,8 +2,8 @@ package skycube.hub;
 
 import java.util.Optional;
 import skycube.cube.Now;
-import skycube.hub.answers.FleetCertainty;
 import skycube.hub.fleet.FleetKeeper;
+import skycube.hub.fleet.FleetVoting;
 import skycube.hub.links.Links;
 import skycube.hub.model.CatalogKeys;
 
@@ -34,15 +34,17 @@ final class CatchUp {
 
     private final Links links;
     private final FleetKeeper keeper;
+    private final FleetVoting voting;
     private final CatalogKeys keys;
     /** Whether the folder was current at the start, or another node has since sent its catalog. */
     private boolean hasCatalog;
     /** When it first had a catalog to go by, moved forward by the time that the hub has not run since. */
     private long startedAt;
 
-    CatchUp(Links links, FleetKeeper keeper, CatalogKeys keys, boolean isStoreCurrent, Now start) {
+    CatchUp(Links links, FleetKeeper keeper, FleetVoting voting, CatalogKeys keys, boolean isStoreCurrent, Now start) {
         this.links = links;
         this.keeper = keeper;
+        this.voting = voting;
         this.keys = keys;
         hasCatalog = isStoreCurrent;
         startedAt = start.elapsed();
@@ -94,8 +96,8 @@ final class CatchUp {
         if ((patient && !keeper.isRequestSettled()) || (awaitsChange && keeper.isCheckingRemoval())) {
             return Optional.of("agreement on the edit of its topology");
         }
-        if (awaitsChange && keeper.awaitsConfirmation(now)) {
-            return Optional.of("a site to store the newest version of the fleet");
+        if (awaitsChange && voting.isDeciding(now)) {
+            return Optional.of("the sites' vote on a change of the fleet");
         }
         return links.sites().inService(now).stream()
                 .filter(line -> patient
@@ -113,8 +115,7 @@ final class CatchUp {
         return links.catalogs().entryCheck().doubts().stream()
                 .findFirst()
                 .filter(_ -> !keeper.hasFleet()
-                        || (keeper.certainty() != FleetCertainty.PROVED
-                                && !links.catalogs().hasAnySitesCatalog()))
+                        || (!voting.isSure() && !links.catalogs().hasAnySitesCatalog()))
                 .map("a catalog that it can believe, since "::concat);
     }
 

@@ -1,5 +1,6 @@
 package skycube.wire;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,19 +16,24 @@ import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
+import skycube.wire.vote.Claims;
+import skycube.wire.vote.Frontier;
 
 /**
  * The one description of the cluster that decides what an answer is about. It travels in the {@link Catalog}, so both
- * hubs and every site's log have a copy. Each version comes from the one before it, with the agreement of all its hubs.
+ * hubs and every site's log have a copy. Each version comes from the one before it, by a vote of that one's sites.
  * A topology file only asks for a change.
  *
  * <pre>
- * version foundedAt schema hubs(name joinedIn)* sites* finalsMillis history
+ * version foundedAt schema hubs(name joinedIn)* sites* [0 isVoted] finalsMillis history [isVoter* claims]
  * </pre>
+ *
+ * A fleet of an earlier release has neither part in brackets, and keeps its bytes, since those are signed.
  *
  * @param version 0 for a draft, which a hub reads from its file and uses only until it has heard the others
  * @param foundedAt when a hub made version 1
  * @param finalsMillis how long the hubs keep final answers
+ * @param voting empty in a draft, and in a fleet of an earlier release until the sites have voted on it
  */
 public record Fleet(
         long version,
@@ -36,7 +42,8 @@ public record Fleet(
         List<Hub> hubs,
         List<FleetSite> sites,
         long finalsMillis,
-        SettingHistory history)
+        SettingHistory history,
+        Optional<Voting> voting)
         implements Catalog.Entry {
     /** Retired sites count too, because the answers of their time name them. */
     public static final int MAX_SITES = 2_000;
@@ -54,6 +61,28 @@ public record Fleet(
 
     /** @param joinedIn the version that added it, which shows whether it was removed and added again */
     public record Hub(String name, long joinedIn) {}
+
+    /**
+     * @param voters the names of the sites that record claims, and decide on the next version
+     * @param claims all that may have been granted under earlier versions
+     */
+    public record Voting(List<String> voters, Claims claims) {
+        public Voting {
+            voters = voters.stream().sorted().toList();
+        }
+    }
+
+    /** For a fleet on which no site has voted. */
+    public Fleet(
+            long version,
+            long foundedAt,
+            Schema schema,
+            List<Hub> hubs,
+            List<FleetSite> sites,
+            long finalsMillis,
+            SettingHistory history) {
+        this(version, foundedAt, schema, hubs, sites, finalsMillis, history, Optional.empty());
+    }
 
     public Fleet {
         hubs = hubs.stream().sorted(Comparator.comparing(Hub::name)).toList();
@@ -75,9 +104,54 @@ public record Fleet(
         return version == 0;
     }
 
-    /** Turns a draft into version 1. */
+    /** Turns a draft into version 1. The sites that are in service at that time vote. */
     public Fleet founded(long time) {
-        return new Fleet(1, time, schema, hubs, sites, finalsMillis, history);
+        List<String> voters = sites.stream()
+                .filter(site -> site.isInServiceAt(time))
+                .map(FleetSite::name)
+                .toList();
+        return new Fleet(1, time, schema, hubs, sites, finalsMillis, history).withVoting(voters, Claims.NONE);
+    }
+
+    /** Before the first vote, they are the sites that are neither written off nor due to retire. */
+    public List<String> voters() {
+        return voting.map(Voting::voters)
+                .orElseGet(() -> sites.stream()
+                        .filter(site -> site.writeOff().isEmpty() && site.until() == Long.MAX_VALUE)
+                        .map(FleetSite::name)
+                        .toList());
+    }
+
+    public Claims claims() {
+        return voting.map(Voting::claims).orElse(Claims.NONE);
+    }
+
+    /** What hubs of an earlier release may have made final, if they lost their disks at that time. They made no claims. */
+    public Claims claimsOfLostDisks(long lostAt) {
+        var heardUpTo = new TreeMap<String, Long>();
+        sites.forEach(site -> site.writeOff()
+                .ifPresent(off -> heardUpTo.put(site.name(), Math.max(off.heardUpTo(), off.lostUpTo()))));
+        return Claims.of(Claims.UNKNOWN_CLAIMANT, new Frontier(lostAt, heardUpTo));
+    }
+
+    public Fleet withVoting(List<String> voters, Claims claims) {
+        return new Fleet(
+                version,
+                foundedAt,
+                schema,
+                hubs,
+                sites,
+                finalsMillis,
+                history,
+                Optional.of(new Voting(voters, claims)));
+    }
+
+    /** Whether the two differ in nothing that an operator can ask for. */
+    public boolean hasTermsOf(Fleet other) {
+        return foundedAt == other.foundedAt
+                && hubs.equals(other.hubs)
+                && sites.equals(other.sites)
+                && finalsMillis == other.finalsMillis;
     }
 
     /** Makes this edit of the earlier version into the version with that number. */
@@ -89,11 +163,12 @@ public record Fleet(
                 hubs,
                 sites,
                 finalsMillis,
-                earlier.history.after(earlier.settings(), settings()));
+                earlier.history.after(earlier.settings(), settings()),
+                voting);
     }
 
     public Fleet withHistory(SettingHistory next) {
-        return new Fleet(version, foundedAt, schema, hubs, sites, finalsMillis, next);
+        return new Fleet(version, foundedAt, schema, hubs, sites, finalsMillis, next, voting);
     }
 
     /** The values that a topology file can ask to change, by their names. */
@@ -128,11 +203,11 @@ public record Fleet(
     }
 
     public Fleet withHubs(List<Hub> next) {
-        return new Fleet(version, foundedAt, schema, next, sites, finalsMillis, history);
+        return new Fleet(version, foundedAt, schema, next, sites, finalsMillis, history, voting);
     }
 
     public Fleet withFinalsMillis(long next) {
-        return new Fleet(version, foundedAt, schema, hubs, sites, next, history);
+        return new Fleet(version, foundedAt, schema, hubs, sites, next, history, voting);
     }
 
     /** Adds the site, or replaces the one of that name. */
@@ -145,7 +220,8 @@ public record Fleet(
                 hubs,
                 Stream.concat(others, Stream.of(site)).toList(),
                 finalsMillis,
-                history);
+                history,
+                voting);
     }
 
     public Optional<FleetSite> site(String name) {
@@ -170,21 +246,19 @@ public record Fleet(
                 && history.entries().stream().flatMap(Fleet::hubsIn).anyMatch(name::equals);
     }
 
-    /** The number in the history of the newest change that removed a hub which has not been added again, or 0. */
-    public long lastRemoval() {
-        return history.entries().stream()
-                .filter(entry -> hubsIn(entry).anyMatch(name -> hub(name).isEmpty()))
-                .mapToLong(SettingHistory.Entry::number)
-                .max()
-                .orElse(0);
-    }
-
     /** The names of the earlier version's sites that begin later in this one. */
     public Set<String> sitesPostponedFrom(Fleet earlier) {
         return sites.stream()
                 .filter(site -> site.since() > earlier.orAbsent(site).since())
                 .map(FleetSite::name)
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Whether this version adds a site, or moves a {@code since} or an {@code until}. */
+    public boolean changesTimesOf(Fleet earlier) {
+        return sites.stream()
+                .anyMatch(site -> earlier.orAbsent(site).since() != site.since()
+                        || earlier.orAbsent(site).until() != site.until());
     }
 
     /** Says why a site node whose topology gives that schema must not run, if it must not. */
@@ -218,14 +292,6 @@ public record Fleet(
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** Lets the regions, write-offs and losses that are new since the earlier version be agreed at that later time instead. */
-    public Fleet withChangesPostponed(Fleet earlier, long time) {
-        List<FleetSite> postponed = sites.stream()
-                .map(site -> site.withChangesPostponed(earlier.orAbsent(site), time))
-                .toList();
-        return new Fleet(version, foundedAt, schema, hubs, postponed, finalsMillis, history);
-    }
-
     public long digest() {
         var out = new ByteWriter();
         write(out);
@@ -235,28 +301,45 @@ public record Fleet(
     @Override
     public void write(ByteWriter out) {
         SchemaFormat.write(schema, out.varint(version).signed(foundedAt));
-        out.list(hubs, hub -> out.text(hub.name).varint(hub.joinedIn))
-                .list(sites, site -> site.write(out))
-                .varint(finalsMillis);
-        history.write(out);
+        out.list(hubs, hub -> out.text(hub.name).varint(hub.joinedIn)).list(sites, site -> site.write(out));
+        if (voting.isPresent() || finalsMillis == 0) {
+            out.varint(0).flag(voting.isPresent());
+        }
+        history.write(out.varint(finalsMillis));
+        voting.ifPresent(present -> {
+            Set<String> voters = Set.copyOf(present.voters);
+            sites.forEach(site -> out.flag(voters.contains(site.name())));
+            present.claims.write(out);
+        });
     }
 
     public static Fleet read(ByteReader in) {
-        var fleet = new Fleet(
-                in.varint(),
-                in.signed(),
-                SchemaFormat.read(in),
-                in.list(() -> new Hub(in.text(), in.varint())),
-                in.list(() -> FleetSite.read(in)),
-                in.varint(),
-                SettingHistory.read(in));
+        long version = in.varint();
+        long foundedAt = in.signed();
+        Schema schema = SchemaFormat.read(in);
+        List<Hub> hubs = in.list(() -> new Hub(in.text(), in.varint()));
+        List<FleetSite> sites = in.list(() -> FleetSite.read(in));
+        long first = in.varint();
+        boolean isVoted = first == 0 && in.flag();
+        long finalsMillis = first == 0 ? in.varint() : first;
+        var fleet = new Fleet(version, foundedAt, schema, hubs, sites, finalsMillis, SettingHistory.read(in));
         for (SettingHistory.Entry entry : fleet.history.entries()) {
             if (entry.setting().equals(HUBS)
                     && !(entry.value().startsWith("[") && entry.value().endsWith("]"))) {
                 throw new CorruptException("expected a list of hubs in a fleet's history, found " + entry.value());
             }
         }
-        return fleet;
+        return isVoted ? fleet.withVoting(fleet.readVoters(in), Claims.read(in)) : fleet;
+    }
+
+    private List<String> readVoters(ByteReader in) {
+        var voters = new ArrayList<String>();
+        for (FleetSite site : sites) {
+            if (in.flag()) {
+                voters.add(site.name());
+            }
+        }
+        return voters;
     }
 
     /** Reads the list of names that {@link #settings} wrote. */

@@ -46,9 +46,8 @@ public record FleetSite(
      * Windows that end after {@code from} do without the site.
      *
      * @param agreedBy both hubs knew of it by then, so only a window that ends by then can be final with the site in it
-     * @param heardUpTo no hub had heard the site seal a later time than this, as far as they knew when they agreed
-     * @param lostUpTo a window that ends by then may have been final with the site at a hub whose disk was lost, while the other
-     *     was away. It is the least long if no window after {@code from} can have been.
+     * @param heardUpTo only earlier releases set this below {@code agreedBy}: no hub had heard the site seal a later time
+     * @param lostUpTo only earlier releases set this: a window that ends by then may have been final at a hub whose disk was lost
      */
     public record WriteOff(long from, long agreedBy, long heardUpTo, long lostUpTo) {
         public WriteOff {
@@ -146,25 +145,6 @@ public record FleetSite(
                 || lostDataAfter(window);
     }
 
-    /** The same as {@link #wasChangedAfter}, but by what the hubs had heard of a site that was written off. */
-    public boolean mayBeInEarlierFinal(Span window) {
-        return existsIn(window)
-                && (lostDataAfter(window)
-                        || writeOff.filter(off -> window.end() > off.from && window.end() <= off.heardUpTo)
-                                .isPresent());
-    }
-
-    /**
-     * See {@link WriteOff#lostUpTo}. It is the least long if the window does not do without this site.
-     *
-     * @param foundLater the same, as a hub has found it since the write-off
-     */
-    public long finalsLostUpTo(Span window, long foundLater) {
-        return writeOff.filter(_ -> existsIn(window) && isWrittenOffIn(window))
-                .map(off -> Math.max(off.lostUpTo, Math.min(foundLater, off.agreedBy)))
-                .orElse(Long.MIN_VALUE);
-    }
-
     /** Whether a hub could have made the window final with records that this site has lost since. */
     public boolean lostDataAfter(Span window) {
         return losses.stream().anyMatch(loss -> window.end() > loss.from && window.end() <= loss.agreedBy);
@@ -187,13 +167,6 @@ public record FleetSite(
                 : new FleetSite(firstPlace, regionChanges, since, until, Optional.of(next), losses);
     }
 
-    /** Adds to its write-off what one more hub knows. {@link WriteOff} explains the parameters. */
-    public FleetSite withWordOfHub(long heardUpTo, long lostUpTo) {
-        Optional<WriteOff> next = writeOff.map(off -> new WriteOff(
-                off.from, off.agreedBy, Math.max(off.heardUpTo, heardUpTo), Math.max(off.lostUpTo, lostUpTo)));
-        return new FleetSite(firstPlace, regionChanges, since, until, next, losses);
-    }
-
     public FleetSite with(DataLoss loss) {
         var next = new ArrayList<>(losses);
         next.add(loss);
@@ -203,21 +176,6 @@ public record FleetSite(
             next.set(0, new DataLoss(Math.min(oldest.from, second.from), second.agreedBy, second.log));
         }
         return new FleetSite(firstPlace, regionChanges, since, until, writeOff, next);
-    }
-
-    FleetSite withChangesPostponed(FleetSite earlier, long time) {
-        return new FleetSite(
-                firstPlace,
-                earlier.withRegion(place().region(), time).regionChanges,
-                since,
-                until,
-                newWriteOff(earlier)
-                        .findAny()
-                        .map(off -> new WriteOff(off.from, time, time, off.lostUpTo))
-                        .or(() -> writeOff),
-                losses.stream()
-                        .map(loss -> earlier.knows(loss) ? loss : new DataLoss(loss.from, time, loss.log))
-                        .toList());
     }
 
     long firstDifferenceFrom(FleetSite earlier) {

@@ -7,25 +7,25 @@ import skycube.hub.links.LinkState;
 
 /**
  * Keeps back the open answers that a hub would give only because it was away: after a start, a pause or a lost disk. They
- * are still evaluated, since that is what asks the sites for the rest. It also says when a final answer must not be made yet.
+ * are still evaluated, since that is what asks the sites for the rest.
  */
 final class AnswerGate {
     /** A site that is in reach reports every open window within this time. After it, the site is named as missing. */
     private static final long REPORT_MILLIS = 8_000;
 
     private final LinkState links;
-    private final ForgottenFinals forgotten;
+
     private boolean isCatchingUp = true;
     /** From a start or a pause until no open window waits for news of that time, or for {@link #REPORT_MILLIS} at most. */
     private volatile boolean isAwaitingNews = true;
 
-    private FleetCertainty certainty = FleetCertainty.UNKNOWN;
+    private boolean knowsRegions;
     private long caughtUpAt;
     /** The cluster's time when the hub last caught up. */
     private long awayUntil = Long.MIN_VALUE;
 
-    AnswerGate(LinkState links, ForgottenFinals forgotten) {
-        this.forgotten = forgotten;
+    AnswerGate(LinkState links) {
+
         this.links = links;
     }
 
@@ -66,17 +66,8 @@ final class AnswerGate {
         awayUntil = time;
     }
 
-    void setFleetCertainty(FleetCertainty next) {
-        certainty = next;
-    }
-
-    boolean knowsFleet() {
-        return certainty == FleetCertainty.PROVED;
-    }
-
-    /** False while the hub may have missed a change of the fleet, or have lost a different final answer of that window. */
-    boolean allowsFinal(PendingAnswer question) {
-        return knowsFleet() && !forgotten.mayInclude(question);
+    void setKnowsRegions(boolean isKnown) {
+        knowsRegions = isKnown;
     }
 
     /** Why the question's open answer must not be shown now, if it must not. */
@@ -84,7 +75,7 @@ final class AnswerGate {
         if (isCatchingUp) {
             return Optional.of("this hub is catching up after a pause");
         }
-        if (certainty == FleetCertainty.UNKNOWN && question.sharedPlan().plan().usesRegion()) {
+        if (!knowsRegions && question.sharedPlan().plan().usesRegion()) {
             return Optional.of(
                     "this hub may have missed a change of region. It must first hear the other hub, or every site"
                             + " in service");

@@ -4,47 +4,61 @@ import java.util.ArrayList;
 import java.util.List;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.hub.answers.WaitingFinals.Need;
+import skycube.hub.answers.WaitingFinals.Offer;
+import skycube.hub.claims.ClaimSender;
+import skycube.hub.ledger.SiteContribution;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.Store;
 import skycube.wire.Fleet;
 
 /**
  * The one place where a hub decides that a window may be final. Those who make answers ask it beforehand whether to try, and
- * then offer it the finished answer. It stores that answer, and shows it once it is on disk.
+ * then offer it the finished answer. It has a quorum of the sites record a claim, then stores the answer, and then shows it.
  */
 final class FinalPublisher {
     private final LinkState links;
     private final Finals finals;
-    private final AnswerGate gate;
+    private final ClaimSender claims;
+    private final ChangedWindows changed;
+    private final WaitingFinals waiting = new WaitingFinals();
     private final List<PendingAnswer> stored = new ArrayList<>();
     private Fleet fleet;
-    /** Windows that end after this must stay open for now. */
-    private long heldAfter = Long.MAX_VALUE;
+    private boolean isSureOfFleet;
     /** Later windows stay open, even if a site whose clocks are ahead has sealed them. */
     private long latestTime;
-
+    /** The windows that end by this time have surely ended. The hub's own clock decides only if it has no site to ask. */
     private long endedBy = Long.MIN_VALUE;
 
-    FinalPublisher(Fleet fleet, LinkState links, Finals finals, AnswerGate gate) {
+    FinalPublisher(Fleet fleet, LinkState links, Finals finals, ClaimSender claims, ChangedWindows changed) {
         this.fleet = fleet;
         this.links = links;
         this.finals = finals;
-        this.gate = gate;
+        this.claims = claims;
+        this.changed = changed;
     }
 
+    /** The answers that wait were made under the earlier version. */
     void onFleet(Fleet next) {
         fleet = next;
+        waiting.take(_ -> true).forEach(offer -> offer.pending().touch());
     }
 
-    /** No window that ends after that time becomes final until the next call. */
-    void holdFinalsAfter(long time) {
-        heldAfter = time;
+    /** @param isSure false while the hub may have missed a change of the fleet */
+    void setSureOfFleet(boolean isSure) {
+        isSureOfFleet = isSure;
+    }
+
+    boolean isSureOfFleet() {
+        return isSureOfFleet;
     }
 
     /** Reads the time by which the other methods judge whether a window has ended. */
     void readTime(Now now) {
         latestTime = links.sites().latestTime(now);
-        endedBy = endedBy(now);
+        endedBy = links.sites().inService(now).isEmpty()
+                ? latestTime
+                : links.sites().sealedTime(now);
     }
 
     /**
@@ -53,46 +67,59 @@ final class FinalPublisher {
      */
     boolean mayBeFinal(PendingAnswer pending, Evaluation.Roll roll) {
         long end = pending.window().end();
-        pending.setFinalDeferred(end > Math.min(heldAfter, latestTime)
-                || !allowsFinal(pending)
-                || isDisputed(pending)
-                || (roll.witnesses().isEmpty() && end > endedBy));
-        return !pending.isFinalDeferred() && !mayPeerHaveFinal(pending);
+        pending.setFinalDeferred(
+                end > latestTime || (roll.witnesses().isEmpty() && end > endedBy) || isBlocked(pending));
+        return !pending.isFinalDeferred()
+                && !pending.isClaimOverdue()
+                && roll.unreachable().isEmpty();
     }
 
     /** Has the window evaluated again if it was only too early for its final answer. */
     void resumeIfDeferred(PendingAnswer pending) {
-        if (pending.isFinalDeferred()
-                && allowsFinal(pending)
-                && pending.window().end() <= Math.min(heldAfter, endedBy)
-                && !isDisputed(pending)) {
+        if (pending.isFinalDeferred() && pending.window().end() <= endedBy && !isBlocked(pending)) {
             pending.setFinalDeferred(false);
             pending.touch();
         }
     }
 
-    /** Takes a finished answer, in the form of {@link Finals#encode}. The next {@link #showStored} shows it if it is stored. */
-    void offer(PendingAnswer pending, Evaluation.Roll roll, List<Store.Change> encoded) {
-        if (mayStore(pending, roll)) {
-            finals.put(pending.window(), encoded);
-            stored.add(pending);
-        } else {
-            pending.onEvaluationDiscarded();
+    /** Takes a finished answer, in the form of {@link Finals#encode}. A later {@link #poll} shows it, or has it made again. */
+    void offer(PendingAnswer pending, Evaluation.Roll roll, List<Store.Change> encoded, Now now) {
+        waiting.add(needOf(roll, pending), new Offer(pending, roll.fleetVersion(), encoded), now);
+    }
+
+    /**
+     * For an answer that is too large to offer whole: whether its parts may be written now. If not, the window is evaluated
+     * again when they may. The writer syncs the last part, and calls {@link #show}.
+     */
+    boolean mayStore(PendingAnswer pending, Evaluation.Roll roll, Now now) {
+        boolean mayStore = isCurrent(pending, roll.fleetVersion()) && isClaimed(needOf(roll, pending), now);
+        if (!mayStore) {
+            offer(pending, roll, List.of(), now);
         }
+        return mayStore;
     }
 
-    /** Whether the answer with that roll may be written now. The fleet may have changed while it was being made. */
-    boolean mayStore(PendingAnswer pending, Evaluation.Roll roll) {
-        return roll.fleetVersion() == fleet.version() && pending.window().end() <= heldAfter && !isDisputed(pending);
-    }
-
-    /** Syncs the answers that were stored since the last call, and shows them. */
-    void showStored() {
+    /** Stores and shows the answers whose claims are granted. */
+    void poll(Now now) {
+        for (Offer offer : waiting.take(need -> isClaimed(need, now))) {
+            PendingAnswer pending = offer.pending();
+            if (pending.isOpen() && !offer.encoded().isEmpty() && isCurrent(pending, offer.fleetVersion())) {
+                finals.put(pending.window(), offer.encoded());
+                stored.add(pending);
+            } else {
+                pending.touch();
+            }
+        }
         if (!stored.isEmpty()) {
             finals.sync();
             stored.forEach(this::show);
             stored.clear();
         }
+        waiting.markOverdue(now);
+    }
+
+    void tidy() {
+        waiting.dropClosed();
     }
 
     /** Hands out the window's final answer, which must be synced in {@link Finals}, and forgets the window. */
@@ -106,35 +133,34 @@ final class FinalPublisher {
         }
     }
 
-    boolean mayPeerHaveFinal(PendingAnswer pending) {
-        return fleet.hubs().size() > 1 && pending.isUnsettledAtPeer();
+    /** Whether something other than its claim keeps the window from becoming final. That can begin at any time. */
+    boolean isBlocked(PendingAnswer pending) {
+        return fleet.isDraft()
+                || !isSureOfFleet
+                || changed.awaitsPeer(pending)
+                || changed.isClaimedByLostHub(pending)
+                || isDisputed(pending);
+    }
+
+    private boolean isCurrent(PendingAnswer pending, long fleetVersion) {
+        return fleetVersion == fleet.version() && !isBlocked(pending);
+    }
+
+    private boolean isClaimed(Need need, Now now) {
+        return claims.claim(need.sites(), need.windowEnd());
     }
 
     /** Whether the hubs differ on the history of one of the window's sites. */
-    boolean isDisputed(PendingAnswer pending) {
+    private boolean isDisputed(PendingAnswer pending) {
         Span window = pending.window();
-        return pending.sharedPlan().sitesIn(window).stream()
-                .anyMatch(site -> site.countsIn(window)
-                        && window.end()
-                                > links.membership()
-                                        .finalsHeldAfter(site.name())
-                                        .orElse(Long.MAX_VALUE));
+        return pending.sharedPlan().sitesCountedIn(window).stream()
+                .anyMatch(site ->
+                        window.end() > links.membership().finalsHeldAfter(site).orElse(Long.MAX_VALUE));
     }
 
-    private boolean allowsFinal(PendingAnswer pending) {
-        return !fleet.isDraft() && gate.allowsFinal(pending);
-    }
-
-    /**
-     * The windows that end by this time have surely ended. The hub's own clock decides only if it has no site to ask. A hub
-     * that misses the other may have been removed, so it goes only by seals that sites have sent: they send a removed hub none.
-     */
-    private long endedBy(Now now) {
-        if (links.sites().inService(now).isEmpty()) {
-            return links.sites().latestTime(now);
-        }
-        return fleet.hubs().size() == 1 || links.peer().isUp()
-                ? links.sites().sealedTime(now)
-                : links.sites().newestSeal(now);
+    private static Need needOf(Evaluation.Roll roll, PendingAnswer pending) {
+        return new Need(
+                roll.witnesses().stream().map(SiteContribution::site).toList(),
+                pending.window().end());
     }
 }

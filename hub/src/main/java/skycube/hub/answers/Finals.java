@@ -26,7 +26,7 @@ import skycube.sql.Row;
  * key     'f', the hour of the window's end, plan, start, end, part
  * part 0  the heading of {@link FinalParts}
  * part n  its rows
- * part -1 what {@link LossGate} has noted of the window, which thereby expires with the answer
+ * part -1 what {@link ChangedWindows} has noted of the window, which thereby expires with the answer
  * part -2 followed by a query's id, and with no value: that query has given the window up
  * 'N'     the end of the newest window with a final answer, while there are any
  * </pre>

@@ -1,6 +1,7 @@
 package skycube.hub.answers;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -9,11 +10,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.cube.Series;
 import skycube.cube.Span;
 import skycube.hub.links.LinkState;
 import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
 import skycube.wire.Message;
 import skycube.wire.Session;
 
@@ -26,11 +29,13 @@ import skycube.wire.Session;
  *
  * <pre>
  * 'R'     there is such a reason. The value is empty if this hub is known to have lost finals, and else one byte
+ * 'g'     a window was given up; the value is the claimant of the hub that was asked for it last
  * </pre>
  */
 final class FinalsRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(FinalsRecovery.class);
     private static final byte[] KEY = {'R'};
+    private static final byte[] LOST_KEY = StoreTable.LOST_FINALS.prefix();
 
     /** Each is one read of the store, so they take some milliseconds of a turn together. */
     private static final int WINDOWS_AT_ONCE = 2_048;
@@ -67,8 +72,12 @@ final class FinalsRecovery {
     /** If so, the windows that this hub has given up are asked for too. */
     private boolean isKnownToLack;
 
+    /** Whether the disk may be empty or old, and the walks have yet to end since that was found. Any thread may read it. */
+    private volatile boolean isRefilling;
+
     private boolean hasBegun;
     private boolean isUnfinished;
+    private byte[] peersClaimant = {};
     /** The meeting that the present or last walks are for; null if they began without the other hub. */
     private @Nullable Session begunOn;
 
@@ -80,13 +89,39 @@ final class FinalsRecovery {
         heldHours = new HeldHoursExchange(finals, links.peer());
         byte[] note = store.get(KEY);
         isKnownToLack = note != null && note.length == 0;
-        if (links.membership().missedReports().wasLongAbsent() || note != null || !store.isKnownCurrent()) {
+        isRefilling = isKnownToLack || !store.isKnownCurrent();
+        if (links.membership().timeAway().wasLong() || note != null || !store.isKnownCurrent()) {
             noteReason();
         }
     }
 
-    /** The disk has turned out to be empty or old, or the other hub may now have finals that it has denied. */
-    void startOver() {
+    void onDiskFoundOld() {
+        isRefilling = true;
+        startOver();
+    }
+
+    /** The other hub may have run on a wrong folder, and now be back on its own, with finals that it has denied. */
+    void onPeersClaimant(long claimant) {
+        byte[] denier = store.get(LOST_KEY);
+        byte[] present = new ByteWriter().fixed(claimant).toArray();
+        if (denier != null && !Arrays.equals(denier, present)) {
+            store.write(List.of(new Store.Put(LOST_KEY, present)));
+            startOver();
+        }
+        peersClaimant = present;
+    }
+
+    /** Neither hub has a final that may have been shown. The caller syncs the note. */
+    void onFinalsMissing() {
+        store.write(List.of(new Store.Put(LOST_KEY, peersClaimant)));
+    }
+
+    /** Whether this hub lacks, or may lack, finals that it once had. Any thread may ask. */
+    boolean isRefilling() {
+        return isRefilling;
+    }
+
+    private void startOver() {
         hasBegun = false;
         isKnownToLack = true;
         noteReason();
@@ -100,7 +135,7 @@ final class FinalsRecovery {
 
     boolean isUnderWay() {
         // A hub that is still catching up has not been polled.
-        return hasReason || isUnfinished || links.membership().missedReports().wasLongAbsent();
+        return hasReason || isUnfinished || links.membership().timeAway().wasLong();
     }
 
     void onCopyEnded(FinalsCopier.Outcome outcome) {
@@ -114,13 +149,12 @@ final class FinalsRecovery {
         heldHours.onHeard(hours);
     }
 
-    /** Returns true once for each time through the windows, when nothing is left to ask for. */
-    boolean poll(Collection<Query> queries, long time, Now now) {
+    void poll(Collection<Query> queries, long time, Now now) {
         heldHours.poll(now);
-        if (links.membership().missedReports().wasLongAbsent()) {
+        if (links.membership().timeAway().wasLong()) {
             hasBegun = false;
             noteReason();
-            links.membership().missedReports().forgetLongAbsence();
+            links.membership().timeAway().forget();
         }
         Session meeting =
                 links.hasPeersCatalog() && heldHours.isHeard() ? links.peer().session() : null;
@@ -135,14 +169,10 @@ final class FinalsRecovery {
         askAgain(now);
         walk(now);
         boolean isOnlyHub = links.peer().name().isEmpty();
-        boolean hasFinished = isUnfinished && (isOnlyHub || hasNothingLeft(queries, now));
-        if (isOnlyHub || (meeting != null && (hasFinished || !isUnfinished))) {
-            links.membership().missedReports().onFinalsCopied();
-        }
-        if (hasFinished) {
+
+        if (isUnfinished && (isOnlyHub || hasNothingLeft(queries, now))) {
             finish();
         }
-        return hasFinished;
     }
 
     /** This hub's clock may be years ahead, so the other's finals say where to begin. */
@@ -249,6 +279,7 @@ final class FinalsRecovery {
         }
         hasReason = false;
         isKnownToLack = false;
+        isRefilling = false;
         dropWalks();
     }
 

@@ -55,7 +55,7 @@ final class LargeFinalBuilder {
     private final WorkerPool workerPool;
     private final Finals finals;
     private final int mergesAtOnce;
-    private final Predicate<PendingAnswer> isDisputed;
+    private final Predicate<PendingAnswer> isBlocked;
     private final Consumer<PendingAnswer> onFinal;
     /** By slot. */
     private final Map<Integer, Job> jobs = new TreeMap<>();
@@ -64,16 +64,16 @@ final class LargeFinalBuilder {
     private final Set<PendingAnswer> waitingToMerge = new LinkedHashSet<>();
     private final Set<PendingAnswer> waitingToStore = new LinkedHashSet<>();
 
-    /** @param isDisputed whether the hubs differ on the history of one of its sites, which can begin during a merge */
+    /** @param isBlocked whether the window must not become final for now, which can begin during a merge */
     LargeFinalBuilder(
             WindowStore windowStore,
             WorkerPool workerPool,
             Finals finals,
             int mergesAtOnce,
-            Predicate<PendingAnswer> isDisputed,
+            Predicate<PendingAnswer> isBlocked,
             Consumer<PendingAnswer> onFinal) {
         this.mergesAtOnce = mergesAtOnce;
-        this.isDisputed = isDisputed;
+        this.isBlocked = isBlocked;
         this.windowStore = windowStore;
         this.workerPool = workerPool;
         this.finals = finals;
@@ -88,10 +88,7 @@ final class LargeFinalBuilder {
      */
     void consider(PendingAnswer question, WindowTotals board, Evaluation.Roll roll) {
         List<SiteContribution> witnesses = roll.witnesses();
-        boolean hasAllFacts = !witnesses.isEmpty()
-                && roll.unheard().isEmpty()
-                && witnesses.stream().allMatch(SiteContribution::hasSentAll);
-        if (hasAllFacts && mayBegin(question)) {
+        if (hasAllFacts(roll) && mayBegin(question)) {
             freeMergeSlot()
                     .ifPresentOrElse(
                             slot -> begin(
@@ -101,6 +98,12 @@ final class LargeFinalBuilder {
                                     new MergedRows(question.sharedPlan(), windowStore, board, witnesses, slot)),
                             () -> waitingToMerge.add(question));
         }
+    }
+
+    static boolean hasAllFacts(Evaluation.Roll roll) {
+        return !roll.witnesses().isEmpty()
+                && roll.unheard().isEmpty()
+                && roll.witnesses().stream().allMatch(SiteContribution::hasSentAll);
     }
 
     /** Stores exact rows over complete sites as the final answer. If it must wait, the question is evaluated again later. */
@@ -172,7 +175,7 @@ final class LargeFinalBuilder {
         if (step.isEmpty()
                 || abandonedSlots.contains(job.slot)
                 || !job.question.isOpen()
-                || isDisputed.test(job.question)) {
+                || isBlocked.test(job.question)) {
             job.question.touch();
             end(job);
             return;

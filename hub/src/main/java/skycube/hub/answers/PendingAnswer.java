@@ -97,6 +97,9 @@ final class PendingAnswer {
     /** Whether its last evaluation came too early to be final. */
     private boolean isFinalDeferred;
 
+    /** Whether its claim has taken so long that readers get the exact answer before it is final. */
+    private boolean isClaimOverdue;
+
     private boolean isBeingAssembled;
     /** Why the {@link AnswerGate} kept back the result of its last evaluation. */
     private @Nullable String objection;
@@ -287,7 +290,7 @@ final class PendingAnswer {
         objection = reason;
     }
 
-    /** An answer that is exact and complete must be final, so readers have the one before it until it has been stored. */
+    /** Readers have the answer before the final one while that is claimed and stored. */
     void onAwaitingStore(long workMillis, Now now) {
         rest(workMillis, now);
         objection = null;
@@ -513,6 +516,14 @@ final class PendingAnswer {
         isFinalDeferred = isDeferred;
     }
 
+    boolean isClaimOverdue() {
+        return isClaimOverdue;
+    }
+
+    void setClaimOverdue(boolean isOverdue) {
+        isClaimOverdue = isOverdue;
+    }
+
     void onFleetChanged() {
         needsPeersWord = sharedPlan.wasChangedAfter(window);
         expiredAt.removeIf(site -> !sharedPlan.restsOn(site, window));
@@ -534,7 +545,7 @@ final class PendingAnswer {
         readers.clear();
     }
 
-    private void askPeerAnew() {
+    void askPeerAnew() {
         denials = 0;
         copies = 0;
         copyAt = Now.LONG_AGO;

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.ToLongFunction;
 import skycube.cube.Shape;
 import skycube.cube.Span;
 import skycube.cube.aggregate.ExactValues;
@@ -149,6 +148,14 @@ final class SharedPlan {
                 .toList();
     }
 
+    /** The names of the sites whose records the window's answer waits for. */
+    List<String> sitesCountedIn(Span window) {
+        return sitesIn(window).stream()
+                .filter(site -> site.countsIn(window))
+                .map(FleetSite::name)
+                .toList();
+    }
+
     private List<String> writtenOffIn(Span window) {
         return sitesIn(window).stream()
                 .filter(site -> site.existsIn(window) && site.isWrittenOffIn(window))
@@ -172,37 +179,6 @@ final class SharedPlan {
             }
         }
         return unexplained.isEmpty();
-    }
-
-    /** Whether a final answer of that window can have had records that no longer count. */
-    boolean mayHaveHadOtherFinal(Span window) {
-        return sitesIn(window).stream().anyMatch(site -> site.mayBeInEarlierFinal(window));
-    }
-
-    /**
-     * Whether a hub may have lost a final answer of that window, with a site that is now written off, that the other never had.
-     *
-     * @param lostUpTo by site, what this hub knows of that. The write-off has only what was known when it was agreed.
-     */
-    boolean mayHaveLostFinal(Span window, ToLongFunction<String> lostUpTo) {
-        return sitesIn(window).stream()
-                .mapToLong(site -> site.finalsLostUpTo(window, lostUpTo.applyAsLong(site.name())))
-                .anyMatch(upTo -> window.end() <= upTo && wasAskedBefore(window, upTo));
-    }
-
-    /**
-     * Whether a hub may have made that window final behind a partition that hid all its sites, one of which is now written off.
-     * A site that was written off before the window ended is none of them.
-     *
-     * @param hiddenUpTo by site, until when it may have reported to a hidden hub whose disk is lost
-     */
-    boolean mayHaveLostHiddenFinal(Span window, ToLongFunction<String> hiddenUpTo) {
-        long allHiddenUpTo = sitesIn(window).stream()
-                .filter(site -> site.countsIn(window) || (site.existsIn(window) && site.wasChangedAfter(window)))
-                .mapToLong(site -> hiddenUpTo.applyAsLong(site.name()))
-                .min()
-                .orElse(Long.MIN_VALUE);
-        return mayHaveLostFinal(window, _ -> allHiddenUpTo);
     }
 
     /** Whether a query that has that window was added before that time. */

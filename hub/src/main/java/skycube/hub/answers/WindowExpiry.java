@@ -25,10 +25,10 @@ final class WindowExpiry {
     private final SharedPlans sharedPlans;
     private final Finals finals;
     private final LinkState links;
-    private final ForgottenFinals forgotten;
+    private final ChangedWindows changed;
 
-    WindowExpiry(SharedPlans sharedPlans, Finals finals, LinkState links, ForgottenFinals forgotten) {
-        this.forgotten = forgotten;
+    WindowExpiry(SharedPlans sharedPlans, Finals finals, LinkState links, ChangedWindows changed) {
+        this.changed = changed;
         this.sharedPlans = sharedPlans;
         this.finals = finals;
         this.links = links;
@@ -50,16 +50,19 @@ final class WindowExpiry {
         return Math.max(sealed() - query.sharedPlan().finalsMillis(), query.expiredBy());
     }
 
-    /** Gives up the windows that a site no longer has. The other hub may have one's final and lack the next, so it is asked for each. */
-    void giveUpLost() {
+    /**
+     * Gives up the windows that can never be final, and returns whether there were any. The other hub may have one's final and
+     * lack the next, so it is asked for each.
+     */
+    boolean giveUpLost() {
         boolean isOnlyHub = links.peer().name().isEmpty();
-        giveUp(
-                sharedPlans.all().stream()
-                        .flatMap(sharedPlan -> sharedPlan.questions().values().stream())
-                        .filter(question -> (forgotten.includes(question) && isOwedByStandingQuery(question))
-                                || (question.isExpiredAtSite() && (isOnlyHub || question.isLostAtPeer())))
-                        .toList(),
-                GONE);
+        List<PendingAnswer> lost = sharedPlans.all().stream()
+                .flatMap(sharedPlan -> sharedPlan.questions().values().stream())
+                .filter(question -> (changed.isLost(question) && isOwedByStandingQuery(question))
+                        || (question.isExpiredAtSite() && (isOnlyHub || question.isLostAtPeer())))
+                .toList();
+        giveUp(lost, GONE);
+        return !lost.isEmpty();
     }
 
     /**

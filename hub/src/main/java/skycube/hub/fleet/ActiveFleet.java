@@ -8,6 +8,7 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.answers.Answers;
+import skycube.hub.claims.ClaimSender;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.links.Links;
 import skycube.hub.model.Store;
@@ -29,9 +30,11 @@ public final class ActiveFleet {
     private final WindowStore windowStore;
     private final Links links;
     private final Answers answers;
+    private final ClaimSender claims;
     /** Any thread may read it. */
     private volatile Fleet fleet;
 
+    private long digest;
     private Optional<String> whyNotMember = Optional.empty();
 
     /**
@@ -39,7 +42,15 @@ public final class ActiveFleet {
      * @throws TopologyRefusedException if the file's schema is not the cluster's
      */
     public ActiveFleet(
-            String self, Fleet file, Store store, WindowStore windowStore, Links links, Answers answers, Now now) {
+            String self,
+            Fleet file,
+            Store store,
+            WindowStore windowStore,
+            Links links,
+            Answers answers,
+            ClaimSender claims,
+            Now now) {
+        this.claims = claims;
         this.self = self;
         this.file = file;
         this.store = store;
@@ -52,6 +63,10 @@ public final class ActiveFleet {
 
     public Fleet get() {
         return fleet;
+    }
+
+    long digest() {
+        return digest;
     }
 
     /** Whether this hub is one of the fleet's. One that is not gives no answers. */
@@ -105,7 +120,7 @@ public final class ActiveFleet {
     }
 
     /** Changes that were made while this hub was no member took no account of its finals, which may contradict them. */
-    boolean wasAskedAbout(Fleet next) {
+    private boolean wasAskedAbout(Fleet next) {
         return next.foundedAt() == fleet.foundedAt()
                 && hasSelf()
                 && next.hub(self).equals(fleet.hub(self));
@@ -140,7 +155,9 @@ public final class ActiveFleet {
         }
         whyNotMember = hasSelf() ? Optional.empty() : Optional.of(explainAbsence());
         whyNotMember.ifPresent(why -> LOG.error("This hub gives no answers. It waits for {}", why));
+        digest = fleet.digest();
         links.onFleet(fleet, now);
+        claims.onFleet(fleet);
         fleet.sites().stream()
                 .filter(windowStore::applyLosses)
                 .forEach(site -> links.sites().get(site.name()).dropChain());

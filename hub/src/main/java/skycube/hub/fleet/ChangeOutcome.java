@@ -2,7 +2,7 @@ package skycube.hub.fleet;
 
 /** What became of a request to change the fleet. */
 public sealed interface ChangeOutcome {
-    /** It holds, and is stored on two machines, and at a site if any is within reach. */
+    /** The sites have decided it, and another node goes by it too. */
     record Made() implements ChangeOutcome {}
 
     /** Nothing has changed, and the same request would be refused again. */

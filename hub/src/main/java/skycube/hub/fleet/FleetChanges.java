@@ -5,30 +5,31 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skycube.cube.Now;
-import skycube.hub.answers.FleetCertainty;
 import skycube.hub.fleet.ChangeOutcome.Made;
 import skycube.hub.fleet.ChangeOutcome.Refused;
 import skycube.hub.fleet.ChangeOutcome.Unsettled;
 import skycube.hub.links.Links;
 import skycube.wire.Fleet;
+import skycube.wire.Session;
 import skycube.wire.TopologyRefusedException;
+import skycube.wire.vote.Quorum;
 
 /**
- * The changes that were asked of this hub. It proposes them one at a time, each as an edit of the present version. None is proposed
- * while a site that stays in service may have a newer version, since one of the two would be lost.
+ * The changes that were asked of this hub. It proposes them one at a time, each as an edit of the present version. A proposal
+ * stops both hubs' claims until it is decided, so none is made unless all who must take part are in reach.
  */
 final class FleetChanges {
-    /** The time that the hubs give themselves to agree. It covers a round trip and the tolerance of their clocks. */
+    /** The time that the hubs give themselves to agree. It covers a vote and the tolerance of their clocks. */
     private static final long AGREEMENT_MILLIS = 10_000;
-
     /** Each turn of the hub looks at every change that waits. */
     private static final int MAX_WAITING = 256;
 
     private static final long COMMAND_MILLIS = 8_000;
+    private static final long ROLL_MILLIS = 500;
 
     /** Returns the fleet unchanged if it already is as asked. It may throw a {@link TopologyRefusedException}. */
     interface Edit {
-        Fleet apply(Fleet fleet, long agreedBy);
+        Fleet apply(Fleet fleet, long agreedBy, Now now);
     }
 
     private static final class Change {
@@ -40,8 +41,8 @@ final class FleetChanges {
         boolean isProposed;
         /** Whether it was ever proposed, or was found in force. */
         boolean mayHold;
-        /** The sites that kept it from being proposed, since they may have a newer fleet. */
-        List<String> awaitedSites = List.of();
+        /** Why it was not proposed when it was last looked at. */
+        String obstacle = "another change of the fleet is being decided";
 
         Change(Edit edit, long askedAt, boolean isCommand) {
             this.edit = edit;
@@ -52,28 +53,32 @@ final class FleetChanges {
 
     private final ActiveFleet active;
     private final Links links;
-    private final FleetAgreement agreement;
-    private final SiteCopies copies;
-    private final UnconfirmedChange unconfirmed;
-    private final FleetProof proof;
+    private final OpenProposals open;
+    private final HubConsent consent;
+    private final FleetProposer proposer;
+    private final MissedChangeCheck check;
+    private final VoterRoll roll;
     private final List<Change> changes = new ArrayList<>();
+    private long rolledAt = Now.LONG_AGO;
+    private boolean isUpdatingVoters;
 
     FleetChanges(
             ActiveFleet active,
             Links links,
-            FleetAgreement agreement,
-            SiteCopies copies,
-            UnconfirmedChange unconfirmed,
-            FleetProof proof) {
-        this.proof = proof;
-        this.unconfirmed = unconfirmed;
-        this.copies = copies;
+            OpenProposals open,
+            HubConsent consent,
+            FleetProposer proposer,
+            MissedChangeCheck check) {
         this.active = active;
         this.links = links;
-        this.agreement = agreement;
+        this.open = open;
+        this.consent = consent;
+        this.proposer = proposer;
+        this.check = check;
+        roll = new VoterRoll(links);
     }
 
-    /** An operator's command is answered within seconds. It gives up a site's records, so it cannot wait for that site. */
+    /** An operator's command is answered within seconds. */
     CompletableFuture<ChangeOutcome> askByCommand(Edit edit, Now now) {
         if (changes.size() >= MAX_WAITING) {
             return CompletableFuture.completedFuture(new Unsettled(
@@ -89,7 +94,34 @@ final class FleetChanges {
         return changes.getLast().outcome;
     }
 
+    /** Why this hub cannot have that version decided, for lack of sites. */
+    Optional<String> sitesLackedBy(Fleet next, Now now) {
+        List<String> awaited = check.sitesAwaitedUnder(next, now);
+        if (!awaited.isEmpty()) {
+            return Optional.of("the sites " + awaited + " may have a change of the fleet that this hub has missed");
+        }
+        List<String> voters = active.get().voters();
+        return proposer.canDecide(next, now)
+                ? Optional.empty()
+                : Optional.of("%d of the %d sites that vote must take part, and %s are out of reach"
+                        .formatted(
+                                Quorum.of(voters.size()),
+                                voters.size(),
+                                links.voters().outOfReach(voters, now)));
+    }
+
+    /** Empty if no edit of the topology is waiting. */
+    Optional<String> whyEditWaits() {
+        return changes.stream()
+                .filter(change -> !change.isCommand)
+                .map(change -> change.obstacle)
+                .reduce((_, last) -> last);
+    }
+
     void poll(Now now) {
+        if (!active.get().isDraft() && active.hasSelf()) {
+            updateVoters(now);
+        }
         for (Change change : List.copyOf(changes)) {
             advance(change, now).or(() -> expire(change, now)).ifPresent(outcome -> {
                 changes.remove(change);
@@ -98,98 +130,103 @@ final class FleetChanges {
         }
     }
 
+    /** That also has the sites vote for the first time on the fleet of an earlier release. */
+    private void updateVoters(Now now) {
+        if (!isUpdatingVoters && now.since(rolledAt) >= ROLL_MILLIS) {
+            rolledAt = now.elapsed();
+            if (!roll.update(active.get(), now).equals(active.get())) {
+                isUpdatingVoters = true;
+                var _ = askByCommand((fleet, _, time) -> roll.update(fleet, time), now)
+                        .thenRun(() -> isUpdatingVoters = false);
+            }
+        }
+    }
+
     private Optional<ChangeOutcome> advance(Change change, Now now) {
         Fleet fleet = active.get();
-        if (fleet.isDraft() || agreement.isInDoubt()) {
+        if (fleet.isDraft() || isDeciding(change, now)) {
             return Optional.empty();
         }
         long time = links.sites().latestTime(now);
         try {
-            Fleet next = change.edit.apply(fleet, time + AGREEMENT_MILLIS);
+            Fleet next = change.edit.apply(fleet, time + AGREEMENT_MILLIS, now);
             if (next.equals(fleet)) {
                 change.mayHold = true;
-                return links.catalogs().isStoredElsewhere(fleet)
-                                && copies.isAtSiteIfPossible(now)
-                                && !unconfirmed.awaitsOtherHub()
-                        ? Optional.of(new Made())
-                        : Optional.empty();
+                return isStoredElsewhere(fleet) ? Optional.of(new Made()) : Optional.empty();
             }
-            change.awaitedSites = proof.sitesAwaitedUnder(next, now);
-            if (!change.awaitedSites.isEmpty()) {
-                return Optional.empty();
+            Optional<String> refusal = (change.isProposed ? consent.takeRejection() : Optional.<String>empty())
+                    .or(() -> check.sitesAwaitedUnder(next, now).isEmpty()
+                            ? consent.objectionTo(next, now)
+                            : Optional.empty());
+            if (refusal.isEmpty()) {
+                obstacleTo(next, change, now)
+                        .ifPresentOrElse(reason -> change.obstacle = reason, () -> propose(next, change, now));
             }
-            if (change.isProposed && agreement.takeRejection().orElse(null) instanceof String reason) {
-                return Optional.of(new Refused(reason));
-            }
-            if (agreement.objectionTo(next, now).orElse(null) instanceof String reason) {
-                return Optional.of(new Refused(reason));
-            }
-            // A region holds from a time that this hub chooses, and one that lies far ahead would block all later
-            // changes.
-            if (next.regionChanges() > fleet.regionChanges()
-                    && !links.sites().time().isVouchedFor(now)) {
-                return Optional.empty();
-            }
-            if (!change.isCommand
-                    && next.firstDifferenceFrom(fleet) != Long.MAX_VALUE
-                    && mayBeMissed(fleet, next, now)) {
-                return Optional.empty();
-            }
-            // Finals wait while a proposal is in doubt, so none goes to a hub that may have died already.
-            if (fleet.hubs().size() == 1 || links.catalogs().hasHeardPeerSince(change.askedAt)) {
-                agreement.propose(next.succeeding(fleet, versionAfter(fleet, time)));
-                changes.forEach(each -> each.isProposed = each == change);
-                change.mayHold = true;
-            }
-            return Optional.empty();
+            return refusal.map(Refused::new);
         } catch (TopologyRefusedException refusal) {
             return Optional.of(new Refused(String.valueOf(refusal.getMessage())));
         }
+    }
+
+    /** A proposal that cannot be decided gives way to a later change, which may be the write-off or the removal that ends it. */
+    private boolean isDeciding(Change change, Now now) {
+        return !open.isEmpty() && ((change.isProposed && open.isOwn()) || proposer.isUnderWay(now));
+    }
+
+    private Optional<String> obstacleTo(Fleet next, Change change, Now now) {
+        Fleet fleet = active.get();
+        boolean movesSite = next.regionChanges() > fleet.regionChanges();
+        if (consent.isNeededFor(next) && !links.catalogs().hasHeardPeerSince(change.askedAt)) {
+            return Optional.of(
+                    "both hubs must agree and the other is out of reach. Bring it back, or replace or remove it in the"
+                            + " topology. If this hub's topology has left it out already, the hub's status says why that has not removed it");
+        }
+        // A region holds from a time that this hub chooses, and one that lies far ahead would block all later changes.
+        if (movesSite && !links.sites().time().isVouchedFor(now)) {
+            return Optional.of("no other node has confirmed this hub's time");
+        }
+        // While a cluster's only voter is away no final can be made, so its new region may as well wait for the vote.
+        if (movesSite
+                && fleet.voters().size() == 1
+                && check.isSure()
+                && !next.changesTimesOf(fleet)
+                && open.isEmpty()) {
+            return Optional.empty();
+        }
+        return sitesLackedBy(next, now)
+                .map(reason -> reason + ". Bring them back, or write off each of them within "
+                        + PendingWriteOffs.LIFE.toMinutes()
+                        + " minutes: those write-offs take effect together, with the last");
     }
 
     /**
      * A site that is written off unheard may have later versions than this hub, and must not undo the write-off if it returns. No
      * fleet has had more versions than seconds since it was founded.
      */
-    private long versionAfter(Fleet fleet, long time) {
-        boolean isProved = proof.certainty() == FleetCertainty.PROVED;
-        return Math.max(fleet.version() + 1, isProved ? 0 : (time - fleet.foundedAt()) / 1_000);
+    private void propose(Fleet next, Change change, Now now) {
+        Fleet fleet = active.get();
+        long seconds = (links.sites().latestTime(now) - fleet.foundedAt()) / 1_000;
+        consent.propose(
+                roll.update(next, now).succeeding(fleet, Math.max(fleet.version() + 1, check.isSure() ? 0 : seconds)),
+                now);
+        changes.forEach(each -> each.isProposed = each == change);
+        change.mayHold = true;
+        change.obstacle = "the sites have yet to vote on it";
     }
 
-    /**
-     * Whether a hub could make finals without an edit of the sites that was agreed now: a removed one that still hears a site,
-     * or one that loses its disk and asks the sites, none of which could store the edit. A new region is promised to
-     * need no site, so it does not wait for one.
-     */
-    private boolean mayBeMissed(Fleet fleet, Fleet next, Now now) {
-        boolean changesTimes = next.sites().stream()
-                .anyMatch(site -> fleet.site(site.name())
-                        .filter(old -> old.since() == site.since() && old.until() == site.until())
-                        .isEmpty());
-        return !copies.sitesLackingRemoval(now).isEmpty() || (changesTimes && copies.areAllSitesAway(now));
+    private boolean isStoredElsewhere(Fleet fleet) {
+        return links.peer().session() instanceof Session peer
+                ? peer.peerHasStored(fleet)
+                : links.catalogs().isStoredElsewhere(fleet);
     }
 
     private Optional<ChangeOutcome> expire(Change change, Now now) {
         if (!change.isCommand || now.since(change.askedAt) < COMMAND_MILLIS) {
             return Optional.empty();
         }
-        if (!change.mayHold && !change.awaitedSites.isEmpty()) {
-            return Optional.of(new Unsettled(
-                    ("nothing has changed, because the sites %s may have a change of the fleet that this hub has missed."
-                                    + " Bring them back and ask again. Or write off each of them within %d minutes: those write-offs take effect together, with the last")
-                            .formatted(change.awaitedSites, PendingWriteOffs.LIFE.toMinutes())));
-        }
-        String pendingNote = proof.certainty() == FleetCertainty.PROVED
-                ? ""
-                : (". A write-off of a site that this hub has not heard since it started stays noted for %d minutes: those write-offs"
-                                + " take effect together, with the last")
-                        .formatted(PendingWriteOffs.LIFE.toMinutes());
         return Optional.of(new Unsettled(
                 change.mayHold
-                        ? "the other hub, or a site within reach, did not confirm it in time. It may still take effect, and asking again is safe"
-                        : "nothing has changed, because both hubs must agree and the other is out of reach. Bring it"
-                                + " back, or replace or remove it in the topology, and ask again. If this hub's topology has"
-                                + " left it out already, the hub's status says why that has not removed it"
-                                + pendingNote));
+                        ? "the other hub or the sites did not confirm it in time. It may still take effect, and asking again is safe"
+                        : "nothing has changed, because " + change.obstacle));
     }
 }

@@ -4,23 +4,22 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.answers.Answers;
-import skycube.hub.answers.FleetCertainty;
 import skycube.hub.ledger.KnownLog;
 import skycube.hub.links.Links;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.Store;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
-import skycube.wire.Message;
 import skycube.wire.TopologyRefusedException;
 
 /** Founds a new cluster's fleet, and turns an edited topology file and an operator's commands into changes of it. */
@@ -38,13 +37,10 @@ public final class FleetKeeper {
     private final Store store;
     private final ActiveFleet active;
     private final Links links;
-    private final FleetAgreement agreement;
-    private final SiteCopies copies;
-    private final UnconfirmedChange unconfirmed;
+
     private final FleetChanges changes;
     private final RemovalCheck removal;
-    private final FleetProof proof;
-    private final Answers answers;
+    private final MissedChangeCheck check;
     private final PendingWriteOffs pendingWriteOffs = new PendingWriteOffs();
     private final Set<String> acceptingLoss = new HashSet<>();
     private TopologyRequest request;
@@ -52,23 +48,26 @@ public final class FleetKeeper {
     private boolean isHistoryNoted;
     private boolean isRequestSettled;
     private boolean isRequestAsked;
-    private boolean isPostponing;
+
     private Optional<String> refusal = Optional.empty();
 
     /** @param file the topology file, as a draft */
-    public FleetKeeper(String self, Fleet file, Store store, ActiveFleet active, Links links, Answers answers) {
+    public FleetKeeper(
+            String self,
+            Fleet file,
+            Store store,
+            ActiveFleet active,
+            Links links,
+            Answers answers,
+            FleetVoting voting) {
         this.self = self;
         this.file = file;
         this.store = store;
         this.active = active;
         this.links = links;
-        copies = new SiteCopies(store, active, links);
-        unconfirmed = new UnconfirmedChange(store, active, links, copies, answers);
-        agreement = new FleetAgreement(self, store, active, links, answers, unconfirmed);
-        this.answers = answers;
         removal = new RemovalCheck(links, answers);
-        proof = new FleetProof(store, links, file, active.get());
-        changes = new FleetChanges(active, links, agreement, copies, unconfirmed, proof);
+        check = voting.check();
+        changes = voting.changes();
         // An emptied folder has no earlier file to compare with, so its file asks for nothing.
         Optional<Fleet> last = active.get().isDraft() ? Optional.empty() : ActiveFleet.read(store, LAST_FILE_KEY);
         request = new TopologyRequest(last.orElse(file), file);
@@ -81,27 +80,6 @@ public final class FleetKeeper {
     /** False while the hub has only its file to go by. */
     public boolean hasFleet() {
         return !active.get().isDraft();
-    }
-
-    public FleetCertainty certainty() {
-        return proof.certainty();
-    }
-
-    /**
-     * Goes by a version that another node has sent, if it is newer. Every change needs this hub's word, so unless it is the
-     * outcome of its own proposal, the disk is empty or old, or the hub was no member.
-     */
-    public void learn(Fleet fleet, Now now) {
-        if (!fleet.supersedes(active.get())) {
-            return;
-        }
-        if (agreement.mayHaveLedTo(fleet)) {
-            unconfirmed.adoptAgreed(fleet, now);
-        } else {
-            proof.onDiskInDoubt();
-            answers.onDiskFoundOld(now);
-            unconfirmed.adoptMissed(fleet, now);
-        }
     }
 
     /** Lets the topology remove that hub although it may have the only copy of some final answers. */
@@ -120,24 +98,6 @@ public final class FleetKeeper {
 
     public boolean isRequestSettled() {
         return isRequestSettled;
-    }
-
-    /** Whether a change is a round trip from being confirmed, by the other hub or by a site within reach. */
-    public boolean awaitsConfirmation(Now now) {
-        return !active.get().isDraft()
-                && (((agreement.isInDoubt() || unconfirmed.awaitsOtherHub())
-                                && links.peer().isUp())
-                        || !copies.isAtSiteIfPossible(now));
-    }
-
-    /** Whether the other hub may have committed a version that this one has not heard of, or a change may yet be put off. */
-    public boolean isInDoubt() {
-        return agreement.isInDoubt() || unconfirmed.base().isPresent();
-    }
-
-    /** A sentence for an operator, while a change of the fleet keeps windows from becoming final. */
-    public Optional<String> whyFinalsWait() {
-        return unconfirmed.whyFinalsWait();
     }
 
     /** Sentences for an operator, on everything that keeps the file and the fleet apart. */
@@ -164,12 +124,9 @@ public final class FleetKeeper {
             return "its edit waits for the sites " + sitesBlockingEdit(now)
                     + ", which may have a change of the fleet that this hub has missed. Bring them back, or write them off";
         } else if (!isRequestSettled) {
-            List<String> sites = copies.sitesLackingRemoval(now);
-            return sites.isEmpty()
-                    ? "its edit waits for "
-                            + (links.peer().isUp() && copies.areAllSitesAway(now) ? "any site" : "the other hub")
-                    : "its edit waits for the sites " + sites
-                            + " to learn that a hub was removed. Bring them back, or write them off";
+            return changes.whyEditWaits()
+                    .map("its edit waits: "::concat)
+                    .orElse("its edit waits for the other hub or the sites");
         }
         return outdated.isEmpty()
                 ? "only an edit asks for a change"
@@ -184,24 +141,30 @@ public final class FleetKeeper {
     public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {
         active.get().site(site).ifPresent(_ -> pendingWriteOffs.add(site, from, now));
         return changes.askByCommand(
-                (fleet, agreedBy) -> {
-                    SortedMap<String, Long> times = pendingWriteOffs.of(proof.sitesAwaitedUnder(fleet, now), now);
-                    times.put(site, from);
-                    Fleet next = fleet;
-                    for (String name : times.keySet()) {
-                        var asked = new FleetSite.WriteOff(
-                                Span.sliceOf(times.get(name)),
-                                agreedBy,
-                                links.membership().heardUpTo(name),
-                                links.membership().finalsLostUpTo(name, now));
-                        next = next.with(writtenOff(siteOf(fleet, name), asked));
-                    }
-                    return next;
-                },
+                (fleet, agreedBy, time) -> withNeededWriteOffs(
+                        fleet.with(writtenOff(siteOf(fleet, site), from, agreedBy)), agreedBy, time),
                 now);
     }
 
-    private static FleetSite writtenOff(FleetSite site, FleetSite.WriteOff asked) {
+    /** If too few sites are in reach to decide on that version, it also writes off the absent ones for which that was asked. */
+    private Fleet withNeededWriteOffs(Fleet edited, long agreedBy, Now now) {
+        if (edited.equals(active.get()) || changes.sitesLackedBy(edited, now).isEmpty()) {
+            return edited;
+        }
+        List<String> lacked = Stream.concat(
+                        links.voters().outOfReach(edited.voters(), now).stream(),
+                        check.sitesAwaitedUnder(edited, now).stream())
+                .toList();
+        Fleet next = edited;
+        for (Map.Entry<String, Long> asked : pendingWriteOffs.of(lacked, now).entrySet()) {
+            FleetSite site = siteOf(edited, asked.getKey());
+            next = site.writeOff().isPresent() ? next : next.with(writtenOff(site, asked.getValue(), agreedBy));
+        }
+        return next;
+    }
+
+    private static FleetSite writtenOff(FleetSite site, long wantedFrom, long agreedBy) {
+        var asked = new FleetSite.WriteOff(Span.sliceOf(wantedFrom), agreedBy);
         FleetSite next = site.with(asked);
         long from = next.writeOff().orElseThrow().from();
         if (from != asked.from()) {
@@ -221,7 +184,7 @@ public final class FleetKeeper {
                     + " status calls it REFUSED"));
         }
         return changes.askByCommand(
-                (fleet, agreedBy) -> {
+                (fleet, agreedBy, _) -> {
                     FleetSite present = siteOf(fleet, site);
                     return links.sites()
                             .get(site)
@@ -237,17 +200,6 @@ public final class FleetKeeper {
         return !site.losses().isEmpty()
                 && links.sites().get(site.name()).fork().isEmpty()
                 && !links.catalogs().hasCatalogOf(site.name());
-    }
-
-    public void onMessage(Message.AboutFleet message, Now now) {
-        switch (message) {
-            case Message.Proposal proposal -> agreement.onProposal(proposal);
-            case Message.Rejection rejection -> agreement.onRejection(rejection);
-            case Message.SiteCopy copy -> copies.onPeersCopy(copy);
-            case Message.Confirmation word -> unconfirmed.onPeersWord(word);
-            case Message.FleetSource word -> proof.onPeersWord(word);
-            case Message.Removed(Fleet fleet) -> active.adopt(fleet, now);
-        }
     }
 
     /**
@@ -267,13 +219,8 @@ public final class FleetKeeper {
                 settleRequest();
             }
             acceptDeclaredLosses(now);
-            postponeMissedChange(now);
         }
-        proof.poll(active.get(), now);
-        copies.poll(now);
-        unconfirmed.poll(now);
-        changes.poll(now);
-        agreement.poll(now);
+
         if (refusal.isPresent() && !isRequestSettled) {
             if (!hasServed) {
                 throw new TopologyRefusedException(refusal.get());
@@ -303,14 +250,14 @@ public final class FleetKeeper {
 
     /**
      * The sites that may have a newer fleet, in which the file's edit is made already. A hub's removal does not wait for those that
-     * are to be written off, since a write-off waits for it.
+     * are to be written off, since it is decided together with that.
      */
     private List<String> sitesBlockingEdit(Now now) {
         if (TopologyRequest.differences(file, active.get(), links.sites().latestTime(now))
                 .isEmpty()) {
             return List.of(); // It changes nothing, and must be noted so that the next file counts as an edit.
         }
-        List<String> awaited = proof.sitesAwaitedUnder(active.get(), now);
+        List<String> awaited = check.sitesAwaitedUnder(active.get(), now);
         Set<String> givenUp =
                 hubToRemove().isPresent() ? pendingWriteOffs.of(awaited, now).keySet() : Set.of();
         return awaited.stream().filter(site -> !givenUp.contains(site)).toList();
@@ -327,12 +274,12 @@ public final class FleetKeeper {
             if (refusal.isEmpty()
                     && removal.hasListened(isPatient, now)
                     && removal.whyWait(other).isEmpty()) {
-                remove(other, now);
+                askToRemove(other, now);
             }
             return;
         }
         isRequestAsked = true;
-        var _ = changes.askByFile((present, agreedBy) -> request.applyTo(present, agreedBy), now)
+        var _ = changes.askByFile((present, agreedBy, _) -> request.applyTo(present, agreedBy), now)
                 .thenAccept(outcome -> {
                     if (outcome instanceof ChangeOutcome.Refused(String reason)) {
                         refusal = Optional.of(reason);
@@ -343,15 +290,27 @@ public final class FleetKeeper {
                 });
     }
 
-    /** A lost hub cannot agree. The version that it may have committed, unknown to this hub, is skipped. */
-    private void remove(String other, Now now) {
-        Fleet fleet = active.get();
+    /** The other hub may show itself while the removal waits for the sites. */
+    private void askToRemove(String other, Now now) {
         LOG.warn("Removing the hub {}, as the topology asks", other);
-        List<Fleet.Hub> remaining = fleet.hub(self).stream().toList();
-        links.membership().diskLosses().onOtherHubRemoved(links.sites().latestTime(now));
-        active.adopt(fleet.withHubs(remaining).succeeding(fleet, fleet.version() + 2), now);
-        // What is left of the request is to add the hub that replaces it, if there is one.
-        request = new TopologyRequest(request.last().withHubs(remaining), file);
+        List<Fleet.Hub> remaining = active.get().hub(self).stream().toList();
+        isRequestAsked = true;
+        FleetChanges.Edit edit = (fleet, agreedBy, time) -> {
+            if (fleet.hub(other).isPresent()
+                    && removal.objectionTo(other, time).orElse(null) instanceof String reason) {
+                throw new TopologyRefusedException(reason);
+            }
+            return withNeededWriteOffs(fleet.withHubs(remaining), agreedBy, time);
+        };
+        var _ = changes.askByFile(edit, now).thenAccept(outcome -> {
+            if (outcome instanceof ChangeOutcome.Refused(String reason)) {
+                refusal = Optional.of(reason);
+            } else {
+                // What is left of the request is to add the hub that replaces it, if there is one.
+                request = new TopologyRequest(request.last().withHubs(remaining), file);
+                isRequestAsked = false;
+            }
+        });
     }
 
     /** Notes that the hub has run with its file, so that the next start does not ask for the same edits again. */
@@ -371,24 +330,6 @@ public final class FleetKeeper {
                 var _ = acceptLoss(site, now).thenRun(() -> acceptingLoss.remove(site));
             }
         }
-    }
-
-    private void postponeMissedChange(Now now) {
-        if (isPostponing || !unconfirmed.contradictsOwnFinals()) {
-            return;
-        }
-        LOG.warn(
-                "This hub has made final answers without a change of the fleet, and asks that the change begin after them");
-        isPostponing = true;
-        var _ = changes.askByFile(unconfirmed::postponed, now).thenAccept(outcome -> {
-            isPostponing = false;
-            if (unconfirmed.contradictsOwnFinals()) {
-                LOG.error(
-                        "That change stays as it is, so the hubs' finals may differ from its time until now: {}",
-                        outcome);
-                unconfirmed.onPostponementRefused();
-            }
-        });
     }
 
     private boolean hasManyRecentLosses(FleetSite site, Now now) {

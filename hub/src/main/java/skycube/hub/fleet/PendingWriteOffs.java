@@ -7,8 +7,8 @@ import java.util.TreeMap;
 import skycube.cube.Now;
 
 /**
- * The write-offs that were lately asked for. A hub whose fleet is not {@linkplain FleetProof proved} may change it only by writing
- * off every site that it has yet to hear. An operator asks for one site at a time, so the last request carries out the earlier ones too.
+ * The write-offs that were lately asked for. A hub that lacks several sites may change the fleet only by writing off enough of
+ * them at once. An operator asks for one site at a time, so the last request carries out the earlier ones too.
  */
 final class PendingWriteOffs {
     static final Duration LIFE = Duration.ofMinutes(10);

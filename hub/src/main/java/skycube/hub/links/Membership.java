@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Collectors;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowStore;
@@ -29,8 +28,7 @@ public final class Membership {
     private final MembershipCheck check;
     private final LogExchange logs;
     private final DiskLosses diskLosses;
-    private final MissedReports missedReports;
-    private final Absences absences;
+    private final TimeAway timeAway;
     private final List<Message.AboutFleet> fleetMessages = new ArrayList<>();
     private Set<String> postponedSites = Set.of();
 
@@ -49,8 +47,7 @@ public final class Membership {
         check = new MembershipCheck(parts.layout(), parts.dialer(), start);
         logs = new LogExchange(parts.store(), windowStore);
         diskLosses = new DiskLosses(parts.store(), peer, start);
-        missedReports = new MissedReports(parts.store(), diskLosses, peer);
-        absences = new Absences(parts.store(), missedReports, start);
+        timeAway = new TimeAway(parts.store(), start);
     }
 
     /** What the other hub has said about changing the fleet since the last call. */
@@ -60,8 +57,8 @@ public final class Membership {
         return taken;
     }
 
-    public MissedReports missedReports() {
-        return missedReports;
+    public TimeAway timeAway() {
+        return timeAway;
     }
 
     public DiskLosses diskLosses() {
@@ -88,22 +85,6 @@ public final class Membership {
                 ? peerLog.disputedFrom()
                 : peerLog.unconfirmedCopyIn(
                         windowStore.knownLog(site), sites.get(site).checkedEpoch());
-    }
-
-    /** The newest seal of that site that a final answer of this hub can rest on, or the greatest long if it cannot tell. */
-    public long heardUpTo(String site) {
-        SiteReceiver receiver = sites.get(site);
-        boolean knowsAll = receiver.hasFreshNews()
-                && receiver.site().losses().isEmpty()
-                && receiver.peerLog().heard().isPrefixOf(windowStore.knownLog(site));
-        return knowsAll ? receiver.progress().sealedBefore() : Long.MAX_VALUE;
-    }
-
-    /** See {@link MissedReports#lostUpTo}. */
-    public long finalsLostUpTo(String site, Now now) {
-        // A write-off can be agreed while this hub is still catching up.
-        absences.noteStop(List.of(sites.get(site)), sites.latestTime(now), now);
-        return missedReports.lostUpTo(site);
     }
 
     /**
@@ -136,14 +117,6 @@ public final class Membership {
         logs.onFleet(next.sites().stream().map(FleetSite::name).toList());
     }
 
-    void onResumed(Now now) {
-        absences.onResumed(now);
-    }
-
-    void onCaughtUp(Now now) {
-        absences.onCaughtUp(sites.thatMayCount(now), sites.latestTime(now), now);
-    }
-
     /** A hub has called without a session, to ask whether it still belongs to the cluster. */
     void onMembershipWanted(Connection from, Now now) {
         if (sites.fleet().hub(from.peer()).isPresent()) {
@@ -171,12 +144,7 @@ public final class Membership {
                 heard.logs().forEach(logs::onHeard);
             }
             case Message.PositionsHeard(var positions) -> positions.forEach(logs::onHeard);
-            case Message.DiskLostAt word -> {
-                diskLosses.onPeersWord(word);
-                missedReports.tellPeer(now); // That hub must know what it has lost before it is denied a final.
-            }
-            case Message.LostFinals word -> missedReports.onPeersWord(word);
-            case Message.LostWhileHidden word -> missedReports.hiddenSites().onPeersWord(word);
+            case Message.DiskLostAt word -> diskLosses.onPeersWord(word);
             default -> {
                 return false;
             }
@@ -187,30 +155,14 @@ public final class Membership {
     void poll(Now now) {
         check.poll(peer, now);
         diskLosses.poll(sites.time(), now);
-        trackAbsences(now);
-        missedReports.tellPeer(now);
+        if (peer.isUp()
+                || (!connections.isPeerAtAnySite()
+                        && connections.sitesInReach(now).findAny().isPresent())) {
+            timeAway.onInTouch(peer.isUp(), now);
+        }
         if (peer.session() instanceof Session session) {
             sites.time().tell(session, now);
             logs.tell(session, sites.all(), sites.active(), now);
         }
-    }
-
-    private void trackAbsences(Now now) {
-        Set<String> inReach = connections.sitesInReach(now).collect(Collectors.toSet());
-        inReach.forEach(site -> absences.onInTouchWith(site, now));
-        boolean hearsSite = !inReach.isEmpty();
-        boolean isPeerAtSite = connections.isPeerAtAnySite();
-        boolean isPeerSeenDown = hearsSite && !isPeerAtSite && !peer.isUp();
-        if (absences.isCutOff()
-                && (isPeerSeenDown
-                        || (hearsSite
-                                && (catalogs.hasPeersCatalog() || peer.name().isEmpty())))) {
-            absences.onInTouchAgain(sites.thatMayCount(now), sites.latestTime(now), now);
-        } else if (peer.name().isPresent() && !peer.isUp() && !isPeerSeenDown) {
-            absences.onCutOff(now);
-        }
-        boolean isPeerUp = peer.isUp() || isPeerAtSite;
-        absences.findHiddenSites(sites.active(), inReach, isPeerUp, () -> sites.latestTime(now), now);
-        absences.poll(isPeerUp, now);
     }
 }

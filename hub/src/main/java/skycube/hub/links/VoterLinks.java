@@ -13,21 +13,36 @@ public final class VoterLinks {
     public record Received<R extends VoteReply>(String site, R reply) {}
 
     private final Connections connections;
+    private final SiteRoster sites;
     private final List<Received<VoteReply.Vote>> votes = new ArrayList<>();
     private final List<Received<VoteReply>> aboutLogs = new ArrayList<>();
 
-    VoterLinks(Connections connections) {
+    VoterLinks(Connections connections, SiteRoster sites) {
+        this.sites = sites;
         this.connections = connections;
     }
 
     /** The request or its reply may be lost, so the caller repeats it. */
     public void send(String site, VoteRequest request, Now now) {
         var message = new Message.ToVoter(request);
-        if (connections.sessionsOf(site).stream().anyMatch(session -> session.isInReach(now))) {
+        if (isInDirectReach(site, now)) {
             connections.sendTo(site, message, now);
         } else {
             connections.peer().send(new Message.Relayed(site, message), now);
         }
+    }
+
+    /** Whether the site is heard, directly or through the other hub. */
+    public boolean isInReach(String site, Now now) {
+        return isInDirectReach(site, now)
+                || (connections.peer().isUp()
+                        && sites.find(site)
+                                .filter(receiver -> receiver.isRelayed() && receiver.isSpeaking(now))
+                                .isPresent());
+    }
+
+    public List<String> outOfReach(List<String> names, Now now) {
+        return names.stream().filter(site -> !isInReach(site, now)).toList();
     }
 
     /** The replies to claims and motions since the last call. */
@@ -46,6 +61,10 @@ public final class VoterLinks {
         } else {
             aboutLogs.add(new Received<>(site, reply));
         }
+    }
+
+    private boolean isInDirectReach(String site, Now now) {
+        return connections.sessionsOf(site).stream().anyMatch(session -> session.isInReach(now));
     }
 
     private static <T> List<T> drain(List<T> queue) {

@@ -11,7 +11,7 @@ import java.util.Optional;
  * @param unprovedCatalogs a sentence for each site that has catalog entries which this hub lacks and cannot check
  * @param isCopyingFinals whether the other hub may have the only copy of some final answers
  * @param knowsFleet false while the hub may have missed a change of the fleet, and so makes no final
- * @param whyFinalsWait present while a change of the fleet keeps the windows that it touches from becoming final
+ * @param whyFinalsWait present while too few sites vote, so that windows do not become final
  */
 public record HubStatus(
         Optional<String> waitingFor,

@@ -30,7 +30,8 @@ public enum StoreTable {
     FINAL_HOURS('h'),
     FINAL_HOLDS('k'),
     FINALS_RECOVERY('R'),
-    FORGOTTEN_FINALS('G'),
+    LOST_FINALS('g'),
+    SENT_CLAIMS('K'),
 
     // What the hub has heard of the sites and of the other hub.
     CLUSTER_TIME('C'),
@@ -38,19 +39,24 @@ public enum StoreTable {
     PEER_LOGS('o'),
     PEER_POSITIONS('O'),
     DISK_LOSSES('L'),
-    ABSENCES('A'),
+    LAST_IN_TOUCH('A'),
     LONG_ABSENCE('a'),
-    MISSED_REPORTS('M'),
-    HIDDEN_SITES('J'),
 
     // The fleet and its changes.
     FLEET('F'),
-    FLEET_PROPOSAL('P'),
+    FLEET_PROPOSALS('E'),
     LAST_TOPOLOGY('T'),
     UNPROVED_FLEET('U'),
+
+    DOUBTFUL_FINALS('D'),
+
+    // Only earlier releases wrote these, and nothing reads them.
+    FORGOTTEN_FINALS('G'),
+    MISSED_REPORTS('M'),
+    HIDDEN_SITES('J'),
+    FLEET_PROPOSAL('P'),
     HUB_REMOVAL('W'),
-    UNCONFIRMED_CHANGE('B'),
-    DOUBTFUL_FINALS('D');
+    UNCONFIRMED_CHANGE('B');
 
     private final byte first;
 

@@ -168,11 +168,11 @@ public final class ControlMessages {
                 Proof.read(reader(in.getProof())));
     }
 
-    private static ByteString toProto(Claims claims) {
+    static ByteString toProto(Claims claims) {
         return claims.isEmpty() ? ByteString.EMPTY : bytesOf(claims::write);
     }
 
-    private static Claims claimsOf(ByteString bytes) {
+    static Claims claimsOf(ByteString bytes) {
         return bytes.isEmpty() ? Claims.NONE : Claims.read(reader(bytes));
     }
 
@@ -186,7 +186,7 @@ public final class ControlMessages {
         return new ByteReader(bytes.toByteArray());
     }
 
-    private static <T> T parse(Parser<T> parser, byte[] bytes) {
+    static <T> T parse(Parser<T> parser, byte[] bytes) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {

@@ -27,8 +27,8 @@ class VotesTest {
             .founded(5)
             .with(FRA);
     private static final Fleet SECOND = FIRST.succeeding(FIRST, 2);
-    private static final Claims EARLY = Claims.of(7, new Span(0, 60_000), 60_000);
-    private static final Claims LATE = Claims.of(7, new Span(60_000, 120_000), 60_000);
+    private static final Claims EARLY = Claims.of(7, Frontier.everythingBy(60_000));
+    private static final Claims LATE = Claims.of(9, Frontier.everythingBy(120_000));
 
     private Votes votes = new Votes();
     private Fleet fleet = FIRST;

@@ -1,0 +1,70 @@
+package skycube.hub.answers;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import skycube.cube.Now;
+import skycube.hub.model.Store;
+
+/**
+ * The windows whose final answers wait for a claim. They are grouped by what must be claimed, so that a turn's work does not
+ * grow with the number of queries.
+ */
+final class WaitingFinals {
+    /** With the evaluation that follows, readers have the answer before the final one for 2 s at most. */
+    private static final long OVERDUE_MILLIS = 1_700;
+
+    /** @param sites those that count in the window */
+    record Need(List<String> sites, long windowEnd) {}
+
+    /** @param encoded empty if the answer is not kept, and has to be made again */
+    record Offer(PendingAnswer pending, long fleetVersion, List<Store.Change> encoded) {}
+
+    private record Arrival(PendingAnswer pending, Need need, long at) {}
+
+    private final Map<Need, Map<PendingAnswer, Offer>> byNeed = new LinkedHashMap<>();
+    /** Those that are not yet overdue, the oldest first. */
+    private final Deque<Arrival> arrivals = new ArrayDeque<>();
+
+    void add(Need need, Offer offer, Now now) {
+        if (byNeed.computeIfAbsent(need, _ -> new LinkedHashMap<>()).put(offer.pending, offer) == null) {
+            arrivals.add(new Arrival(offer.pending, need, now.elapsed()));
+        }
+    }
+
+    /** Removes and returns the offers whose need is met. */
+    List<Offer> take(Predicate<Need> isMet) {
+        var taken = new ArrayList<Offer>();
+        for (Need need : List.copyOf(byNeed.keySet())) {
+            if (isMet.test(need) && byNeed.remove(need) instanceof Map<PendingAnswer, Offer> offers) {
+                taken.addAll(offers.values());
+            }
+        }
+        taken.forEach(offer -> offer.pending.setClaimOverdue(false));
+        return taken;
+    }
+
+    /** Has the windows that have waited too long evaluated as open ones. In a long outage their finals would fill the heap. */
+    void markOverdue(Now now) {
+        while (!arrivals.isEmpty() && now.since(arrivals.element().at) >= OVERDUE_MILLIS) {
+            Arrival late = arrivals.remove();
+            if (byNeed.get(late.need) instanceof Map<PendingAnswer, Offer> offers
+                    && offers.computeIfPresent(
+                                    late.pending, (pending, offer) -> new Offer(pending, offer.fleetVersion, List.of()))
+                            != null) {
+                late.pending.setClaimOverdue(true);
+                late.pending.touch();
+            }
+        }
+    }
+
+    /** Forgets the windows that were copied, given up or deleted meanwhile. */
+    void dropClosed() {
+        byNeed.values().forEach(offers -> offers.keySet().removeIf(pending -> !pending.isOpen()));
+        byNeed.values().removeIf(Map::isEmpty);
+    }
+}

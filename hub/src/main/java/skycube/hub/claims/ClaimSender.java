@@ -1,0 +1,192 @@
+package skycube.hub.claims;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import skycube.cube.Now;
+import skycube.hub.links.VoterLinks;
+import skycube.hub.model.HubParts;
+import skycube.wire.Fleet;
+import skycube.wire.vote.Claims;
+import skycube.wire.vote.Frontier;
+import skycube.wire.vote.Quorum;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
+
+/**
+ * Has a quorum of the voters record how far this hub's finals may reach. Each claim includes all earlier ones, so a lost one
+ * needs no repair, and one claim serves every query whose window ends by then.
+ */
+public final class ClaimSender {
+    /** Windows that become ready within this time share a claim. */
+    private static final long GAP_MILLIS = 500;
+
+    private static final long RESEND_MILLIS = 1_200;
+    /** The reply to an older claim is ignored. */
+    private static final int REMEMBERED = 64;
+
+    private static final long WARNING_MILLIS = 10_000;
+
+    private record Claim(long id, Frontier frontier) {
+        static final Claim NONE = new Claim(0, Frontier.NONE);
+    }
+
+    private final VoterLinks links;
+    private final SentClaims sent;
+    /** By id. */
+    private final NavigableMap<Long, Claim> recent = new TreeMap<>();
+    /** By voter, the newest claim that it has granted. */
+    private final Map<String, Claim> grants = new HashMap<>();
+
+    private Fleet fleet;
+    private long fleetDigest;
+    private Set<String> voters = Set.of();
+    private WantedClaims wanted = new WantedClaims();
+    private boolean hasNews;
+    private Claim newest = Claim.NONE;
+    /** What a quorum has granted. */
+    private Claim granted = Claim.NONE;
+
+    private long lastId;
+    private long sentAt = Now.LONG_AGO;
+    private long repeatedAt = Now.LONG_AGO;
+    private long unblockedAt;
+
+    public ClaimSender(HubParts parts, VoterLinks links) {
+        this.links = links;
+        sent = new SentClaims(parts.store(), parts.random());
+        fleet = parts.draft();
+        // A reply to an earlier process may still be on its way.
+        lastId = parts.random().nextLong(1L << 27);
+    }
+
+    public SentClaims sent() {
+        return sent;
+    }
+
+    /** The voters grant nothing more under the earlier version, and the new one carries what they have granted. */
+    public void onFleet(Fleet next) {
+        fleet = next;
+        fleetDigest = next.digest();
+        voters = Set.copyOf(next.voters());
+        startOver();
+    }
+
+    /** This hub may lack finals that it has shown, so it can no longer speak for its earlier claims. */
+    public void onFinalsLost() {
+        sent.renewClaimant();
+        startOver();
+    }
+
+    /** Whether a window with that end and those sites may be made final. If not, the next claim asks for it. */
+    public boolean claim(Collection<String> sites, long windowEnd) {
+        if (isGranted(sites, windowEnd)) {
+            return true;
+        }
+        if (!newest.frontier.covers(sites, windowEnd)) {
+            wanted.add(sites, windowEnd);
+            hasNews = true;
+        }
+        return false;
+    }
+
+    public void onVote(String site, VoteReply.Vote vote) {
+        if (vote.verdict() == VoteReply.Verdict.GRANTED
+                && voters.contains(site)
+                && recent.get(vote.id()) instanceof Claim claim
+                && claim.id > grantOf(site).id) {
+            grants.put(site, claim);
+            if (claim.id > granted.id && grants.size() >= quorum()) {
+                granted = grants.values().stream()
+                        .sorted(Comparator.comparingLong(Claim::id).reversed())
+                        .toList()
+                        .get(quorum() - 1);
+            }
+        }
+    }
+
+    /** @param mayClaim false while a change of the fleet is under way, or the hub may have missed one */
+    public void poll(boolean mayClaim, Now now) {
+        if (!mayClaim || (!hasNews && isSettled())) {
+            unblockedAt = now.elapsed();
+        } else if (hasNews && now.since(sentAt) >= GAP_MILLIS) {
+            claimWanted();
+            sentAt = now.elapsed();
+            send(now);
+        } else if (now.since(repeatedAt) >= RESEND_MILLIS && !isSettled()) {
+            send(now);
+        }
+    }
+
+    /** A sentence for an operator, once claims have long gone unanswered. */
+    public Optional<String> whyFinalsWait(Now now) {
+        List<String> absent = links.outOfReach(fleet.voters(), now);
+        return now.since(unblockedAt) < WARNING_MILLIS || voters.size() - absent.size() >= quorum()
+                ? Optional.empty()
+                : Optional.of(("this hub makes no final until %d of the %d sites that vote have recorded it, and it"
+                                + " does not reach %s. Bring them back, or write them off")
+                        .formatted(quorum(), voters.size(), absent));
+    }
+
+    /**
+     * Of two voters one suffices, but each that counts in the window must be among them. So if the other is written off, the
+     * one that remains knows every claim of a window that has it.
+     */
+    private boolean isGranted(Collection<String> sites, long windowEnd) {
+        if (fleet.claims().madeBy(sent.claimant()).covers(sites, windowEnd)) {
+            return true;
+        }
+        return granted.frontier.covers(sites, windowEnd)
+                && (voters.size() != 2
+                        || sites.stream()
+                                .filter(voters::contains)
+                                .allMatch(voter -> grantOf(voter).frontier.covers(sites, windowEnd)));
+    }
+
+    private boolean isSettled() {
+        return granted.id == newest.id
+                && (voters.size() != 2 || voters.stream().allMatch(voter -> grantOf(voter).id == newest.id));
+    }
+
+    private void claimWanted() {
+        hasNews = false;
+        newest = new Claim(++lastId, newest.frontier.with(wanted.frontierUnder(fleet)));
+        sent.add(newest.frontier);
+        recent.put(newest.id, newest);
+        if (recent.size() > REMEMBERED) {
+            recent.pollFirstEntry();
+        }
+        granted = voters.isEmpty() ? newest : granted;
+    }
+
+    private void send(Now now) {
+        repeatedAt = now.elapsed();
+        var request = new VoteRequest.Claim(newest.id, fleetDigest, Claims.of(sent.claimant(), newest.frontier));
+        fleet.voters().stream()
+                .filter(voter -> grantOf(voter).id < newest.id && links.isInReach(voter, now))
+                .forEach(voter -> links.send(voter, request, now));
+    }
+
+    private void startOver() {
+        wanted = new WantedClaims();
+        hasNews = false;
+        newest = Claim.NONE;
+        granted = Claim.NONE;
+        recent.clear();
+        grants.clear();
+    }
+
+    private Claim grantOf(String voter) {
+        return grants.getOrDefault(voter, Claim.NONE);
+    }
+
+    private int quorum() {
+        return Quorum.forClaims(voters.size());
+    }
+}

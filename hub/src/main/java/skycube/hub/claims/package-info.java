@@ -1,0 +1,5 @@
+/** Has the sites record which windows a hub may make final, before it does. */
+@NullMarked
+package skycube.hub.claims;
+
+import org.jspecify.annotations.NullMarked;

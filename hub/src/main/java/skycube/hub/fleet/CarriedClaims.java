@@ -1,0 +1,98 @@
+package skycube.hub.fleet;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import skycube.cube.Now;
+import skycube.cube.Span;
+import skycube.hub.claims.SentClaims;
+import skycube.hub.links.Links;
+import skycube.wire.Fleet;
+import skycube.wire.Message.Consent;
+import skycube.wire.vote.Claims;
+import skycube.wire.vote.Frontier;
+import skycube.wire.vote.Quorum;
+
+/** Works out the claims that the next version of the fleet must carry: all that may have been granted so far. */
+final class CarriedClaims {
+    private final ActiveFleet active;
+    private final Links links;
+    private final SentClaims sent;
+
+    CarriedClaims(ActiveFleet active, Links links, SentClaims sent) {
+        this.active = active;
+        this.links = links;
+        this.sent = sent;
+    }
+
+    /** An earlier release made no claims, so until the first vote a hub claims every window that has ended. */
+    Claims ofThisHub(Now now) {
+        return active.get().voting().isPresent()
+                ? sent.all()
+                : sent.all()
+                        .with(Claims.of(
+                                sent.claimant(),
+                                Frontier.everythingBy(links.sites().latestTime(now))));
+    }
+
+    /** Whether the voters that have granted the fence know of every claim, so that the hubs need not stand in for any. */
+    boolean areKnownTo(Map<String, Claims> byVoter) {
+        return active.get().voting().isPresent() && trusted(byVoter).size() >= quorum() && quorum() > 0;
+    }
+
+    /**
+     * @param byVoter what each voter that has granted the fence holds
+     * @param consent the other hub's, unless it has no say or the voters know of every claim
+     */
+    Claims collect(Map<String, Claims> byVoter, Optional<Consent> consent, Now now) {
+        Claims all = ofThisHub(now).with(consent.map(Consent::claims).orElse(Claims.NONE));
+        all = byVoter.values().stream().reduce(all, Claims::with);
+        if (!areKnownTo(byVoter)) {
+            long lostAt = consent.map(Consent::diskLostAt).orElse(Long.MIN_VALUE);
+            all = all.with(
+                    ofLostDisks(Math.max(lostAt, links.membership().diskLosses().atEitherHub()), trusted(byVoter)));
+        }
+        // A claim for the future is forged, and would block every change.
+        return active.get()
+                .claims()
+                .with(all.limitedTo(links.sites().latestTime(now) + Span.SLICE_MILLIS, writeOffTimes()));
+    }
+
+    /** No final under the present version counts a site after its write-off, although a claim does not say so. */
+    private Map<String, Long> writeOffTimes() {
+        var times = new TreeMap<String, Long>();
+        if (active.get().voting().isPresent()) {
+            active.get().sites().forEach(site -> site.writeOff().ifPresent(off -> times.put(site.name(), off.from())));
+        }
+        return times;
+    }
+
+    /**
+     * A hub that lost its disk may have made claims that only the unheard voters have. But each of two voters has every claim of a
+     * window in which it counts.
+     */
+    private Claims ofLostDisks(long lostAt, List<String> trusted) {
+        Fleet fleet = active.get();
+        if (fleet.voting().isEmpty()) {
+            return fleet.claimsOfLostDisks(lostAt);
+        }
+        var spared = new TreeMap<String, Long>();
+        if (fleet.voters().size() == 2) {
+            trusted.forEach(voter -> spared.put(voter, Frontier.NEVER));
+        }
+        return Claims.of(Claims.UNKNOWN_CLAIMANT, new Frontier(lostAt, spared));
+    }
+
+    /** A site that has gone back to an earlier log has forgotten its votes too. */
+    private List<String> trusted(Map<String, Claims> byVoter) {
+        return byVoter.keySet().stream()
+                .filter(site -> links.sites().get(site).fork().isEmpty()
+                        && links.membership().finalsHeldAfter(site).isEmpty())
+                .toList();
+    }
+
+    private int quorum() {
+        return Quorum.of(active.get().voters().size());
+    }
+}

@@ -1,0 +1,169 @@
+package skycube.hub.fleet;
+
+import static java.util.Objects.requireNonNull;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.hub.fleet.OpenProposals.State;
+import skycube.hub.links.Links;
+import skycube.hub.model.HubParts;
+import skycube.wire.Fleet;
+import skycube.wire.vote.Ballot;
+import skycube.wire.vote.Claims;
+import skycube.wire.vote.Motion;
+import skycube.wire.vote.VoteReply;
+
+/**
+ * Has the sites vote on what the hubs have agreed. It also ends a vote that either hub has left unfinished, since no final can
+ * be made until the fenced version has a successor. If there is nothing else to decide, that successor changes nothing.
+ */
+final class FleetProposer {
+    /** The hub that has proposed a change needs less than this to have it decided. */
+    private static final long TAKE_OVER_MILLIS = 4_000;
+
+    private static final long BACK_OFF_MILLIS = 2_000;
+
+    /** An attempt is for the newest proposal in that state, and ends when either changes. */
+    private record Purpose(long fleetDigest, State state, List<Fleet> versions) {}
+
+    private final HubParts parts;
+    private final ActiveFleet active;
+    private final Links links;
+    private final OpenProposals open;
+    private final HubConsent consent;
+private final CarriedClaims claims;
+    private final MissedChangeCheck check;
+    private Purpose purpose = new Purpose(0, State.NONE, List.of());
+    private @Nullable VoteAttempt attempt;
+    /** The highest ballot that a voter is known to have promised under the present version. */
+    private Optional<Ballot> fence = Optional.empty();
+
+    private long purposeSince;
+    private long ableSince;
+    private long pausedUntil = Now.LONG_AGO;
+
+    FleetProposer(
+            HubParts parts,
+            ActiveFleet active,
+            Links links,
+            OpenProposals open, HubConsent consent, CarriedClaims claims,
+            MissedChangeCheck check) {
+        this.parts = parts;
+        this.active = active;
+        this.links = links;
+        this.open = open; this.consent = consent;
+        this.claims = claims;
+        this.check = check;
+    }
+
+    /** Whether the open proposals can be expected to end soon, with nothing more than the nodes that are in reach. */
+    boolean isUnderWay(Now now) {
+        followPurpose(now);
+        boolean isOtherHubsTurn = links.peer().isUp() && now.since(purposeSince) < TAKE_OVER_MILLIS;
+        return !open.isEmpty() && (isOtherHubsTurn || (isAble(now) && !(consent.isAwaitedForOverride() && !links.peer().isUp())));
+    }
+
+    /** Whether enough voters are in reach for this hub to have that version decided. */
+    boolean canDecide(Fleet next, Now now) {
+        return isInReach(Electorate.proposing(active.get(), next, check.isSure()), now);
+    }
+
+    void onVote(String site, VoteReply.Vote vote, Now now) {
+        if (attempt != null) {
+            attempt.onVote(site, vote);
+        }
+        vote.promised()
+                .filter(motion -> motion.fleetDigest() == purpose.fleetDigest && isNewFence(motion.ballot()))
+                .filter(parts.keys()::verifies)
+                .map(Motion::ballot)
+                .ifPresent(ballot -> onOutbid(ballot, now));
+    }
+
+    /** Returns the next version once it is decided. */
+    Optional<Fleet> poll(Now now) {
+        followPurpose(now);
+        if ((open.isEmpty() && fence.isEmpty()) || !isAble(now)) {
+            ableSince = now.elapsed();
+        } else if (attempt == null
+                && now.elapsed() >= pausedUntil
+                && (open.state() == State.AGREED || now.since(ableSince) >= TAKE_OVER_MILLIS)) {
+            long round = open.nextRoundAbove(fence.map(Ballot::round).orElse(0L));
+            var ballot = new Ballot(round, parts.random().nextLong());
+            fence = Optional.of(ballot);
+consent.onNewBallot();
+attempt = new VoteAttempt(active.digest(), ballot, electorate(), links.voters(), parts.keys(), now);
+        }
+        if (attempt != null && open.consent().filter(given -> given.round() >= requireNonNull(attempt).ballot().round()).isPresent()) {
+            attempt = null; // The other hub has used a higher ballot since it first consented.
+        }
+        return attempt == null ? Optional.empty() : attempt.poll(byVoter -> choose(byVoter, now), consent::allowsOverride, now);
+    }
+
+    private void followPurpose(Now now) {
+        var present = new Purpose(active.digest(), open.state(), open.versions());
+        if (!present.equals(purpose)) {
+            fence = fence.filter(_ -> present.fleetDigest == purpose.fleetDigest);
+            purpose = present;
+            purposeSince = now.elapsed();
+            attempt = null;
+            ableSince = now.elapsed();
+            pausedUntil = Now.LONG_AGO;
+        }
+    }
+
+    private boolean isNewFence(Ballot ballot) {
+        return fence.filter(known -> known.compareTo(ballot) >= 0).isEmpty();
+    }
+
+    /** A random pause keeps two hubs from outbidding each other for ever. */
+    private void onOutbid(Ballot ballot, Now now) {
+        fence = Optional.of(ballot);
+        attempt = null;
+        ableSince = now.elapsed();
+        pausedUntil = now.elapsed() + parts.random().nextLong(BACK_OFF_MILLIS);
+    }
+
+    /** Without voters, nothing but the other hub's consent keeps the two from deciding differently. */
+    private boolean isAble(Now now) {
+        boolean mayVote = open.state() == State.AGREED
+                ? check.sitesAwaitedUnder(open.newest(), now).isEmpty()
+                : check.sitesAwaitedUnder(active.get(), now).isEmpty() && !active.get().voters().isEmpty();
+        return mayVote && isInReach(electorate(), now);
+    }
+
+    private boolean isInReach(Electorate electorate, Now now) {
+        return electorate.decides(electorate.voters().stream()
+                .filter(voter -> links.voters().isInReach(voter, now))
+                .toList());
+    }
+
+    private Electorate electorate() {
+        List<Fleet> versions = open.versions();
+        return switch (open.state()) {
+            case AGREED -> Electorate.proposing(active.get(), open.newest(), check.isSure());
+ case ASKED -> Electorate.finishing(active.get(), versions.subList(0, versions.size() - 1), check.isSure());
+            case NONE, CONSENTED -> Electorate.finishing(active.get(), versions, check.isSure());
+        };
+    }
+
+    /** A version that changes nothing need carry no claims, since it has the same voters, and those keep theirs. */
+    private Fleet choose(Map<String, Claims> byVoter, Now now) {
+        Fleet fleet = active.get();
+        if (open.state() == State.AGREED || (open.state() == State.CONSENTED && claims.areKnownTo(byVoter))) {
+            Fleet next = open.newest().withVoting(open.newest().voters(), claims.collect(byVoter, open.consent(), now));
+            if (isInTime(next, now)) {
+                return next;
+            }
+        }
+        return fleet.succeeding(fleet, fleet.version() + 1);
+    }
+
+    /** A claimed window keeps its version. Open answers allow for a region that is in doubt, but not for a site's times. */
+    private boolean isInTime(Fleet next, Now now) {
+        long deadline = next.deadlineAfter(active.get());
+        return next.claims().latestEnd() <= deadline
+                && (!next.changesTimesOf(active.get()) || links.sites().latestTime(now) <= deadline);
+    }
+}

@@ -1,0 +1,148 @@
+package skycube.hub.fleet;
+
+import java.util.Optional;
+import skycube.cube.Now;
+import skycube.hub.answers.Answers;
+import skycube.hub.claims.ClaimSender;
+import skycube.hub.links.Announcement;
+import skycube.hub.links.Links;
+import skycube.hub.model.HubParts;
+import skycube.wire.Fleet;
+import skycube.wire.Message;
+import skycube.wire.Message.HubState;
+
+/** Puts together the parts by which a hub takes part in the votes, and passes each message to the one that it concerns. */
+public final class FleetVoting {
+    private final ActiveFleet active;
+    private final Links links;
+    private final Answers answers;
+    private final ClaimSender claims;
+    private final MissedChangeCheck check;
+    private final OpenProposals open;
+    private final HubConsent consent;
+    private final FleetProposer proposer;
+    private final FleetChanges changes;
+    private final Announcement<HubState> announcement;
+    private Optional<HubState> peersState = Optional.empty();
+
+    public FleetVoting(HubParts parts, ActiveFleet active, Links links, Answers answers, ClaimSender claims) {
+        this.active = active;
+        this.links = links;
+        this.answers = answers;
+        this.claims = claims;
+        check = new MissedChangeCheck(parts, links, active.get());
+        open = new OpenProposals(parts.store());
+        var carried = new CarriedClaims(active, links, claims.sent());
+        consent = new HubConsent(parts.name(), active, links, answers, open, carried);
+        proposer = new FleetProposer(parts, active, links, open, consent, carried, check);
+        changes = new FleetChanges(active, links, open, consent, proposer, check);
+        announcement = new Announcement<>(links.peer());
+    }
+
+    FleetChanges changes() {
+        return changes;
+    }
+
+    MissedChangeCheck check() {
+        return check;
+    }
+
+    /** False while the hub may have missed a change of the fleet, and so makes no final. */
+    public boolean isSure() {
+        return check.isSure();
+    }
+
+    /** False while the other hub may be going by a newer fleet. */
+    public boolean knowsRegions() {
+        return check.knowsRegions();
+    }
+
+    /** Whether a version may have been decided that this hub has not heard of. */
+    public boolean isInDoubt() {
+        return !open.isEmpty();
+    }
+
+    /** Whether that doubt can be expected to end within seconds. */
+    public boolean isDeciding(Now now) {
+        return proposer.isUnderWay(now);
+    }
+
+    /** A sentence for an operator, while a lack of votes keeps windows from becoming final. */
+    public Optional<String> whyFinalsWait(Now now) {
+        if (isInDoubt() && !isDeciding(now)) {
+            return Optional.of(
+                    ("this hub makes no final until a change of the fleet is decided, and too few are in reach for that."
+                                    + " Bring back the other hub and the sites %s. Remove that hub if it is lost, and write off a site that is")
+                            .formatted(links.voters().outOfReach(active.get().voters(), now)));
+        }
+        return claims.whyFinalsWait(now);
+    }
+
+    /**
+     * Goes by a version that another node has sent, if it is newer. Every change needs this hub's consent, so if it knows of none,
+     * its disk is empty or old, or it was no member.
+     */
+    public void learn(Fleet fleet, Now now) {
+        Fleet present = active.get();
+        if (!fleet.supersedes(present)) {
+            return;
+        }
+        boolean isExpected = !present.isDraft()
+                && (fleet.hasTermsOf(present) || open.versions().stream().anyMatch(fleet::hasTermsOf));
+        if (!isExpected) {
+            check.onDiskInDoubt();
+            answers.onDiskFoundOld(now);
+        }
+        adopt(fleet, now);
+    }
+
+    /** Call it when the catalogs that have arrived have been learnt. */
+    public void receive(Now now) {
+        links.membership().takeFleetMessages().forEach(message -> onMessage(message, now));
+        links.voters().takeVotes().forEach(vote -> {
+            claims.onVote(vote.site(), vote.reply());
+check.onVote(vote.site(), vote.reply());
+            proposer.onVote(vote.site(), vote.reply(), now);
+        });
+    }
+
+    public void poll(Now now) {
+        consent.followFleet();
+        boolean isVouchedFor = peersState
+                .filter(state -> state.vouches() && state.fleetDigest() == active.digest())
+                .isPresent();
+        check.poll(active, isVouchedFor && links.peer().isUp(), now);
+        changes.poll(now);
+        if (active.hasSelf() && !active.get().isDraft()) {
+            consent.poll(now);
+            proposer.poll(now).ifPresent(next -> adopt(next, now));
+        }
+        answers.setFleetKnowledge(check.isSure(), check.knowsRegions());
+        boolean vouches = !check.isSecondHand() && open.isEmpty();
+        announcement.keepTold(
+                new HubState(active.digest(), vouches, claims.sent().claimant()), now);
+    }
+
+    /** Call it after the answers have had their turn, so that a finished window's claim leaves in the same one. */
+    public void sendClaims(Now now) {
+        claims.poll(check.isSure() && open.isEmpty(), now);
+    }
+
+    private void onMessage(Message.AboutFleet message, Now now) {
+        switch (message) {
+            case Message.Proposal proposal -> consent.onProposal(proposal);
+            case Message.Consent given -> consent.onConsent(given);
+            case Message.Rejection rejection -> consent.onRejection(rejection);
+            case Message.Removed(Fleet fleet) -> adopt(fleet, now);
+            case HubState state -> {
+                peersState = Optional.of(state);
+                answers.onPeersState(state);
+            }
+        }
+    }
+
+    private void adopt(Fleet next, Now now) {
+        active.adopt(next, now);
+        consent.followFleet();
+    }
+}

@@ -1,0 +1,149 @@
+package skycube.hub.fleet;
+import skycube.hub.model.HubParts;
+import java.util.random.RandomGenerator;
+import skycube.wire.vote.VoteRequest;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.Claims;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import skycube.cube.Now;
+import skycube.hub.links.Links;
+import skycube.hub.model.Store;
+import skycube.hub.model.StoreTable;
+import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+
+/**
+ * Decides whether this hub can have missed an override. A quorum of the sites cannot rule that out, since those may be the very
+ * sites that were written off. So a hub on a disk that may be old must hear every site in service, or the other hub if that one
+ * vouches for the fleet. The sites that only its topology file has count too, or a thief could hand it a genuine old fleet in which
+ * no other site is left to contradict. A voter must also grant an empty claim, since it may have accepted an override
+ * without having heard that it was decided.
+ *
+ * <pre>
+ * 'U'     no value: the disk may be old, and its fleet is not yet confirmed
+ * </pre>
+ */
+final class MissedChangeCheck {
+    private static final byte[] KEY = StoreTable.UNPROVED_FLEET.prefix();
+
+    private static final long ASK_MILLIS = 700;
+
+private final Store store;
+private final RandomGenerator random;
+    private final Links links;
+    private final Fleet file;
+    private final Set<String> sitesHeard = new HashSet<>();
+    /** The voters that have granted the empty claim with that id, under the fleet with that digest. */
+    private final Set<String> unfenced = new HashSet<>();
+
+    private long claimId;
+    private long fleetDigest;
+    private long askedAt = Now.LONG_AGO;
+    private boolean knowsRegions;
+    private boolean isSecondHand;
+
+    MissedChangeCheck(HubParts parts, Links links, Fleet stored) { store = parts.store(); random = parts.random();
+        this.links = links;
+        file = parts.draft();
+        knowsRegions = store.isKnownCurrent() && !stored.isDraft();
+        isSecondHand = store.get(KEY) != null;
+        if (!knowsRegions && !stored.isDraft()) {
+            onDiskInDoubt();
+        }
+    }
+
+    /** While it is false, the hub makes no final answer and no change of the fleet. */
+    boolean isSure() {
+        return knowsRegions && !isSecondHand;
+    }
+
+    /** Whether this hub has the fleet that the other goes by, even if both may have missed a change. */
+    boolean knowsRegions() {
+        return knowsRegions;
+    }
+
+    /** Whether this hub has its fleet only from nodes that may have missed a later one. */
+    boolean isSecondHand() {
+        return isSecondHand;
+    }
+
+    /** Call it before the hub takes another node's fleet. No later write outlasts a crash without this note. */
+    void onDiskInDoubt() {
+        isSecondHand = true;
+        store.write(List.of(new Store.Put(KEY, new byte[0])));
+    }
+
+    void onVote(String site, VoteReply.Vote vote) {
+        if (vote.id() == claimId && vote.verdict() == VoteReply.Verdict.GRANTED) {
+            unfenced.add(site);
+        }
+    }
+
+    /** Call it when the catalogs that have arrived have been learnt, since they may add a site. */
+    void poll(ActiveFleet active, boolean isVouchedForByPeer, Now now) {
+        if (isSure()) {
+            return;
+        }
+        boolean hasHeardSites = hasHeardEverySite(active.get(), now); knowsRegions |= hasHeardSites || links.catalogs().hasPeersCatalog();
+        if (isSecondHand && (isVouchedForByPeer || (areVotersUnfenced(active, now) && hasHeardSites))) {
+            isSecondHand = false;
+            store.write(List.of(new Store.Delete(KEY)));
+        }
+    }
+
+    /** The sites that would still have to be heard if that fleet were in force. */
+    List<String> sitesAwaitedUnder(Fleet fleet, Now now) {
+        return isSure()
+                ? List.of()
+                : sitesToHear(fleet, now)
+                        .filter(site -> !sitesHeard.contains(site))
+                        .toList();
+    }
+
+    /** It asks those that have yet to say so. */
+    private boolean areVotersUnfenced(ActiveFleet active, Now now) {
+        if (fleetDigest != active.digest()) {
+            fleetDigest = active.digest();
+            claimId = random.nextLong();
+            askedAt = Now.LONG_AGO;
+            unfenced.clear();
+        }
+        Set<String> voters = Set.copyOf(active.get().voters());
+        List<String> awaited = sitesToHear(active.get(), now).filter(site -> voters.contains(site) && !unfenced.contains(site)).toList();
+        if (now.since(askedAt) >= ASK_MILLIS) {
+            askedAt = now.elapsed();
+            var claim = new VoteRequest.Claim(claimId, fleetDigest, Claims.NONE);
+            awaited.stream().filter(site -> links.voters().isInReach(site, now)).forEach(site -> links.voters().send(site, claim, now));
+        }
+        return awaited.isEmpty();
+    }
+
+    /** With no site in service, it takes the catalog of any other node, if there is another hub. */
+    private boolean hasHeardEverySite(Fleet fleet, Now now) {
+        Stream.concat(
+                        links.sites().active().stream()
+                                .map(receiver -> receiver.site().name()),
+                        sitesToHear(fleet, now))
+                .filter(links.catalogs()::hasCatalogOf)
+                .forEach(sitesHeard::add);
+        return sitesAwaitedUnder(fleet, now).isEmpty()
+                && (!sitesHeard.isEmpty()
+                        || links.catalogs().hasPeersCatalog()
+                        || links.peer().name().isEmpty());
+    }
+
+    private Stream<String> sitesToHear(Fleet fleet, Now now) {
+        long time = links.sites().latestTime(now);
+        Set<String> voters = Set.copyOf(fleet.voting().map(Fleet.Voting::voters).orElse(List.of()));
+        Stream<FleetSite> onlyInFile =
+                file.sites().stream().filter(site -> fleet.site(site.name()).isEmpty());
+        return Stream.concat(fleet.sites().stream(), onlyInFile)
+                .filter(site -> site.isInServiceAt(time)
+                        || (voters.contains(site.name()) && site.writeOff().isEmpty()))
+                .map(FleetSite::name);
+    }
+}

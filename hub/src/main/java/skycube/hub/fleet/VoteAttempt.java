@@ -1,0 +1,108 @@
+package skycube.hub.fleet;
+import java.util.function.BooleanSupplier;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import skycube.cube.Now;
+import skycube.hub.links.VoterLinks;
+import skycube.hub.model.CatalogKeys;
+import skycube.wire.Fleet;
+import skycube.wire.vote.Ballot;
+import skycube.wire.vote.Claims;
+import skycube.wire.vote.Motion;
+import skycube.wire.vote.VoteReply;
+import skycube.wire.vote.VoteRequest;
+
+/**
+ * One ballot of Paxos on the successor of one version of the fleet. Its first phase fences that version, so that the voters
+ * grant no more claims under it, and collects the claims that they hold. Its second has them accept the successor.
+ */
+final class VoteAttempt {
+    private static final long RESEND_MILLIS = 700;
+    /** A voter's own word is worth this wait before it is overridden, since it spares windows from being given up. */
+    private static final long OVERRIDE_MILLIS = 2_000;
+
+    private final VoterLinks links;
+    private final CatalogKeys keys;
+    private final Electorate electorate;
+    private final Motion fence;
+    private final long beganAt;
+    /** By voter, the claims that it held when it granted the fence. */
+    private final Map<String, Claims> fenced = new TreeMap<>();
+
+    private final Set<String> accepting = new TreeSet<>();
+    private Optional<Motion> acceptedEarlier = Optional.empty();
+    private Optional<Fleet> chosen = Optional.empty();
+    private VoteRequest request;
+    private long sentAt = Now.LONG_AGO;
+
+    VoteAttempt(long fleetDigest, Ballot ballot, Electorate electorate, VoterLinks links, CatalogKeys keys, Now now) {
+        this.links = links;
+        this.keys = keys;
+        this.electorate = electorate;
+        fence = keys.sign(Motion.unsigned(fleetDigest, ballot, Optional.empty()));
+        request = new VoteRequest.Fence(ballot.nonce(), fence);
+        beganAt = now.elapsed();
+    }
+
+    Ballot ballot() {
+        return fence.ballot();
+    }
+
+    void onVote(String site, VoteReply.Vote vote) {
+        if (vote.id() != request.id()
+                || vote.verdict() != VoteReply.Verdict.GRANTED
+                || !electorate.voters().contains(site)) {
+            return;
+        }
+        if (chosen.isPresent()) {
+            accepting.add(site);
+        } else if (vote.accepted().map(this::isGenuine).orElse(true)) {
+            fenced.put(site, vote.claims());
+            acceptedEarlier = List.of(acceptedEarlier, vote.accepted()).stream()
+                    .flatMap(Optional::stream)
+                    .max(Comparator.comparing(Motion::ballot));
+        }
+    }
+
+    /**
+     * Returns the successor once it is decided.
+     *
+     * @param choice gives a successor from the voters' claims. It is not asked if an earlier ballot may have decided one.
+     * @param mayOverride is asked once the voters that stay are fenced, if those are no quorum
+     */
+    Optional<Fleet> poll(Function<Map<String, Claims>, Fleet> choice, BooleanSupplier mayOverride, Now now) {
+        if (chosen.isEmpty() && (electorate.isQuorum(fenced.keySet()) || (needsOverride(now) && mayOverride.getAsBoolean()))) {
+            chosen = acceptedEarlier.flatMap(Motion::next).or(() -> Optional.of(choice.apply(fenced)));
+            request = new VoteRequest.Accept(
+                    request.id() + 1, keys.sign(Motion.unsigned(fence.fleetDigest(), ballot(), chosen)));
+            sentAt = Now.LONG_AGO;
+        }
+        if (now.since(sentAt) >= RESEND_MILLIS) {
+            sentAt = now.elapsed();
+            awaited(now).forEach(voter -> links.send(voter, request, now));
+        }
+        return chosen.filter(_ -> electorate.isQuorum(accepting) || (electorate.decides(accepting) && mayOverride.getAsBoolean()));
+    }
+
+private boolean needsOverride(Now now) {
+        return electorate.decides(fenced.keySet()) && (now.since(beganAt) >= OVERRIDE_MILLIS || awaited(now).isEmpty());
+    }
+
+    private List<String> awaited(Now now) {
+        Set<String> replied = chosen.isPresent() ? accepting : fenced.keySet();
+        return electorate.voters().stream()
+                .filter(voter -> !replied.contains(voter) && links.isInReach(voter, now))
+                .toList();
+    }
+
+    private boolean isGenuine(Motion accepted) {
+        return accepted.fleetDigest() == fence.fleetDigest() && accepted.next().isPresent() && keys.verifies(accepted);
+    }
+}

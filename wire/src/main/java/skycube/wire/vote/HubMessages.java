@@ -1,0 +1,39 @@
+package skycube.wire.vote;
+
+import skycube.wire.Message.Consent;
+import skycube.wire.Message.HubState;
+
+/** Turns what the hubs tell each other about votes into the bytes of {@code control.proto} and back. */
+public final class HubMessages {
+    private HubMessages() {}
+
+    public static byte[] encode(Consent consent) {
+        return Proto.Consent.newBuilder()
+                .setProposed(consent.proposed())
+                .setClaims(ControlMessages.toProto(consent.claims()))
+                .setDiskLostAt(consent.diskLostAt())
+                .setRound(consent.round())
+                .build()
+                .toByteArray();
+    }
+
+    public static Consent decodeConsent(byte[] bytes) {
+        Proto.Consent in = ControlMessages.parse(Proto.Consent.parser(), bytes);
+        return new Consent(
+                in.getProposed(), ControlMessages.claimsOf(in.getClaims()), in.getDiskLostAt(), in.getRound());
+    }
+
+    public static byte[] encode(HubState state) {
+        return Proto.HubState.newBuilder()
+                .setFleetDigest(state.fleetDigest())
+                .setVouches(state.vouches())
+                .setClaimant(state.claimant())
+                .build()
+                .toByteArray();
+    }
+
+    public static HubState decodeState(byte[] bytes) {
+        Proto.HubState in = ControlMessages.parse(Proto.HubState.parser(), bytes);
+        return new HubState(in.getFleetDigest(), in.getVouches(), in.getClaimant());
+    }
+}
