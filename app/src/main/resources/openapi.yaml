@@ -441,7 +441,7 @@ components:
           description: The hubs' finals with this site can differ for windows that end in this span.
           properties: {from: {type: integer}, to: {type: integer}}
         needed_from: {type: integer, description: This hub has the final answers of the site's windows that start before this.}
-        keeps_for: {type: array, items: {type: string}, description: The absent sites and hub for which it keeps more than its retention.}
+        keeps_for: {type: array, items: {type: string}, description: The absent hub and the first 64 absent sites for which it keeps more than its retention.}
         keeps: {type: [string, "null"], enum: [totals, records, null], description: What it keeps for them.}
         silent_ms: {type: [integer, "null"]}
         position: {type: integer}
@@ -449,6 +449,6 @@ components:
         bytes_per_minute: {type: integer}
         link_bytes_per_second: {type: integer, description: The site's own estimate.}
         backlog_bytes: {type: integer}
-        windows_owed: {type: integer, description: Ended windows that wait for it.}
+        windows_owed: {type: integer, description: Ended windows that it should have completed by now.}
         ms_to_final: {type: [integer, "null"], description: Expected from the backlog and the rate.}
         degraded_by: {$ref: "#/components/schemas/Degradations"}

@@ -12,8 +12,18 @@ import skycube.cube.Span;
  * @param hubs one or two
  */
 public record Layout(Schema schema, List<String> hubs, List<Site> sites) {
-    /** A site is outside the windows that end by {@code since}, and those that start at {@code until} or later. */
-    public record Site(Place place, String home, long since, long until) {
+    /**
+     * A site is outside the windows that end by {@code since}, and those that start at {@code until} or later.
+     *
+     * @param latenessMillis how long after its time a record may be sent without being late
+     */
+    public record Site(Place place, String home, long since, long until, long latenessMillis) {
+        public static final long DEFAULT_LATENESS_MILLIS = 2_000;
+
+        public Site(Place place, String home, long since, long until) {
+            this(place, home, since, until, DEFAULT_LATENESS_MILLIS);
+        }
+
         public Site(Place place, String home) {
             this(place, home, Long.MIN_VALUE, Long.MAX_VALUE);
         }

@@ -74,7 +74,11 @@ final class HubMetrics {
                 site.linkRate(),
                 labels);
         metrics.gauge("skycube_site_backlog_bytes", "What the site has yet to send.", site.backlogBytes(), labels);
-        metrics.gauge("skycube_site_windows_owed", "Ended windows that wait for the site.", site.windowsOwed(), labels);
+        metrics.gauge(
+                "skycube_site_windows_owed",
+                "Ended windows that the site should have completed by now.",
+                site.windowsOwed(),
+                labels);
         metrics.gauge(
                 "skycube_site_silent_producers",
                 "Producers with a lease that have fallen silent.",

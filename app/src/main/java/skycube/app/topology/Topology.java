@@ -24,8 +24,11 @@ public record Topology(
     /** @param via by hub, the address that stands in for its {@code link} */
     public record Hub(String name, Address http, Address link, Map<String, Address> via) {}
 
-    /** @param latenessMillis how long after its time a record may be sent without being late */
-    public record Site(Layout.Site layout, long latenessMillis, Map<String, Address> via, List<SiteNode> nodes) {
+    public record Site(Layout.Site layout, Map<String, Address> via, List<SiteNode> nodes) {
+        public long latenessMillis() {
+            return layout.latenessMillis();
+        }
+
         public String name() {
             return layout.name();
         }

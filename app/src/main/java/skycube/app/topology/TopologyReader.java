@@ -13,7 +13,6 @@ import skycube.wire.Layout;
 /** Reads one topology, and checks what no single key can: that names and addresses are not used twice. */
 final class TopologyReader {
     private static final int NODES_PER_SITE = 3;
-    private static final long DEFAULT_LATENESS_MILLIS = 2_000;
     private static final long MAX_LATENESS_MILLIS = 3_600_000;
 
     private final Setting root;
@@ -74,11 +73,11 @@ final class TopologyReader {
         long since = site.get("since").as(Times::plausibleInstant, Long.MIN_VALUE);
         long until = site.get("until").as(Times::plausibleInstant, Long.MAX_VALUE);
         site.get("until").require(since < until, "must be later than since");
-        long lateness = site.get("lateness").as(Times::duration, DEFAULT_LATENESS_MILLIS);
+        long lateness = site.get("lateness").as(Times::duration, Layout.Site.DEFAULT_LATENESS_MILLIS);
         site.get("lateness").require(lateness <= MAX_LATENESS_MILLIS, "must be 1h at most");
         var nodes = site.get("nodes").items().stream().map(this::node).toList();
         site.get("nodes").require(nodes.size() == NODES_PER_SITE, "expected three nodes, found " + nodes.size());
-        return new Topology.Site(new Layout.Site(place, home, since, until), lateness, via(site.get("via")), nodes);
+        return new Topology.Site(new Layout.Site(place, home, since, until, lateness), via(site.get("via")), nodes);
     }
 
     private Topology.SiteNode node(Setting node) {

@@ -56,7 +56,7 @@ class TopologyTest {
     void everyKeyIsReadAndTheRestHaveTheContractsDefaults() throws IOException {
         Topology topology = load(TEXT);
 
-        var fra = new Layout.Site(new Place("fra", "europe"), "west", 1_799_082_000_000L, 1_899_000_000_000L);
+        var fra = new Layout.Site(new Place("fra", "europe"), "west", 1_799_082_000_000L, 1_899_000_000_000L, 30_000);
         assertThat(topology.layout()).isEqualTo(new Layout(Schema.CDN, List.of("east", "west"), List.of(fra)));
         assertThat(topology.secrets()).isEqualTo(folder.resolve("secrets"));
         assertThat(topology.url(topology.httpOf("fra-2"))).hasToString("https://10.1.0.2:7010");

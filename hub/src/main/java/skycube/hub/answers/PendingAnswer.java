@@ -43,18 +43,6 @@ final class PendingAnswer {
     private static final Lookup.NotYet EVALUATION_FAILED =
             new Lookup.NotYet("this hub failed to evaluate that window, as its log tells; ask the other hub");
 
-    /** An ask, and when it was first wanted and last sent. */
-    static final class Want {
-        final Ask ask;
-        final long since;
-        long sentAt = Now.LONG_AGO;
-
-        Want(Ask ask, Now now) {
-            this.ask = ask;
-            this.since = now.elapsed();
-        }
-    }
-
     private record Reader(@Nullable Revision after, long since, CompletableFuture<Lookup> reply) {}
 
     private final SharedPlan sharedPlan;
@@ -65,7 +53,7 @@ final class PendingAnswer {
     /** They are counted apart, since each new merge follows an evaluation that has succeeded. */
     private final FailureStreak mergeFailures = new FailureStreak();
 
-    private Map<String, Want> wants = Map.of();
+    private Wants wants = Wants.NONE;
     private Haste haste = Haste.NONE;
     private @Nullable Shown shown;
     private @Nullable Shown held;
@@ -74,7 +62,6 @@ final class PendingAnswer {
     private long shownBytes;
 
     private long heldBytes;
-    private long askBytes;
     private long shownAt;
     private boolean stale = true;
     private boolean trickled;
@@ -150,14 +137,14 @@ final class PendingAnswer {
 
     /** About what the answers that it keeps cost, and the names in its asks. */
     long keptBytes(ToLongFunction<Shown> bytesOfKeys) {
-        return askBytes
+        return wants.nameBytes()
                 + (shown == null ? 0 : shownBytes + bytesOfKeys.applyAsLong(shown))
                 + (held == null ? 0 : heldBytes + bytesOfKeys.applyAsLong(held));
     }
 
     /** Lets go of its answer. Asks that take more than that go too, and are made again by the next evaluation. */
     void evict(Now now) {
-        if (askBytes > (shown == null ? 0 : shownBytes)) {
+        if (wants.nameBytes() > (shown == null ? 0 : shownBytes)) {
             want(Map.of(), haste, now);
             touch();
         }
@@ -173,8 +160,7 @@ final class PendingAnswer {
         sharedPlan.withdraw(window);
     }
 
-    /** By site. */
-    Map<String, Want> wants() {
+    Wants wants() {
         return wants;
     }
 
@@ -184,13 +170,7 @@ final class PendingAnswer {
 
     void want(Map<String, Ask> asks, Haste wanted, Now now) {
         haste = wanted;
-        var next = new TreeMap<String, Want>();
-        asks.forEach((site, ask) -> {
-            Want old = wants.get(site);
-            next.put(site, old != null && old.ask.equals(ask) ? old : new Want(ask, now));
-        });
-        wants = next;
-        askBytes = asks.values().stream().mapToLong(Ask::nameBytes).sum();
+        wants = wants.replacedBy(asks, sharedPlan.siteNumbers(), now);
     }
 
     /** Something has changed that its answer depends on. */
@@ -518,8 +498,7 @@ final class PendingAnswer {
         expiredAt.removeIf(site -> !sharedPlan.restsOn(site, window));
         copyBeganAfterExpiry = false;
         lostAtPeer = false;
-        wants = Map.of();
-        askBytes = 0;
+        wants = Wants.NONE;
         mergeFailures.end();
         askPeerAnew();
     }

@@ -79,7 +79,7 @@ final class RefinementScheduler {
             return;
         }
         boolean tailsWait = doTailsWait(question, time);
-        question.wants().forEach((site, want) -> {
+        question.wants().bySite().forEach((site, want) -> {
             SiteReceiver line = links.sites().get(site);
             if (line.isSpeaking(now)
                     && !(tailsWait && !want.ask.restart() && want.ask.sieves().contains(SendThreshold.OPEN))
@@ -100,7 +100,7 @@ final class RefinementScheduler {
     }
 
     private boolean doTailsWait(PendingAnswer question, long time) {
-        boolean hasStraggler = question.wants().values().stream()
+        boolean hasStraggler = question.wants().bySite().values().stream()
                 .anyMatch(want -> want.ask.restart()
                         && want.ask.view() == question.board().view());
         return windowStore.full().contains(question.board())
@@ -153,8 +153,7 @@ final class RefinementScheduler {
         return question.isSharpened(now) || (gate.awaitsReports(question) && question.wasDeniedByPeer());
     }
 
-    private void send(
-            SiteReceiver line, PendingAnswer question, PendingAnswer.Want want, boolean mayBeCopied, Now now) {
+    private void send(SiteReceiver line, PendingAnswer question, Wants.Want want, boolean mayBeCopied, Now now) {
         long waited = now.since(Math.max(want.since, line.chainBeganAt()));
         boolean waits = mayBeCopied
                 ? waited < 2 * PATIENCE_MILLIS && !line.leads()

@@ -1,6 +1,7 @@
 package skycube.hub.answers;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ final class SharedPlan {
     private NavigableMap<Long, Long> views = new TreeMap<>();
 
     private final Shape shape;
+    private final SiteNumbers siteNumbers;
 
     private final List<Query> queries = new ArrayList<>();
     private final NavigableMap<Span, PendingAnswer> questions = new TreeMap<>();
@@ -44,10 +46,17 @@ final class SharedPlan {
     private final NavigableMap<Span, Answer> recentFinals = new TreeMap<>();
 
     private SortedMap<String, FleetSite> sites = new TreeMap<>();
+    private BitSet siteSet = new BitSet();
 
     private long finalsMillis;
 
+    /** For a plan that is used by itself. */
     SharedPlan(Plan plan, Fleet fleet) {
+        this(plan, fleet, new SiteNumbers());
+    }
+
+    SharedPlan(Plan plan, Fleet fleet, SiteNumbers siteNumbers) {
+        this.siteNumbers = siteNumbers;
         this.plan = plan;
         rolledUp = plan.rolledUp(fleet.schema(), ROLLUP_ROWS);
 
@@ -68,6 +77,7 @@ final class SharedPlan {
         }
         if (!covered.equals(sites) || !ids.equals(views)) {
             sites = covered;
+            siteSet = siteNumbers.setOf(covered.keySet().stream());
             views = ids;
             questions.values().forEach(PendingAnswer::onFleetChanged);
         }
@@ -144,9 +154,11 @@ final class SharedPlan {
 
     /** The sites that WHERE does not rule out of that window. */
     List<FleetSite> sitesIn(Span window) {
-        return sites.values().stream()
-                .filter(site -> site.regionChanges().isEmpty() || plan.covers(site.placeAt(window.start())))
-                .toList();
+        return sites.values().stream().filter(site -> covers(site, window)).toList();
+    }
+
+    private boolean covers(FleetSite site, Span window) {
+        return site.regionChanges().isEmpty() || plan.covers(site.placeAt(window.start()));
     }
 
     private List<String> writtenOffIn(Span window) {
@@ -234,16 +246,13 @@ final class SharedPlan {
                 : 0;
     }
 
-    /** Whether a standing query has a window with that site that is not final. A look back waits only until its timeout. */
-    boolean waitsFor(FleetSite site) {
-        return queries.stream()
-                .filter(query -> !query.definition().isLookBack())
-                .anyMatch(query -> counts(site, query.windows().window(query.neededFrom())));
+    /** The sites that WHERE does not rule out of all windows, by {@link #siteNumbers}. The caller must not change it. */
+    BitSet siteSet() {
+        return siteSet;
     }
 
-    /** Whether that window, or a later one, has the site in it. */
-    boolean counts(FleetSite site, Span window) {
-        return sites.containsKey(site.name()) && !site.hasLeftBy(window);
+    SiteNumbers siteNumbers() {
+        return siteNumbers;
     }
 
     List<Query> queries() {
@@ -289,7 +298,7 @@ final class SharedPlan {
 
     /** Whether the window's answer needs that site. One that has left still reports it, and keeps nothing for it. */
     boolean restsOn(String site, Span window) {
-        return sitesIn(window).stream().anyMatch(one -> one.name().equals(site) && one.countsIn(window));
+        return sites.get(site) instanceof FleetSite found && covers(found, window) && found.countsIn(window);
     }
 
     /** Closes the windows that a wrong time had opened too soon, and lets the queries begin anew from that time. */

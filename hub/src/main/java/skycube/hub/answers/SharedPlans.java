@@ -20,7 +20,6 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Series;
 import skycube.cube.Shape;
-import skycube.cube.Span;
 import skycube.hub.ledger.WindowId;
 import skycube.hub.links.KnownViews;
 import skycube.hub.model.Lookup;
@@ -30,7 +29,6 @@ import skycube.hub.model.Suspension;
 import skycube.sql.Plan;
 import skycube.wire.Definition;
 import skycube.wire.Fleet;
-import skycube.wire.FleetSite;
 
 /** The catalog's queries, compiled and sorted by plan and view. It notes on disk how far each has become final. */
 final class SharedPlans implements KnownViews {
@@ -39,13 +37,14 @@ final class SharedPlans implements KnownViews {
 
     private final Store store;
     private final Finals finals;
-    /** Read by other threads too, for the showcases. */
+    /** Other threads read it too, to find a query's {@link AnswerCache}. */
     private final SortedMap<Long, Query> queries = new ConcurrentSkipListMap<>();
 
     private final SortedMap<Long, SharedPlan> byPlan = new TreeMap<>();
     private final Map<Long, List<SharedPlan>> byView = new HashMap<>();
     private final Map<Long, Long> savedProgress = new HashMap<>();
     private final Set<Long> unfit = new HashSet<>();
+    private final SiteNumbers siteNumbers = new SiteNumbers();
     private Fleet fleet;
 
     SharedPlans(Fleet fleet, Store store, Finals finals) {
@@ -152,34 +151,13 @@ final class SharedPlans implements KnownViews {
                 .anyMatch(query -> query.windows().length() == length);
     }
 
-    /** For each site, the start of the oldest window that has the site in it and is neither final nor suspended, or that time if it is earlier. */
-    Map<String, Long> neededBySite(long time) {
-        var needed = new HashMap<String, Long>();
-        fleet.sites().forEach(site -> needed.put(site.name(), time));
-        for (Query query : queries.values()) {
-            Span oldest = query.windows().window(query.keptAtSitesFrom());
-            for (FleetSite site : fleet.sites()) {
-                if (oldest.start() < needed.getOrDefault(site.name(), time)
-                        && query.sharedPlan().counts(site, oldest)) {
-                    needed.put(site.name(), oldest.start());
-                }
-            }
-        }
-        return needed;
+    SiteNumbers siteNumbers() {
+        return siteNumbers;
     }
 
-    /** Which of the absent sites hold up a window that has ended and has that site in it. */
-    List<String> awaitedWith(FleetSite site, List<FleetSite> absent, long time) {
-        return absent.stream()
-                .filter(other -> queries.values().stream().anyMatch(query -> {
-                    Span oldest = query.windows().window(query.neededFrom());
-                    return oldest.end() <= time
-                            && !query.definition().isLookBack()
-                            && query.sharedPlan().counts(other, oldest)
-                            && query.sharedPlan().counts(site, oldest);
-                }))
-                .map(FleetSite::name)
-                .toList();
+    /** It holds only until a query, a window or the fleet changes. */
+    UnfinishedWindows unfinishedWindows() {
+        return new UnfinishedWindows(queries(), siteNumbers, fleet.sites());
     }
 
     void saveProgress() {
@@ -209,7 +187,8 @@ final class SharedPlans implements KnownViews {
             unfit.add(definition.id());
             return;
         }
-        SharedPlan sharedPlan = byPlan.computeIfAbsent(plan.fingerprint(), _ -> new SharedPlan(plan, fleet));
+        SharedPlan sharedPlan =
+                byPlan.computeIfAbsent(plan.fingerprint(), _ -> new SharedPlan(plan, fleet, siteNumbers));
         if (sharedPlan.queries().isEmpty()) {
             index(sharedPlan);
         }

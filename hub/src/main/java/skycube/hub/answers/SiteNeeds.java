@@ -1,37 +1,48 @@
 package skycube.hub.answers;
 
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.Now;
-import skycube.hub.ledger.WindowId;
 import skycube.hub.links.Backlog;
 import skycube.hub.links.LinkState;
 import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.Keeping;
 import skycube.wire.FleetSite;
+import skycube.wire.Layout;
 
 /** Says what the windows that are not final still need of each site: what it must keep, and what it has yet to send. */
 final class SiteNeeds {
     /** Sites are told what is still needed in steps this coarse, so that it is seldom news. */
     private static final long NEEDED_STEP_MILLIS = 600_000;
 
+    /** A window is promised to be final this long after its site could seal it, if nothing has failed. */
+    private static final long FINAL_WITHIN_MILLIS = 30_000;
+
     private final SharedPlans sharedPlans;
+    private final SiteNumbers numbers;
     private final LinkState links;
     private final Evaluator evaluator;
+    private final Map<String, Long> latenessMillis;
 
     private Map<String, Long> neededFrom = Map.of();
 
-    SiteNeeds(SharedPlans sharedPlans, LinkState links, Evaluator evaluator) {
+    SiteNeeds(SharedPlans sharedPlans, LinkState links, Evaluator evaluator, Layout file) {
         this.sharedPlans = sharedPlans;
         this.links = links;
         this.evaluator = evaluator;
+        numbers = sharedPlans.siteNumbers();
+        latenessMillis =
+                file.sites().stream().collect(Collectors.toMap(Layout.Site::name, Layout.Site::latenessMillis));
     }
 
     void refresh(long time) {
-        neededFrom = sharedPlans.neededBySite(time);
+        neededFrom = sharedPlans.unfinishedWindows().neededFrom(time);
     }
 
     /** As of the last {@link #refresh}. */
@@ -39,38 +50,64 @@ final class SiteNeeds {
         return Math.floorDiv(neededFrom.getOrDefault(site, 0L), NEEDED_STEP_MILLIS) * NEEDED_STEP_MILLIS;
     }
 
-    Keeping keepingOf(SiteReceiver site, long time, Now now) {
-        List<FleetSite> absent = links.sites().active().stream()
-                .filter(line -> !line.isReachable(now))
-                .map(SiteReceiver::site)
-                .toList();
-        var awaited = new ArrayList<>(sharedPlans.awaitedWith(site.site(), absent, time));
-        links.peer().name().filter(_ -> !links.peer().isUp()).ifPresent(awaited::add);
-        return new Keeping(
-                neededFrom(site.site().name()), awaited, !site.isReachable(now) || !links.hasAllQueries(now));
+    /** Tells the sites that have yet to begin, or are out of service and in no window that is not final. Use it at once. */
+    Predicate<FleetSite> retiredSites(long time) {
+        BitSet waitedFor = sharedPlans.unfinishedWindows().waitedFor();
+        return site -> time < site.since() || (!site.isInServiceAt(time) && !waitedFor.get(numbers.of(site.name())));
     }
 
-    Backlog.Debt debtOf(String site, long time) {
-        int windows = 0;
-        FleetSite member = links.sites().get(site).site();
-        var unsent = new HashSet<WindowId>();
-        for (SharedPlan sharedPlan : sharedPlans.all()) {
-            for (PendingAnswer question : sharedPlan.questions().values()) {
-                PendingAnswer.Want want =
-                        question.window().end() <= time ? question.wants().get(site) : null;
-                // A site past its `until` must still seal the windows that it is in, however late they end.
-                if (want != null || (time >= member.until() && sharedPlan.counts(member, question.window()))) {
-                    windows++;
-                }
-                if (want != null && want.ask.restart()) {
-                    unsent.add(question.board());
-                }
-            }
-        }
-        Stream<PendingAnswer> withSite = sharedPlans.all().stream()
+    /** Looks at each query and window once, and returns what they need of any site. Use it at once. */
+    Function<SiteReceiver, SiteNeed> survey(long time, Now now) {
+        Function<String, Backlog.Debt> debts = debts(time, now);
+        Function<String, List<String>> awaited = awaited(time, now);
+        Predicate<FleetSite> isRetired = retiredSites(time);
+        boolean hasAllQueries = links.hasAllQueries(now);
+        return receiver -> {
+            String site = receiver.site().name();
+            boolean keepsRecords = !receiver.isReachable(now) || !hasAllQueries;
+            return new SiteNeed(
+                    debts.apply(site),
+                    new Keeping(neededFrom(site), awaited.apply(site), keepsRecords),
+                    isRetired.test(receiver.site()));
+        };
+    }
+
+    /** By site, the absent sites and hub for which it keeps something. */
+    private Function<String, List<String>> awaited(long time, Now now) {
+        BitSet absent = setOf(links.sites().active().stream().filter(site -> !site.isReachable(now)));
+        Map<Integer, BitSet> awaited = sharedPlans.unfinishedWindows().awaitedWithEach(absent, time);
+        var namesBySet = new HashMap<BitSet, List<String>>();
+        return site -> namesBySet.computeIfAbsent(
+                awaited.getOrDefault(numbers.of(site), new BitSet()),
+                set -> Stream.concat(
+                                numbers.namesOf(set).sorted().limit(Keeping.MOST_SITES),
+                                links.peer().name().filter(_ -> !links.peer().isUp()).stream())
+                        .toList());
+    }
+
+    private Function<String, Backlog.Debt> debts(long time, Now now) {
+        List<PendingAnswer> all = sharedPlans.all().stream()
                 .flatMap(sharedPlan -> sharedPlan.questions().values().stream())
-                .filter(question ->
-                        question.groupsToMerge() > 0 && question.sharedPlan().restsOn(site, question.window()));
-        return new Backlog.Debt(windows, unsent, evaluator.millisToMerge(withSite));
+                .toList();
+        var owed = new OwedWindows(
+                all.stream().filter(pending -> pending.window().end() <= time).toList(),
+                end -> setOf(links.sites().all().stream().filter(site -> isDue(site, time - end, now))));
+        List<PendingAnswer> toMerge =
+                all.stream().filter(pending -> pending.groupsToMerge() > 0).toList();
+        return site -> new Backlog.Debt(
+                owed.count(numbers.of(site)),
+                owed.unsent(numbers.of(site)),
+                evaluator.millisToMerge(
+                        toMerge.stream().filter(pending -> pending.sharedPlan().restsOn(site, pending.window()))));
+    }
+
+    /** A healthy site always has some windows that have just ended, and it does not owe those yet. */
+    private boolean isDue(SiteReceiver site, long millisSinceEnd, Now now) {
+        long lateness = latenessMillis.getOrDefault(site.site().name(), Layout.Site.DEFAULT_LATENESS_MILLIS);
+        return !site.isReachable(now) || millisSinceEnd > lateness + FINAL_WITHIN_MILLIS;
+    }
+
+    private BitSet setOf(Stream<SiteReceiver> sites) {
+        return numbers.setOf(sites.map(receiver -> receiver.site().name()));
     }
 }

@@ -1,9 +1,10 @@
 package skycube.hub.links;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import skycube.cube.Now;
 import skycube.hub.ledger.WindowId;
 import skycube.wire.Message;
@@ -22,13 +23,26 @@ public final class Backlog {
     private static final long MEMORY_MILLIS = 10_000;
 
     /**
-     * The ended windows that wait for a site.
+     * The windows that a site owes.
      *
      * @param windows counted once for each plan
      * @param unsent those of which it has yet to say anything complete
      * @param mergeMillis what the hub needs to merge the site's largest windows on disk, once all has come
      */
-    public record Debt(int windows, Set<WindowId> unsent, long mergeMillis) {}
+    public record Debt(int windows, List<Unsent> unsent, long mergeMillis) {
+        long unsentWindows() {
+            return unsent.stream().mapToLong(Unsent::windows).sum();
+        }
+    }
+
+    /** Some windows, counted by view. Many sites' debts can share one. */
+    public record Unsent(long windows, Map<Long, Long> byView) {
+        public static Unsent of(List<WindowId> windows) {
+            return new Unsent(
+                    windows.size(),
+                    windows.stream().collect(Collectors.groupingBy(WindowId::view, Collectors.counting())));
+        }
+    }
 
     /** The windows of one view that were sealed already when they were first reported. */
     private static final class Past {
@@ -52,15 +66,16 @@ public final class Backlog {
     private long runLastAt = Now.LONG_AGO;
 
     void onReport(Report report, long bytes, Now now) {
-        Past past = pasts.computeIfAbsent(report.view(), _ -> new Past());
         for (Report.Status status : report.statuses()) {
             if (status.fresh() && status.sealedAt() != Report.Status.OPEN) {
+                Past past = pasts.computeIfAbsent(report.view(), _ -> new Past());
                 past.newestEnd = Math.max(past.newestEnd, status.window().end());
                 past.windows++;
                 extendRun(now);
             }
         }
-        if (report.statuses().stream().anyMatch(status -> status.window().end() <= past.newestEnd)) {
+        if (pasts.get(report.view()) instanceof Past past
+                && report.statuses().stream().anyMatch(status -> status.window().end() <= past.newestEnd)) {
             past.bytes += bytes;
         }
     }
@@ -83,19 +98,21 @@ public final class Backlog {
     }
 
     long bytes(Debt debt) {
+        if (debt.unsent.isEmpty()) {
+            return loadedBytes;
+        }
         // What is loaded and not yet sent belongs to past windows too, and makes them dearer than they seem so far.
-        double scale = 1
-                + loadedBytes
-                        / (1.0
-                                + pasts.values().stream()
-                                        .mapToLong(past -> past.bytes)
-                                        .sum());
-        return loadedBytes
-                + debt.unsent.stream()
-                        .mapToLong(board -> pasts.get(board.view()) instanceof Past past && past.windows > 0
-                                ? Math.round(scale * past.bytes / past.windows)
-                                : FIRST_WINDOW_BYTES)
-                        .sum();
+        long pastBytes = pasts.values().stream().mapToLong(past -> past.bytes).sum();
+        double scale = 1 + loadedBytes / (1.0 + pastBytes);
+        long bytes = loadedBytes + FIRST_WINDOW_BYTES * debt.unsentWindows();
+        for (Map.Entry<Long, Past> view : pasts.entrySet()) {
+            long windows = debt.unsent.stream()
+                    .mapToLong(some -> some.byView.getOrDefault(view.getKey(), 0L))
+                    .sum();
+            long bytesEach = Math.round(scale * view.getValue().bytes / view.getValue().windows);
+            bytes += windows * (bytesEach - FIRST_WINDOW_BYTES);
+        }
+        return bytes;
     }
 
     /** The longer of what the bytes and the windows take: either end's work may be slower than the link. */
@@ -104,7 +121,7 @@ public final class Backlog {
         double bytesPerSecond = (carriedBytes + linkRate) / (busySeconds + 1);
         long forBytes = Math.round(1_000 * bytes(debt) / Math.max(1, bytesPerSecond));
         long forWindows =
-                now.since(runLastAt) < MEMORY_MILLIS ? debt.unsent.size() * now.since(runBeganAt) / runWindows : 0;
+                now.since(runLastAt) < MEMORY_MILLIS ? debt.unsentWindows() * now.since(runBeganAt) / runWindows : 0;
         return Math.max(forBytes, forWindows) + (debt.windows > 0 ? LAST_ROUNDS_MILLIS : 0) + debt.mergeMillis;
     }
 

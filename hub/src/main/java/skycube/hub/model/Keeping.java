@@ -9,4 +9,7 @@ import java.util.List;
  * @param awaited the sites and the hub that are out of reach, and that it keeps something for
  * @param asRecords whether it cannot know all queries, and so keeps records instead of their totals
  */
-public record Keeping(long neededFrom, List<String> awaited, boolean asRecords) {}
+public record Keeping(long neededFrom, List<String> awaited, boolean asRecords) {
+    /** {@code awaited} names no more sites than this, so that the status does not grow with the square of the fleet. */
+    public static final int MOST_SITES = 64;
+}

@@ -17,7 +17,8 @@ import skycube.wire.FleetSite;
  * @param finalsHeldAfter later windows stay open until the hubs agree on the history of its log
  * @param silentMillis since it was last heard
  * @param linkRate the site's estimate, in bytes a second
- * @param windowsOwed windows, counted once for each plan, that wait for this site although they or its service have ended
+ * @param windowsOwed windows, counted once for each plan, that have ended and wait for this site. One that is in
+ *     reach owes a window only once the time has passed in which that should have become final
  * @param silentProducers how many producers with a lease had fallen silent when the site was last heard
  * @param millisToFinal expected; -1 while no frames come
  */

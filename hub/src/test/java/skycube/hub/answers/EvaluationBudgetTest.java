@@ -74,9 +74,11 @@ final class EvaluationBudgetTest {
 
         budget.trim(List.of(sharedPlan), windowStore, NOW);
 
-        long asking = questions.stream().filter(one -> !one.wants().isEmpty()).count();
+        long asking = questions.stream()
+                .filter(one -> !one.wants().bySite().isEmpty())
+                .count();
         assertThat(asking * NAMES * NAME_BYTES).isBetween(1L, CAPACITY.heapBytes() / 4);
-        assertThat(questions).allMatch(one -> !one.wants().isEmpty() || one.isDue(new Now(5_000, 0)));
+        assertThat(questions).allMatch(one -> !one.wants().bySite().isEmpty() || one.isDue(new Now(5_000, 0)));
     }
 
     private long shown() {

@@ -1,0 +1,47 @@
+package skycube.hub.answers;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import skycube.cube.Now;
+import skycube.wire.Message.Ask;
+
+/**
+ * What the last evaluation of a window wants from the sites. Nobody changes the map or the sets.
+ *
+ * @param sites those that are asked anything, by their {@link SiteNumbers}
+ * @param sitesToRestart those of them that must report the window from its beginning
+ * @param nameBytes what the names in the asks cost
+ */
+record Wants(Map<String, Want> bySite, BitSet sites, BitSet sitesToRestart, long nameBytes) {
+    static final Wants NONE = new Wants(Map.of(), new BitSet(), new BitSet(), 0);
+
+    /** An ask, and when it was first wanted and last sent. */
+    static final class Want {
+        final Ask ask;
+        final long since;
+        long sentAt = Now.LONG_AGO;
+
+        Want(Ask ask, Now now) {
+            this.ask = ask;
+            this.since = now.elapsed();
+        }
+    }
+
+    /** An ask that has not changed keeps its times. */
+    Wants replacedBy(Map<String, Ask> asks, SiteNumbers numbers, Now now) {
+        var next = new TreeMap<String, Want>();
+        var asked = new BitSet();
+        var toRestart = new BitSet();
+        asks.forEach((site, ask) -> {
+            next.put(site, bySite.get(site) instanceof Want old && old.ask.equals(ask) ? old : new Want(ask, now));
+            asked.set(numbers.of(site));
+            toRestart.set(numbers.of(site), ask.restart());
+        });
+        return new Wants(
+                next,
+                asked,
+                toRestart,
+                asks.values().stream().mapToLong(Ask::nameBytes).sum());
+    }
+}
