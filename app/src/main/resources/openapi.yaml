@@ -149,6 +149,10 @@ paths:
         - {name: start, in: path, required: true, schema: {type: integer}}
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/cursor"}
+        - {$ref: "#/components/parameters/sort"}
+        - {$ref: "#/components/parameters/order"}
+        - {$ref: "#/components/parameters/search"}
+        - {$ref: "#/components/parameters/offset"}
         - {$ref: "#/components/parameters/after"}
         - {$ref: "#/components/parameters/id"}
       responses:
@@ -163,6 +167,10 @@ paths:
         - {$ref: "#/components/parameters/limit"}
         - {$ref: "#/components/parameters/after"}
         - {$ref: "#/components/parameters/id"}
+        - {$ref: "#/components/parameters/sort"}
+        - {$ref: "#/components/parameters/order"}
+        - {$ref: "#/components/parameters/search"}
+        - {$ref: "#/components/parameters/offset"}
         - {name: from, in: query, description: Begin with every window from this start., schema: {type: integer}}
       responses:
         "200":
@@ -212,7 +220,13 @@ paths:
     post:
       tags: [hub, site]
       summary: Answer one query over a span of the past
-      parameters: [{$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/cursor"}]
+      parameters:
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/cursor"}
+        - {$ref: "#/components/parameters/sort"}
+        - {$ref: "#/components/parameters/order"}
+        - {$ref: "#/components/parameters/search"}
+        - {$ref: "#/components/parameters/offset"}
       requestBody:
         description: Not needed with a cursor.
         content:
@@ -271,6 +285,10 @@ components:
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 100000, default: 1000}}
+    sort: {name: sort, in: query, description: A column by which all rows are sorted before they are paged., schema: {type: string}}
+    order: {name: order, in: query, description: Of `sort`. Nulls come last either way., schema: {enum: [asc, desc], default: asc}}
+    search: {name: search, in: query, description: "Only rows with a text that contains this, in any case, or with just this number.", schema: {type: string, maxLength: 1000}}
+    offset: {name: offset, in: query, description: How many rows to skip., schema: {type: integer, minimum: 0, maximum: 100000, default: 0}}
     cursor: {name: cursor, in: query, description: From the page before. It is for the same node. That of a final answer also works at the other hub or at another node of the same site., schema: {type: string}}
     id: {name: id, in: query, description: The reply is 404 unless the name stands for the query with this id., schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
     after: {name: after, in: query, description: A revision that the answer must not regress from., schema: {type: string}}

@@ -3,42 +3,35 @@
 import {call, pause, queryPath, stream} from './api.js';
 import {drawChart} from './chart.js';
 import {byId, html, show} from './dom.js';
-import {bytes, counted, millisOf} from './format.js';
+import {bytes, counted, millisOf, moment} from './format.js';
+import {firstSelection, pageParameters, sortedBy} from './selection.js';
 import {drawAnswer, largestFirst} from './table.js';
 
 const WINDOWS = 30;
-const ROWS = 1_000;
 const SERIES = 5;
 const RETRY_MILLIS = 1_000;
 const REDRAW_MILLIS = 200;
+const SEARCH_AFTER_MILLIS = 300;
 
 /** All that is known of the query on show, and what the operator has chosen of it. */
 let view;
 let redrawing;
+let searching;
 
 export const shownQuery = () => view?.query;
 
 export const costOf = query => Object.values(query.bytes_per_minute).reduce((sum, each) => sum + each, 0);
 
-export async function followQuery(query, now) {
-  const mine = begin(query.name, query.sql, query);
+export function followQuery(query, now, search = '') {
   const slide = millisOf(query.slide);
-  const earliest = Math.max(query.from, now - now % slide - (WINDOWS - 1) * slide);
+  begin(query.name, query.sql, {query, search, earliest: Math.max(query.from, now - now % slide - (WINDOWS - 1) * slide),
+    waiting: query.from > now ? `Its first window begins at ${moment(query.from)}.` : 'Waiting for the hub…'});
   updateCost(query);
-  while (mine === view) {
-    try {
-      mine.keys ??= (await call('POST', '/v1/explain', {sql: query.sql})).group_columns;
-      await follow(mine, earliest);
-    } catch (trouble) {
-      mine.trouble = trouble.status === 404 ? 'this query was removed' : `stale: ${trouble.message}`;
-      redraw();
-      await pause(RETRY_MILLIS);
-    }
-  }
 }
 
-export function showLookBack(sql, plan, answer) {
-  Object.assign(begin('The last minute', sql), {keys: plan.group_columns}).answers.set(answer.window.start, answer);
+/** @param question the body of `POST /v1/sql` */
+export function showLookBack(question, plan) {
+  begin('The last minute', question.sql, {question, plan, waiting: 'Asking the sites…'});
   show('answer-about', 'asked once of the sites’ cubes');
 }
 
@@ -49,34 +42,94 @@ export function updateCost(query) {
   }
 }
 
-function begin(name, sql, query) {
+function begin(name, sql, facts) {
   view?.ending.abort();
-  view = {query, sql, answers: new Map(), ending: new AbortController(), keyOf: row => JSON.stringify(view.keys.map(key => String(row[key])))};
+  clearTimeout(searching);
+  view = {sql, ...facts, keyOf: row => JSON.stringify(view.keys.map(key => String(row[key])))};
   show('answer-name', name);
   show('answer-sql', sql);
   show('charted');
-  byId('remove').hidden = !query;
+  byId('remove').hidden = !view.query;
+  byId('search').value = view.search ?? '';
+  load(undefined);
+}
+
+/** Rows of one selection must never be shown under the headings of another, so all are dropped and fetched again. */
+function load(selection) {
+  view.ending?.abort();
+  view = {...view, selection, answers: new Map(), offset: 0, page: undefined, trouble: undefined, ending: new AbortController()};
+  byId('rows').scrollTop = 0;
   redraw();
-  return view;
+  keepLoaded(view);
+}
+
+async function keepLoaded(mine) {
+  while (mine === view) {
+    try {
+      mine.plan ??= await call('POST', '/v1/explain', {sql: mine.sql});
+      mine.keys = mine.plan.group_columns;
+      mine.selection ??= {...firstSelection(mine.sql, mine.plan), search: mine.search ?? ''};
+      return mine.query ? await follow(mine) : keep(mine, await fetchPage(mine, 0));
+    } catch (trouble) {
+      if (mine === view && !await recoverFrom(trouble)) return;
+    }
+  }
+}
+
+/** Returns whether it is worth trying again. */
+async function recoverFrom(trouble) {
+  const isRemoved = view.query && trouble.status === 404 && await call('GET', queryPath(view.query.name))
+    .then(holder => holder.id !== view.query?.id, refusal => refusal.status === 404);
+  if (isRemoved) {
+    view.answers.clear();
+    byId('remove').hidden = true;
+  }
+  view.trouble = isRemoved ? 'this query was removed' : view.query ? `stale: ${trouble.message}` : trouble.message;
+  view.waiting = isRemoved || !view.query ? '' : view.waiting;
+  redraw();
+  const tryAgain = view.query && !isRemoved;
+  await pause(RETRY_MILLIS);
+  return tryAgain;
 }
 
 /** After a break, each open window is first fetched `after` what was shown, in case the hub has lost its disk. */
-async function follow(mine, earliest) {
-  const path = queryPath(mine.query.name);
-  const parameters = `id=${mine.query.id}&limit=${ROWS}`; // Without the id, a query that takes over the name would be shown as this one.
+async function follow(mine) {
   const open = windowsOf(mine).filter(answer => !answer.final);
-  for (const {window, revision} of open) {
-    keep(mine, await call('GET', `${path}/windows/${window.start}?${parameters}&after=${encodeURIComponent(revision)}`));
-  }
-  const from = (open[0] ?? windowsOf(mine).at(-1))?.window.start ?? earliest;
-  await stream(`${path}/stream?${parameters}&from=${from}`, mine.ending.signal, answer => keep(mine, answer));
+  for (const answer of open) keep(mine, await fetchPage(mine, 0, answer));
+  const from = (open[0] ?? windowsOf(mine).at(-1))?.window.start ?? mine.earliest;
+  await stream(`${pathOf(mine, '/stream', 0)}&from=${from}`, mine.ending.signal, answer => keep(mine, answer));
 }
+
+/** Without the id, a query that takes over the name would be shown as this one. */
+const pathOf = ({query, selection}, below, offset) => `${queryPath(query.name)}${below}?id=${query.id}&${pageParameters(selection, offset)}`;
+
+const fetchPage = (mine, offset, shown) => mine.query
+  ? call('GET', `${pathOf(mine, `/windows/${shown.window.start}`, offset)}&after=${encodeURIComponent(shown.revision)}`)
+  : call('POST', `/v1/sql?${pageParameters(mine.selection, offset)}`, mine.question);
 
 function keep(mine, answer) {
   if (!mine.answers.get(answer.window.start)?.final) mine.answers.set(answer.window.start, answer);
-  if (mine.answers.size > WINDOWS) mine.answers.delete(Math.min(...mine.answers.keys()));
+  const older = [...mine.answers.keys()].filter(start => start !== mine.pinned);
+  if (older.length > WINDOWS) mine.answers.delete(Math.min(...older));
   mine.trouble = undefined;
   redraw();
+}
+
+/** A later page comes with its own coverage, which is shown with it. It is fetched again when its window is revised. */
+function laterPage(mine, shown) {
+  const {offset} = mine;
+  const wanted = `${shown.window.start} ${offset} ${shown.revision}`;
+  if (mine.page?.wanted !== wanted && !mine.isFetching) {
+    mine.isFetching = true;
+    fetchPage(mine, offset, shown).then(answer => Object.assign(mine, {page: {wanted, offset, answer}, trouble: undefined}), trouble => {
+      mine.trouble = `stale: ${trouble.message}`;
+      return pause(RETRY_MILLIS);
+    }).finally(() => {
+      mine.isFetching = false;
+      redraw();
+    });
+  }
+  return mine.page?.offset === offset && mine.page.answer.window.start === shown.window.start ? mine.page.answer : undefined;
 }
 
 const windowsOf = ({answers}) => [...answers.values()].sort((a, b) => a.window.start - b.window.start);
@@ -84,6 +137,12 @@ const windowsOf = ({answers}) => [...answers.values()].sort((a, b) => a.window.s
 function choose(choices) {
   Object.assign(view, choices);
   draw();
+}
+
+function select(selection) {
+  view.isFetching = false;
+  view.waiting = 'The hub is sorting and searching all rows…';
+  load(selection);
 }
 
 function redraw() {
@@ -99,22 +158,37 @@ function draw() {
   const shown = view.answers.get(view.pinned) ?? windows.slice(-2).findLast(answer => answer.row_count > 0) ?? windows.at(-1);
   const values = shown?.columns.filter(column => !view.keys.includes(column)) ?? [];
   if (byId('charted').length === 0) show('charted', values.map(column => html('option', {value: column}, column)));
-  // Without ORDER BY, rows come by name, and those on the chart would be out of sight.
-  const sortedBy = 'sortedBy' in view || /\border\s+by\b(?![^(]*\))/i.test(view.sql) ? view.sortedBy : values[0];
-  const series = view.series ?? largestFirst(shown?.rows ?? [], values[0]).slice(0, SERIES).map(view.keyOf);
+  const series = view.series ?? leadingSeries(shown?.rows.length > 0 ? shown : windows.findLast(answer => answer.rows.length > 0), values);
   const toggle = key => choose({series: series.includes(key) ? series.filter(other => other !== key) : [...series, key].slice(-SERIES)});
   byId('newest').hidden = !view.answers.has(view.pinned);
   byId('history').hidden = !view.query || values.length === 0;
+  byId('search').hidden = false;
   if (!byId('history').hidden) {
-    drawChart({windows, shown, series, keyOf: view.keyOf, column: byId('charted').value, slide: millisOf(view.query.slide),
-      onWindow: pinned => choose({pinned})});
+    drawChart({windows: windows.slice(-WINDOWS), shown, series, keyOf: view.keyOf, column: byId('charted').value, slide: millisOf(view.query.slide),
+      onWindow: pinned => choose({pinned, offset: 0})});
   }
-  drawAnswer(shown, {...view, sortedBy, series: view.query ? series : [], onRow: toggle,
-    onColumn: column => choose({sortedBy: column === sortedBy ? undefined : column})});
+  drawAnswer(shown && view.offset > 0 ? laterPage(view, shown) : shown, {...view, series: view.query ? series : [], onRow: toggle,
+    waiting: shown ? 'Fetching that page…' : view.waiting,
+    onColumn: column => select(sortedBy(view.selection, column, view.keys.includes(column))),
+    onOffset: offset => {
+      byId('rows').scrollTop = 0;
+      choose({offset, pinned: view.query && shown.window.start});
+    }});
+}
+
+/** The chart shows the first rows of the table, or in the query's own order those with the largest first value. */
+function leadingSeries(answer, values) {
+  const rows = answer?.rows ?? [];
+  return (view.selection?.sort ? rows : largestFirst(rows, values[0])).slice(0, SERIES).map(view.keyOf);
 }
 
 byId('charted').onchange = draw;
-byId('newest').onclick = () => choose({pinned: undefined});
+byId('newest').onclick = () => choose({pinned: undefined, offset: 0});
+byId('search').oninput = () => {
+  clearTimeout(searching);
+  view.search = byId('search').value;
+  searching = setTimeout(() => select(view.selection && {...view.selection, search: view.search}), SEARCH_AFTER_MILLIS);
+};
 byId('remove').onclick = () => {
   if (confirm(`Remove ${view.query.name} and all its answers, for everyone?`)) {
     call('DELETE', `${queryPath(view.query.name)}?id=${view.query.id}`).catch(trouble => alert(trouble.message));

@@ -1,8 +1,8 @@
 // One value of a few rows, window by window. Each window has a step of its own and nothing joins them, so where a row
 // or a window is not known nothing is drawn: a gap can never be read as a zero, or as a slope between its neighbours.
 
-import {byId, classes, show, svg} from './dom.js';
-import {clock, compact, day} from './format.js';
+import {byId, classes, html, show, svg} from './dom.js';
+import {clock, compact, day, value as text} from './format.js';
 import {stateOf} from './table.js';
 
 const HEIGHT = 230;
@@ -24,13 +24,17 @@ export function drawChart({windows, shown, series, keyOf, column, slide, onWindo
   const mayHideRows = answer =>
     answer.rows.length < answer.row_count && points.filter(point => point.answer === answer).length < series.length;
   show('gaps', windows.some(mayHideRows)
-    && 'A gap is not a zero: the row may lie beyond the first page of that window. ORDER BY keeps the largest on it.');
+    && 'A gap is not a zero: the row may lie beyond the first page of that window. Search for it to see it in every window.');
+  show('series', series.map((key, index) => html('span', {}, html('i', {class: `series-${index}`}), nameOf(key))));
   show('chart', svg('svg', {width, height: HEIGHT, role: 'img', 'aria-label': `${column} by window`},
     scale.ticks.map(tick => gridLine(tick, scale.y(tick), width)),
     labelled.map(start => svg('text', {x: x(start), y: HEIGHT - 6, 'text-anchor': 'middle'}, slide < 864e5 ? clock(start) : day(start))),
     windows.map(answer => slot(answer, x(answer.window.start), slotWidth, answer === shown, onWindow)),
     points.map(point => step(point, x(point.answer.window.start) + 1, slotWidth - 2, scale.y))));
 }
+
+/** A series is known by the JSON of its group columns' values. */
+const nameOf = key => text([JSON.parse(key)].flat().join(' ')) || 'all records';
 
 function pointsOf(answer, series, keyOf, column) {
   return answer.rows.flatMap(row => {

@@ -7,9 +7,23 @@ export const html = (tag, attributes, ...children) => fill(document.createElemen
 export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
 
+/** An element that has the keyboard's focus passes it on to the one with its id that replaces it. */
 export function show(id, ...children) {
+  const focused = document.activeElement?.id;
   byId(id).replaceChildren(...present(children));
+  if (focused && document.activeElement?.id !== focused) byId(focused)?.focus({preventScroll: true});
 }
+
+/** Listeners for an element that is redrawn often. A redraw between press and release would swallow a click. */
+export const pressed = action => ({
+  mousedown: action,
+  keydown: event => {
+    if (event.key === 'Enter' || event.key === ' ') {
+      event.preventDefault();
+      action();
+    }
+  },
+});
 
 export const classes = (...names) => names.filter(Boolean).join(' ');
 

@@ -37,7 +37,7 @@ export function openEditor({table, columns}, {hubTime, onAdded, onLookBack}) {
   };
   byId('look-back').onclick = () => press('look-back', async sql => {
     const to = Math.floor((hubTime() - SEALED_MILLIS) / SLICE_MILLIS) * SLICE_MILLIS;
-    onLookBack(sql, await call('POST', '/v1/explain', {sql}), await call('POST', '/v1/sql', {sql, from: to - 60_000, to}));
+    onLookBack({sql, from: to - 60_000, to}, await call('POST', '/v1/explain', {sql}));
   });
 }
 
@@ -57,7 +57,7 @@ async function check() {
 
 async function press(button, action) {
   byId(button).disabled = true;
-  await action(text()).catch(showError);
+  await action(text()).then(check, showError);
   byId(button).disabled = false;
 }
 

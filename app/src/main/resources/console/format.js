@@ -35,3 +35,15 @@ export const clock = millis => new Date(millis).toISOString().slice(11, 19);
 export const day = millis => new Date(millis).toISOString().slice(0, 10);
 
 export const counted = (count, one, many = `${one}s`) => `${value(count)} ${count === 1 ? one : many}`;
+
+export const moment = millis => `${day(millis)} ${clock(millis)} UTC`;
+
+const NAMES_SHOWN = 6;
+
+export const some = names =>
+  names.slice(0, NAMES_SHOWN).join(', ') + (names.length > NAMES_SHOWN ? ` and ${names.length - NAMES_SHOWN} more` : '');
+
+const DEGRADATIONS = {time: 'reports less often', dimensions: 'coarser groups', sketch: 'small groups later'};
+
+/** What a site gives up of a query that its link has no room for. */
+export const degradations = words => words.map(word => DEGRADATIONS[word] ?? word).join(', ');

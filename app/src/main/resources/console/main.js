@@ -87,8 +87,8 @@ function onAdded(query) {
   select(query);
 }
 
-function onLookBack(sql, plan, answer) {
-  showLookBack(sql, plan, answer);
+function onLookBack(question, plan) {
+  showLookBack(question, plan);
   listQueries();
 }
 

@@ -2,7 +2,7 @@
 
 import {call} from './api.js';
 import {byId, html, show} from './dom.js';
-import {bytes, counted, duration} from './format.js';
+import {bytes, counted, degradations, duration, some} from './format.js';
 
 const FAULTS = ['squeeze', 'flood', 'cut'];
 const tiles = new Map();
@@ -13,13 +13,15 @@ export async function showSites(sites) {
     tiles.get(site.site).className = `site ${stateOf(site)}`;
     tiles.get(site.site).firstChild.replaceChildren(...facts(site));
   }
-  const named = state => {
+  const named = (state, words) => {
     const names = sites.filter(site => stateOf(site) === state).map(site => site.site);
-    return names.length > 0 && ` · ${state}: ${names.join(', ')}`;
+    return names.length > 0 && ` · ${words}: ${some(names)}`;
   };
+  const inService = sites.filter(site => stateOf(site) !== 'retired');
   const total = sites.reduce((sum, site) => sum + site.bytes_per_minute, 0);
-  show('sites-summary', `${sites.filter(site => stateOf(site) === 'ok').length} of ${sites.length} well · ${bytes(total)} a minute in all`,
-    named('degraded'), named('missing'));
+  // One costly question makes sound sites send less detail for it, so that is no verdict on their health.
+  show('sites-summary', `${inService.filter(site => site.reachable).length} of ${inService.length} reporting · ${bytes(total)} a minute in all`,
+    named('missing', 'missing'), named('degraded', 'less detail for the costliest queries'));
   if (sessionStorage.demo) showFaults(await call('GET', `${sessionStorage.demo}/demo/sites`));
 }
 
@@ -29,7 +31,7 @@ function stateOf(site) {
 }
 
 function facts(site) {
-  const word = stateOf(site) === 'degraded' ? site.degraded_by.join(', ') : stateOf(site);
+  const word = stateOf(site) === 'degraded' ? degradations(site.degraded_by) : stateOf(site);
   const heard = site.silent_ms === null ? 'never heard' : `${duration(site.silent_ms)} ago`;
   const capacity = site.link_bytes_per_second > 0 ? ` of ${bytes(site.link_bytes_per_second)}` : '';
   return [

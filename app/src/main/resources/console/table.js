@@ -1,7 +1,8 @@
 // One answer: what it covers, its rows, and what is known of the rows that it does not list.
 
-import {classes, html, show} from './dom.js';
-import {clock, counted, day, range, value} from './format.js';
+import {classes, html, pressed, show} from './dom.js';
+import {clock, counted, day, degradations, range, some, value} from './format.js';
+import {MAX_OFFSET, PAGE_ROWS} from './selection.js';
 
 const ROLLUPS = 3;
 const MARKS = ['_bounds', '_maybe'];
@@ -12,16 +13,16 @@ export const stateOf = answer =>
 export const largestFirst = (rows, column) =>
   rows.toSorted((a, b) => (a[column] ?? -Infinity) < (b[column] ?? -Infinity) ? 1 : a[column] === b[column] ? 0 : -1);
 
-export function drawAnswer(answer, {keys, keyOf, series, sortedBy, trouble, onRow, onColumn}) {
-  show('state', answer ? coverage(answer) : 'Waiting for the first window.', trouble && badge('missing', trouble));
+export function drawAnswer(answer, {keys, keyOf, series, selection, offset = 0, waiting, trouble, onRow, onColumn, onOffset}) {
+  show('state', answer ? coverage(answer) : waiting, trouble && badge('missing', trouble));
   show('rollups', answer?.rollups?.length > 0 && rollups(answer, keys));
-  show('rest', answer && rest(answer, sortedBy));
+  show('rest', answer && rest(answer, selection, offset));
+  show('pages', answer && pageButtons(answer, offset, onOffset));
   const rowAttributes = row => ({
     class: classes(row._maybe && 'maybe', series.includes(keyOf(row)) && `series-${series.indexOf(keyOf(row))}`),
     mousedown: () => onRow(keyOf(row)), // a redraw between press and release would swallow a click
   });
-  show('rows', answer && table(answer.columns, sortedBy ? largestFirst(answer.rows, sortedBy) : answer.rows,
-    column => keys.includes(column), {sortedBy, onColumn, rowAttributes}));
+  show('rows', answer && table(answer.columns, answer.rows, column => keys.includes(column), {selection, onColumn, rowAttributes, firstRank: offset + 1}));
 }
 
 const badge = (tone, text) => html('span', {class: `badge ${tone}`}, text);
@@ -29,50 +30,71 @@ const badge = (tone, text) => html('span', {class: `badge ${tone}`}, text);
 function coverage(answer) {
   const {start, end} = answer.window;
   const sites = Object.entries(answer.sites);
-  const degraded = sites.filter(([, site]) => site.degraded_by).map(([name, site]) => `${name} (${site.degraded_by.join(', ')})`);
+  const degraded = sites.filter(([, site]) => site.degraded_by).map(([name, site]) => `${name} (${degradations(site.degraded_by)})`);
   const late = sites.reduce((sum, [, site]) => sum + (site.late ?? 0), 0);
+  const exact = answer.missing.length > 0 ? 'exact for what has come' : 'exact so far';
   return [
     html('b', {title: day(start)}, `${clock(start)} to ${clock(end)}`),
-    answer.final ? badge('final', 'final') : answer.exact ? badge('open', 'exact so far') : badge('degraded', 'within bounds'),
+    answer.final ? badge('final', 'final') : answer.exact ? badge('open', exact) : badge('degraded', 'within bounds'),
     answer.missing.length > 0 && badge('missing', `missing: ${answer.missing.join(', ')}`),
     ...Object.keys(answer.sites).filter(site => answer.sites[site].data_loss).map(site => badge('missing', `lost data: ${site}`)),
     answer.written_off && badge('retired', `written off: ${answer.written_off.join(', ')}`),
-    degraded.length > 0 && badge('degraded', `withholding: ${degraded.join(', ')}`),
-    html('span', {class: 'quiet'}, `${counted(sites.length, 'site')} covered, ${sites.filter(([, site]) => site.complete).length} complete`,
-      late > 0 && ` · ${counted(late, 'late record')}`),
+    degraded.length > 0 && badge('degraded', `less detail from ${some(degraded)}`),
+    html('span', {id: 'coverage', class: 'quiet'}, sitesCovered(answer), late > 0 && ` · ${counted(late, 'late record')}`),
   ];
 }
 
-/** Rollups come with the most records first, and a flood's new keys gather under its victim. */
+/** A missing site stays in `sites` with what it had delivered, which may be nothing. So it does not count as covered. */
+function sitesCovered({sites, missing}) {
+  const current = Object.keys(sites).filter(site => !missing.includes(site));
+  const complete = current.filter(site => sites[site].complete).length;
+  return `${current.length} of ${counted(current.length + missing.length, 'site')}${current.length > 0 ? ` (${some(current)})` : ''}, ${complete} complete`;
+}
+
+/** Any long answer that is not exact yet has rollups, so they are no sign of a flood, and the largest is not accused. */
 function rollups(answer, keys) {
   const columns = Object.keys(answer.rollups[0]).filter(column => !MARKS.includes(column));
   const isKey = column => keys.includes(column) || !answer.columns.includes(column);
   const name = columns.filter(isKey).map(column => value(answer.rollups[0][column])).join(' ');
   return [
-    name && html('p', {}, `These totals, the first ${ROLLUPS} at most, include the groups that are not listed. The largest is `,
-      html('b', {id: 'victim'}, name), ': in a flood of new keys, the likely victim.'),
+    name && html('p', {}, `These coarser totals, the first ${ROLLUPS} at most, include the groups that the sites have yet to name. The most records are under `,
+      html('b', {id: 'largest'}, name), '.'),
     table(columns, answer.rollups.slice(0, ROLLUPS), isKey, {}),
   ];
 }
 
-function rest(answer, sortedBy) {
-  const bounds = Object.entries(answer.unlisted ?? {}).map(([column, ends]) => `${column} ${range(ends)}`);
+/** `unlisted` bounds only the rows that are on no page, and must not be read as a bound on the other pages. */
+function rest({rows, row_count: count, unlisted}, {sort, descending, search} = {}, offset) {
+  const all = `${counted(count, 'row')}${search ? ` with “${value(search)}”` : ''}`;
+  const order = sort ? `, all sorted by ${sort}, ${descending ? 'descending' : 'ascending'}` : '';
+  const bounds = Object.entries(unlisted ?? {}).map(([column, ends]) => `${column} ${range(ends)}`);
   return [
-    answer.rows.length < answer.row_count
-      ? `Only the first ${value(answer.rows.length)} of ${counted(answer.row_count, 'row')}${sortedBy ? ', sorted here' : ''}. ORDER BY chooses which.`
-      : `${counted(answer.row_count, 'row')}.`,
-    answer.unlisted && ` There may be more${bounds.length > 0 ? `, each with ${bounds.join(', ')}` : ''}.`,
+    rows.length === count ? `${all}${count > 1 ? order : ''}.`
+      : rows.length === 0 ? `This page lies beyond the ${all}.` : `Rows ${value(offset + 1)} to ${value(offset + rows.length)} of ${all}${order}.`,
+    unlisted && ` Beyond these ${value(count)} there may be groups that are on no page yet${bounds.length > 0 ? `, each with ${bounds.join(', ')}` : ''}.`,
   ];
 }
 
-function table(columns, rows, isKey, {sortedBy, onColumn = () => {}, rowAttributes = () => ({})}) {
-  const head = columns.map(column => html('th', {class: classes(!isKey(column) && 'number'), mousedown: () => onColumn(column)},
-    column, column === sortedBy && ' ↓'));
+function pageButtons({row_count: count}, offset, onOffset) {
+  const button = (id, label, to) =>
+    html('button', {id, ...(to < 0 || (to > offset && to >= count) || to > MAX_OFFSET) && {disabled: ''}, ...pressed(() => onOffset(to))}, label);
+  return (offset > 0 || count > PAGE_ROWS) && [button('previous', 'Previous', offset - PAGE_ROWS), button('next', 'Next', offset + PAGE_ROWS)];
+}
+
+/** @param firstRank of the first row; without it, the table has no ranks */
+function table(columns, rows, isKey, {selection, onColumn, rowAttributes = () => ({}), firstRank}) {
+  const heading = column => {
+    const order = column === selection?.sort && (selection.descending ? 'descending' : 'ascending');
+    return html('th', {class: classes(!isKey(column) && 'number'), 'data-column': column, ...order && {'aria-sort': order},
+      ...onColumn && {id: `sort-${columns.indexOf(column)}`, tabindex: 0, ...pressed(() => onColumn(column))}},
+    column, order && (selection.descending ? ' ↓' : ' ↑'));
+  };
   const cell = (row, column) => {
     const bounds = Object.hasOwn(row._bounds ?? {}, column) && row._bounds[column];
     const text = bounds ? range(bounds) : isKey(column) ? value(String(row[column])) : value(row[column]);
     return html('td', {class: classes(!isKey(column) && 'number', bounds && 'bounded'), title: text}, text);
   };
-  return html('table', {}, html('thead', {}, html('tr', {}, head)),
-    html('tbody', {}, rows.map(row => html('tr', rowAttributes(row), columns.map(column => cell(row, column))))));
+  return html('table', {class: classes(firstRank && 'ranked')}, html('thead', {}, html('tr', {}, columns.map(heading))),
+    html('tbody', {}, rows.map((row, place) =>
+      html('tr', {...rowAttributes(row), ...firstRank && {'data-rank': value(firstRank + place)}}, columns.map(column => cell(row, column))))));
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,8 @@ import skycube.sql.Plan;
 import skycube.sql.Rows;
 
 /**
- * Cuts answers into pages, and keeps a revision for as long as a cursor may ask for it. A cursor is a pin's id and an
- * offset. It outlasts the process by its {@link Ticket}. The id of a final answer is also a digest of what
+ * Cuts answers into pages, and keeps a revision for as long as a cursor may ask for it. A cursor is a pin's id, an
+ * offset, and the {@link RowSelection} if there is one. It outlasts the process by its {@link Ticket}. The id of a final answer is also a digest of what
  * decides its rows, so a node that has no ticket can look the answer up again and know it.
  * Safe for any thread.
  */
@@ -35,10 +36,14 @@ public final class AnswerPages {
     private static final int DEFAULT_LIMIT = 1_000;
     public static final int MAX_LIMIT = 100_000;
     private static final String FINAL = "final_";
-    private static final Pattern CURSOR = Pattern.compile("((?:" + FINAL + ")?[0-9a-f]{16})-(\\d{1,9})");
+    private static final Pattern CURSOR =
+            Pattern.compile("((?:" + FINAL + ")?[0-9a-f]{16})-(\\d{1,9})(?:\\.([\\w-]+))?");
     private static final Duration TIDY_PAUSE = Duration.ofMillis(100);
     /** The files of cursors may take this many times their memory. */
     private static final long DISK_FACTOR = 16;
+
+    /** A run of sorted rows may take this part of the cursors' memory. */
+    private static final long RUN_DIVISOR = 32;
 
     private static final LookBackSource NO_STORE = _ -> {
         throw Pins.gone();
@@ -48,6 +53,7 @@ public final class AnswerPages {
     private final CursorFolder folder;
     private final Pins pins;
     private final Mover mover;
+    private final RowSelections selections;
     private final RowText text = new RowText();
     private final LongAdder refusals = new LongAdder();
 
@@ -56,6 +62,7 @@ public final class AnswerPages {
         this.folder = folder;
         this.pins = new Pins(memoryBytes, elapsed);
         this.mover = new Mover(pins, folder, elapsed);
+        this.selections = new RowSelections(memoryBytes / RUN_DIVISOR);
     }
 
     /**
@@ -91,17 +98,17 @@ public final class AnswerPages {
     }
 
     /**
-     * Replies with the page of that window that the request's {@code limit} and {@code cursor} ask for. The source is asked only if
+     * Replies with the page of that window that the request's parameters ask for. The source is asked only if
      * there is no cursor, or for a final answer that is not pinned here. The store is asked only if the source no longer
      * gives that answer.
      */
     public void replyWithWindow(Call call, String query, long start, Source source, LookBackSource store)
             throws IOException, InterruptedException {
-        int limit = limit(call);
+        PageRequest request = PageRequest.of(call);
         String cursor = call.parameter("cursor");
         Page page = cursor != null
-                ? next(query, cursor, limit, source, store)
-                : first(query, source.get(), limit).orElseThrow(AnswerPages::noRoom);
+                ? next(query, cursor, request, source, store)
+                : first(query, source.get(), request).orElseThrow(AnswerPages::noRoom);
         if (page.window().start() != start) {
             throw ofAnotherAnswer();
         }
@@ -116,11 +123,11 @@ public final class AnswerPages {
     /** As {@link #replyWithWindow}, for the question in the request's body. A request with a cursor may leave that out. */
     public void replyToLookBack(Call call, LookBackSource source, LookBackSource store)
             throws IOException, InterruptedException {
-        int limit = limit(call);
+        PageRequest request = PageRequest.of(call);
         String cursor = call.parameter("cursor");
         Page page = cursor != null
-                ? nextOfLookBack(LookBack.readIfValid(call), cursor, limit, source, store)
-                : first(null, source.get(LookBack.read(call)), limit).orElseThrow(AnswerPages::noRoom);
+                ? nextOfLookBack(LookBack.readIfValid(call), cursor, request, source, store)
+                : first(null, source.get(LookBack.read(call)), request).orElseThrow(AnswerPages::noRoom);
         page.replyTo(call);
     }
 
@@ -132,26 +139,41 @@ public final class AnswerPages {
         return (int) limit;
     }
 
-    /** Empty if it needs a cursor and neither memory nor disk has room for one. It may wait for the disk. */
-    public Optional<Page> first(@Nullable String query, Answer answer, int limit) {
+    Optional<Page> first(@Nullable String query, Answer answer, int limit) {
+        return first(query, answer, PageRequest.first(limit));
+    }
+
+    /** Empty if it may need a cursor and neither memory nor disk has room for one. It may wait for the disk. */
+    public Optional<Page> first(@Nullable String query, Answer answer, PageRequest request) {
         var heading = Heading.of(query, answer);
         Rows rows = answer.rows();
-        if (rows.count() <= limit) {
-            return Optional.of(new Page(heading, rows, 0, rows.count(), null, text, () -> () -> {}));
+        request.selection().requireFits(heading.columns());
+        if (rows.count() <= request.offset() + request.limit()) {
+            return Optional.of(page(heading, rows, null, request));
         }
-        return pin(finalId(heading, answer), heading, rows).map(pin -> page(pin, 0, limit));
+        // A pin's rows come in the query's order, which a selection that sorts them has no use for.
+        return pin(finalId(heading, answer), heading, rows)
+                .map(pin -> page(heading, request.selection().isSorted() ? rows : pin.rows, pin, request));
     }
 
     Page next(@Nullable String query, String cursor, int limit, Source source)
             throws IOException, InterruptedException {
-        return next(query, cursor, limit, source, NO_STORE);
+        return next(query, cursor, PageRequest.first(limit), source, NO_STORE);
     }
 
-    Page next(@Nullable String query, String cursor, int limit, Source source, LookBackSource store)
+    Page next(@Nullable String query, String cursor, PageRequest request, Source source, LookBackSource store)
             throws IOException, InterruptedException {
         Matcher parts = CURSOR.matcher(cursor);
         if (!parts.matches()) {
             throw new Problem(400, "cursor: pass one from an earlier page, unchanged");
+        }
+        RowSelection selection = parts.group(3) == null ? RowSelection.ALL : RowSelection.decode(parts.group(3));
+        if (request.offset() > 0
+                || !(request.selection().equals(RowSelection.ALL)
+                        || request.selection().equals(selection))) {
+            throw new Problem(
+                    400,
+                    "cursor: it keeps its own place, sort and search; leave out offset, and change neither of the others");
         }
         String id = parts.group(1);
         Pins.Pin pin = pins.find(id).orElse(null);
@@ -163,13 +185,17 @@ public final class AnswerPages {
         if (!Objects.equals(pin.heading.query(), query) || offset > pin.rows.count()) {
             throw ofAnotherAnswer();
         }
-        return page(pin, offset, limit);
+        return page(pin.heading, pin.rows, pin, new PageRequest(request.limit(), offset, selection));
     }
 
     private Page nextOfLookBack(
-            Optional<LookBack> question, String cursor, int limit, LookBackSource source, LookBackSource store)
+            Optional<LookBack> question,
+            String cursor,
+            PageRequest request,
+            LookBackSource source,
+            LookBackSource store)
             throws IOException, InterruptedException {
-        Page page = next(null, cursor, limit, () -> source.get(question.orElseThrow(Pins::gone)), store);
+        Page page = next(null, cursor, request, () -> source.get(question.orElseThrow(Pins::gone)), store);
         if (question.orElse(null) instanceof LookBack asked
                 && !page.answers(Plan.compile(schema, asked.sql()), asked.span())) {
             throw ofAnotherAnswer();
@@ -201,11 +227,19 @@ public final class AnswerPages {
         return pin;
     }
 
-    private Page page(Pins.Pin pin, int offset, int limit) {
-        int count = pin.rows.count();
-        int end = Math.min(count, offset + limit);
-        String cursor = end < count ? pin.id + "-" + end : null;
-        return new Page(pin.heading, pin.rows, offset, end, cursor, text, () -> pins.hold(pin));
+    /** @param pin null if the page reaches the last of the rows */
+    private Page page(Heading heading, Rows all, Pins.@Nullable Pin pin, PageRequest request) {
+        Supplier<Pins.Hold> hold = pin == null ? () -> () -> {} : () -> pins.hold(pin);
+        RowSelection selection = request.selection();
+        try (var _ = hold.get()) {
+            Rows rows = selections.select(pin == null ? null : pin.id, all, heading.columns(), selection);
+            int from = Math.min(request.offset(), rows.count());
+            int to = Math.min(rows.count(), from + request.limit());
+            String cursor = pin == null || to == rows.count()
+                    ? null
+                    : pin.id + "-" + to + (selection.equals(RowSelection.ALL) ? "" : "." + selection.encoded());
+            return new Page(heading, rows, from, to, cursor, text, hold);
+        }
     }
 
     /** Finds a revision that this process does not hold. */

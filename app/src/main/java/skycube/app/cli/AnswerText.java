@@ -29,13 +29,13 @@ final class AnswerText {
                         answer.get("rows").valueStream())));
         long more = answer.get("row_count").asLong() - answer.get("rows").size();
         if (more > 0) {
-            lines.add("… and " + more + " more rows; --limit sets how many are shown");
+            lines.add("… and " + more + " more rows; --limit, --offset, --sort and --search choose which are shown");
         }
         if (answer.hasNonNull("unlisted")) {
             lines.add(Terminal.safe(answer.get("unlisted")
                     .propertyStream()
                     .map(bound -> bound.getKey() + " " + range(bound.getValue()))
-                    .collect(Collectors.joining(", ", "Any row that is not listed has ", ""))));
+                    .collect(Collectors.joining(", ", "There may be rows beyond all of these, each with ", ""))));
         }
         if (!answer.path("rollups").isEmpty()) {
             var columns = answer.get("rollups")
@@ -58,12 +58,16 @@ final class AnswerText {
         long complete = sites.valueStream()
                 .filter(site -> site.get("complete").asBoolean())
                 .count();
-        return "%s to %s: %s; sites: %d covered, %d complete"
+        var missing = answer.path("missing").valueStream().map(JsonNode::asText).collect(Collectors.toSet());
+        long current = sites.propertyStream()
+                .filter(site -> !missing.contains(site.getKey()))
+                .count();
+        return "%s to %s: %s; sites: %s covered, %d complete"
                         .formatted(
                                 Terminal.time(answer.at("/window/start")),
                                 Terminal.time(answer.at("/window/end")),
                                 state,
-                                sites.size(),
+                                missing.isEmpty() ? current : current + " of " + (current + missing.size()),
                                 complete)
                 + names("; MISSING: ", answer.path("missing"))
                 + names("; written off: ", answer.path("written_off"))

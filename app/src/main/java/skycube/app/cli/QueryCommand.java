@@ -117,14 +117,16 @@ public final class QueryCommand implements Subcommand {
                             paramLabel = "N",
                             defaultValue = "20",
                             description = "Rows to show (default: 20).")
-                    int limit) {
+                    int limit,
+            @Mixin RowOptions rows) {
         Client hubs = cluster.hubs();
         JsonNode query = hubs.get(Client.queryPath(name));
         if (at == null) {
             terminal.print(query, QueryCommand::describe);
         } else {
             long start = at - at % Times.duration(query.get("slide").asText());
-            terminal.printAnswer(hubs.get(Client.pathIn(query, "/windows/" + start) + "&limit=" + limit));
+            terminal.printAnswer(
+                    hubs.get(Client.pathIn(query, "/windows/" + start) + "&limit=" + limit + rows.parameters()));
         }
     }
 
@@ -168,6 +170,7 @@ public final class QueryCommand implements Subcommand {
                             defaultValue = "20",
                             description = "Rows to show (default: 20).")
                     int limit,
+            @Mixin RowOptions rows,
             // Gives one answer for each window. It is off because it hides the present. Turn it on for a script that
             // stores results. Nothing was measured. journal/watch-skips-finals.md says how no final is missed.
             @Option(names = "--final", description = "Print final answers only.") boolean finalOnly,
@@ -175,7 +178,7 @@ public final class QueryCommand implements Subcommand {
                     Integer count)
             throws InterruptedException {
         var finals = new AtomicInteger();
-        new QueryWatch(cluster.hubs(), name, limit, terminal::remark).run(answer -> {
+        new QueryWatch(cluster.hubs(), name, "&limit=" + limit + rows.parameters(), terminal::remark).run(answer -> {
             boolean isFinal = answer.get("final").asBoolean();
             if (isFinal || !finalOnly) {
                 terminal.printAnswer(answer);

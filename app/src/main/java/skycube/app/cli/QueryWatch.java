@@ -34,7 +34,9 @@ final class QueryWatch {
 
     private final List<Client> hubs;
     private final String path;
-    private final int limit;
+    /** The URL's parameters that choose the rows, each after an ampersand. */
+    private final String rows;
+
     private final Consumer<String> remark;
     /** By window, the revision last shown. */
     private final TreeMap<Long, String> open = new TreeMap<>();
@@ -46,10 +48,10 @@ final class QueryWatch {
     /** The oldest window whose final may yet have to be shown. A hub may not have shown that window at all. */
     private OptionalLong owedFrom = OptionalLong.empty();
 
-    QueryWatch(Client hubs, String query, int limit, Consumer<String> remark) {
+    QueryWatch(Client hubs, String query, String rows, Consumer<String> remark) {
         this.hubs = hubs.each();
         this.path = Client.queryPath(query);
-        this.limit = limit;
+        this.rows = rows;
         this.remark = remark;
     }
 
@@ -89,7 +91,7 @@ final class QueryWatch {
     private boolean catchUp(Client hub, JsonNode followed, Predicate<JsonNode> reader) {
         for (var window : new TreeMap<>(open).entrySet()) {
             try {
-                String parameters = "&limit=" + limit + "&after=" + Client.encode(window.getValue());
+                String parameters = rows + "&after=" + Client.encode(window.getValue());
                 if (!offer(hub.get(Client.pathIn(followed, "/windows/" + window.getKey()) + parameters), reader)) {
                     return false;
                 }
@@ -110,8 +112,7 @@ final class QueryWatch {
 
     private void follow(Client hub, JsonNode followed, Predicate<JsonNode> reader) {
         String from = owedFrom.isPresent() ? "&from=" + skipShown(followed, owedFrom.getAsLong()) : "";
-        Client.Reply reply =
-                hub.send("GET", Client.pathIn(followed, "/stream") + "&limit=" + limit + from, null, SILENCE_MILLIS);
+        Client.Reply reply = hub.send("GET", Client.pathIn(followed, "/stream") + rows + from, null, SILENCE_MILLIS);
         if (owedFrom.isEmpty() && reply.headers().apply("Skycube-Unfinished-From") instanceof String start) {
             owedFrom = OptionalLong.of(Long.parseLong(start));
         }

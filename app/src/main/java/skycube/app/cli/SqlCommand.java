@@ -22,6 +22,9 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
     @Mixin
     private Terminal terminal = new Terminal();
 
+    @Mixin
+    private RowOptions rows = new RowOptions();
+
     @Parameters(paramLabel = "SQL")
     private String sql = "";
 
@@ -65,7 +68,7 @@ public final class SqlCommand implements Subcommand, Callable<Integer> {
         try (var _ = new ProgressTicker(terminal, () -> "Waiting for the sites")) {
             answer = SqlErrors.pointingInto(
                     sql,
-                    () -> nodes.send("POST", "/v1/sql?limit=" + limit, request, silenceMillis())
+                    () -> nodes.send("POST", "/v1/sql?limit=" + limit + rows.parameters(), request, silenceMillis())
                             .json());
         }
         terminal.printAnswer(answer);

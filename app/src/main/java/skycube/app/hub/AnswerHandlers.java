@@ -13,6 +13,7 @@ import skycube.app.Clock;
 import skycube.app.ProcessLimits;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.LookBack;
+import skycube.app.answers.PageRequest;
 import skycube.app.http.Call;
 import skycube.app.http.HttpLimits;
 import skycube.app.http.Metrics;
@@ -76,10 +77,18 @@ final class AnswerHandlers {
 
     void stream(Call call) throws IOException, InterruptedException {
         String name = call.segment("name");
-        int limit = AnswerPages.limit(call);
+        PageRequest request = PageRequest.of(call);
         OptionalLong from = call.number("from");
         String after = call.parameter("after");
         OptionalLong id = QueryHandlers.id(call);
+        if (request.selection().isSorted()) {
+            // Once the stream has begun, it is too late to refuse.
+            String sql = hubCaller
+                    .ask((hub, _) -> QueryHandlers.find(hub, name))
+                    .definition()
+                    .sql();
+            request.selection().requireFits(Plan.compileStored(schema, sql).outputs());
+        }
         enter(streams, "streams");
         var mailbox = new Mailbox(Clock::elapsed, () -> {
             slowReaders.increment();
@@ -93,7 +102,7 @@ final class AnswerHandlers {
             if (!isKnown) {
                 throw QueryHandlers.unknown(name);
             }
-            new EventStream(call, name, limit, pages, mailbox).run(hubCaller::requireRunning);
+            new EventStream(call, name, request, pages, mailbox).run(hubCaller::requireRunning);
         } finally {
             mailbox.close();
             streams.release();

@@ -10,6 +10,7 @@ import java.util.Optional;
 import skycube.app.Clock;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.Page;
+import skycube.app.answers.PageRequest;
 import skycube.app.http.Call;
 import skycube.cube.Now;
 import skycube.cube.Span;
@@ -23,16 +24,16 @@ final class EventStream {
 
     private final Call call;
     private final String query;
-    private final int limit;
+    private final PageRequest request;
     private final AnswerPages pages;
     private final Mailbox mailbox;
     private final OutputStream out;
     private long wroteAt = Now.LONG_AGO;
 
-    EventStream(Call call, String query, int limit, AnswerPages pages, Mailbox mailbox) {
+    EventStream(Call call, String query, PageRequest request, AnswerPages pages, Mailbox mailbox) {
         this.call = call;
         this.query = query;
-        this.limit = limit;
+        this.request = request;
         this.pages = pages;
         this.mailbox = mailbox;
         call.replyHeader("Cache-Control", "no-store")
@@ -68,7 +69,7 @@ final class EventStream {
 
     /** Whether there was room for its cursor. If not, it stays due. */
     private boolean send(Span window) throws IOException {
-        Optional<Page> page = mailbox.take(window, answer -> pages.first(query, answer, limit));
+        Optional<Page> page = mailbox.take(window, answer -> pages.first(query, answer, request));
         if (page.isPresent()) {
             write("event: answer\ndata: ");
             page.get().writeTo(out);

@@ -4,6 +4,7 @@ import static skycube.app.http.Routes.Access.OPERATOR;
 
 import skycube.app.Node;
 import skycube.app.answers.AnswerPages;
+import skycube.app.answers.PageRequest;
 import skycube.app.http.Routes;
 
 /** Everything that a hub serves over HTTP. */
@@ -37,13 +38,15 @@ final class HubRoutes {
                         "/v1/queries/{name}/windows/{start}",
                         OPERATOR,
                         answers::window,
-                        "id",
-                        "limit",
-                        "cursor",
-                        "after")
-                .add("GET", "/v1/queries/{name}/stream", OPERATOR, answers::stream, "id", "limit", "from", "after")
+                        PageRequest.parametersAnd("id", "cursor", "after"))
+                .add(
+                        "GET",
+                        "/v1/queries/{name}/stream",
+                        OPERATOR,
+                        answers::stream,
+                        PageRequest.parametersAnd("id", "from", "after"))
                 .add("GET", "/v1/queries/{name}/metrics", OPERATOR, answers::metrics, "id", "limit", "window")
-                .add("POST", "/v1/sql", OPERATOR, answers::lookBack, "limit", "cursor")
+                .add("POST", "/v1/sql", OPERATOR, answers::lookBack, PageRequest.parametersAnd("cursor"))
                 .add("GET", "/v1/status", OPERATOR, sites::status)
                 .add("POST", "/v1/sites/{site}/write-off", OPERATOR, sites::writeOff)
                 .add("POST", "/v1/sites/{site}/accept-loss", OPERATOR, sites::acceptLoss);

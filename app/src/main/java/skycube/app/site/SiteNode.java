@@ -17,6 +17,7 @@ import skycube.app.Halt;
 import skycube.app.Node;
 import skycube.app.SpillCollector;
 import skycube.app.answers.AnswerPages;
+import skycube.app.answers.PageRequest;
 import skycube.app.http.Problem;
 import skycube.app.http.Routes;
 import skycube.app.http.Routes.Access;
@@ -123,7 +124,7 @@ final class SiteNode {
                 .add("POST", "/v1/records", Access.INGEST, records::save)
                 .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save)
                 .add("GET", "/v1/records", Access.OPERATOR, export::export, "from", "to")
-                .add("POST", "/v1/sql", Access.OPERATOR, sql::answer, "limit", "cursor")
+                .add("POST", "/v1/sql", Access.OPERATOR, sql::answer, PageRequest.parametersAnd("cursor"))
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
     }
 

@@ -218,7 +218,8 @@ class AnswerPagesTest {
                 () -> Answers.of(10))) {
             var restarted =
                     new AnswerPages(Schema.CDN, BUDGET_BYTES, new CursorFolder(folder, BUDGET_BYTES), elapsed::get);
-            assertThat(text(restarted.next("q", cursor, 4, source, store))).isEqualTo(expected);
+            assertThat(text(restarted.next("q", cursor, PageRequest.first(4), source, store)))
+                    .isEqualTo(expected);
         }
     }
 

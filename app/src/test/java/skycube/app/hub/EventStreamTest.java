@@ -24,6 +24,7 @@ import skycube.app.SmallCluster;
 import skycube.app.Web;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.Answers;
+import skycube.app.answers.PageRequest;
 import skycube.app.http.HttpServer;
 import skycube.app.http.Problem;
 import skycube.app.http.Routes;
@@ -47,7 +48,8 @@ class EventStreamTest {
         server = cluster.open("east").serve(new Routes().add("GET", "/stream", Routes.Access.OPERATOR, call -> {
                     following.complete(new Mailbox(elapsed::get, call::disconnect));
                     try {
-                        new EventStream(call, "q", 100_000, pages, following.join()).run(this::requireRunning);
+                        new EventStream(call, "q", PageRequest.first(100_000), pages, following.join())
+                                .run(this::requireRunning);
                     } finally {
                         handlerEnded.complete(true);
                     }

@@ -6,12 +6,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoSuchElementException;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import skycube.lab.client.Wait;
 import skycube.lab.intake.Program;
@@ -70,10 +73,22 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
         });
     }
 
+    /** The element must keep the keyboard's focus while the page redraws it. */
+    void pressEnterOn(String selector) {
+        driver.executeScript("document.querySelector(arguments[0]).focus()", selector);
+        new Actions(driver).sendKeys(Keys.ENTER).perform();
+    }
+
     void type(String id, String text) {
         WebElement field = driver.findElement(By.id(id));
         field.clear();
         field.sendKeys(text);
+    }
+
+    /** Leaves a picture of the page under {@code target/console}, for a person to look at. */
+    void picture(String name) throws IOException {
+        Path folder = Files.createDirectories(Path.of("target", "console"));
+        Files.write(folder.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
     }
 
     /** Script errors and breaches of the content policy. Requests that the hub refused are left out. */

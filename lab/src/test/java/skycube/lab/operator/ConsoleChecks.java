@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import skycube.app.security.Secrets;
-import skycube.lab.client.Api;
 
 abstract class ConsoleChecks {
     private final Stage stage = OperatorTest.stage();
@@ -68,7 +67,7 @@ abstract class ConsoleChecks {
 
     /** A healthy cluster makes none of these, so the page's own modules are handed them. */
     @Test
-    void boundsAreBandsAGapIsNotAZeroAndTheVictimIsNamed() throws Exception {
+    void boundsAreBandsAGapIsNotAZeroAndTheLargestRollupIsNamed() throws Exception {
         try (Browser browser = Browser.open(stage.hub("east").address() + "/console/")) {
             browser.driver().executeAsyncScript("""
                     const at = (start, rows, more) => ({window: {start, end: start + 5000}, columns: ['d', 'n'], rows,
@@ -76,7 +75,7 @@ abstract class ConsoleChecks {
                     const windows = [at(0, [{d: 'a', n: 0}], {final: true}), at(5000, [], {missing: ['s1']}),
                         at(15000, [{d: 'a', n: 7, _maybe: true, _bounds: {n: [0.123456, null]}}],
                             {unlisted: {n: [1, 4]}, rollups: [{parent: arguments[0], n: 9007199254740993n}]})];
-                    const view = {windows, series: ['a'], keys: ['d'], keyOf: row => row.d, column: 'n', slide: 5000};
+                    const view = {windows, series: ['["a"]'], keys: ['d'], keyOf: row => JSON.stringify([row.d]), column: 'n', slide: 5000};
                     document.querySelector('main').hidden = document.getElementById('history').hidden = false;
                     Promise.all([import('./chart.js'), import('./table.js')]).then(([chart, table]) => {
                         chart.drawChart(view);
@@ -88,14 +87,33 @@ abstract class ConsoleChecks {
             assertThat(browser.texts("#chart .band")).hasSize(1);
             assertThat(browser.texts("#chart .window.missing")).containsExactly("00:00:05: missing s1");
             assertThat(browser.texts("#rows tr.maybe .bounded")).containsExactly("0.12345 to ∞");
-            assertThat(browser.texts("#victim")).containsExactly(Stage.MARKUP);
+            assertThat(browser.texts("#largest")).containsExactly(Stage.MARKUP);
             assertThat(browser.texts("#rollups td.number")).containsExactly("9,007,199,254,740,993");
-            assertThat(browser.texts("#rest").getFirst()).contains("n 1 to 4");
+            assertThat(browser.texts("#rest").getFirst())
+                    .contains("Beyond these 1 there may be groups that are on no page yet, each with n 1 to 4");
+            assertThat(browser.texts("#rollups").getFirst()).doesNotContain("flood", "victim");
+            assertThat(browser.texts("#series span")).containsExactly("a");
+        }
+    }
+
+    @Test
+    void sitesThatSendLessDetailForOneCostlyQuestionStillCountAsReporting() throws Exception {
+        try (Browser browser = Browser.open(stage.hub("east").address() + "/console/")) {
+            browser.driver().executeAsyncScript("""
+                    const site = (site, more) => ({site, reachable: true, degraded_by: ['dimensions', 'sketch'], silent_ms: 0,
+                        bytes_per_minute: 0, windows_owed: 0, ...more});
+                    import('./sites.js').then(sites => sites.showSites([site('a'), site('b'), site('c', {reachable: false}),
+                        site('d', {reachable: false, retired: true})])).then(arguments[0], arguments[0]);
+                    """);
+
+            assertThat(browser.texts("#sites-summary").getFirst())
+                    .startsWith("2 of 3 reporting")
+                    .endsWith("missing: c · less detail for the costliest queries: a, b");
+            assertThat(browser.texts(".site.degraded .word")).containsOnly("coarser groups, small groups later");
         }
     }
 
     private Browser signedIn() throws IOException, InterruptedException {
-        Api hub = stage.hub("east");
-        return Browser.open(hub.address() + "/#token=" + hub.token() + "&query=" + Stage.QUERY);
+        return stage.console(Stage.QUERY);
     }
 }

@@ -57,5 +57,9 @@ class OperatorTest {
 
     @Nested
     @Order(Order.DEFAULT + 1)
+    class LongAnswers extends LongAnswerChecks {}
+
+    @Nested
+    @Order(Order.DEFAULT + 2)
     class Trouble extends TroubleChecks {}
 }

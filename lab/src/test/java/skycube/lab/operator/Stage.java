@@ -72,6 +72,11 @@ final class Stage implements AutoCloseable {
         return cluster.clients().node(name);
     }
 
+    /** The console of the hub east, signed in and showing that query. */
+    Browser console(String query) throws IOException, InterruptedException {
+        return Browser.open(hub("east").address() + "/#token=" + hub("east").token() + "&query=" + query);
+    }
+
     Secrets secrets() {
         return new Secrets(cluster.clients().topology().secrets());
     }

@@ -97,7 +97,9 @@ abstract class TroubleChecks {
         try (Browser browser = Browser.open(hub.address() + "/#token=" + hub.token() + "&query=" + Stage.QUERY)) {
             browser.await(".site.missing", "s1");
             browser.await("#state .missing", "s1");
+            browser.await("#coverage", "1 of 2 sites (s0)");
             browser.await("#chart .window.missing", "s1");
+            browser.picture("missing");
         }
         String[] span = {"--from=" + start, "--to=" + (start + Stage.WINDOW_MILLIS)};
         assertThat(stage.run("status"))

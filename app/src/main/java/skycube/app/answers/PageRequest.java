@@ -1,0 +1,34 @@
+package skycube.app.answers;
+
+import java.util.stream.Stream;
+import skycube.app.http.Call;
+import skycube.app.http.Problem;
+
+/**
+ * The page that a URL asks for, if it has no cursor.
+ *
+ * @param offset how many rows of the selection come before the page
+ */
+public record PageRequest(int limit, int offset, RowSelection selection) {
+    /** It bounds the passes that one request can cause. A cursor goes further. */
+    private static final int MAX_OFFSET = 100_000;
+
+    /** The names of the URL's parameters that it reads, and those. */
+    public static String[] parametersAnd(String... others) {
+        return Stream.concat(Stream.of("limit", "offset", "sort", "order", "search"), Stream.of(others))
+                .toArray(String[]::new);
+    }
+
+    /** The first rows, in the query's order. */
+    public static PageRequest first(int limit) {
+        return new PageRequest(limit, 0, RowSelection.ALL);
+    }
+
+    public static PageRequest of(Call call) {
+        long offset = call.number("offset").orElse(0);
+        if (offset > MAX_OFFSET) {
+            throw new Problem(400, "offset: expected 0 to " + MAX_OFFSET + "; go further with the page's cursor");
+        }
+        return new PageRequest(AnswerPages.limit(call), (int) offset, RowSelection.of(call));
+    }
+}

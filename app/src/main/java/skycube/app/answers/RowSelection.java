@@ -1,0 +1,83 @@
+package skycube.app.answers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Predicate;
+import skycube.app.http.Call;
+import skycube.app.http.Problem;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
+import skycube.sql.Row;
+
+/**
+ * Which rows of an answer a reader wants, and in what order: the URL's {@code sort}, {@code order} and {@code search}.
+ *
+ * @param sort a column; empty for the query's own order
+ * @param search in lower case; empty for all rows
+ */
+public record RowSelection(String sort, boolean descending, String search) {
+    public static final RowSelection ALL = new RowSelection("", false, "");
+
+    private static final int MAX_SEARCH_LENGTH = 1_000;
+
+    public static RowSelection of(Call call) {
+        String sort = Objects.requireNonNullElse(call.parameter("sort"), "");
+        String order = call.parameter("order");
+        String search = Objects.requireNonNullElse(call.parameter("search"), "");
+        if (order != null && !order.equals("asc") && !order.equals("desc")) {
+            throw new Problem(400, "order: expected \"asc\" or \"desc\", found \"" + order + "\"");
+        }
+        if (order != null && sort.isEmpty()) {
+            throw new Problem(400, "order: add sort=COLUMN, to say what is ordered");
+        }
+        if (search.length() > MAX_SEARCH_LENGTH) {
+            throw new Problem(400, "search: it may have " + MAX_SEARCH_LENGTH + " characters at most");
+        }
+        return new RowSelection(sort, "desc".equals(order), search.toLowerCase(Locale.ROOT));
+    }
+
+    /** Reads what {@link #encoded} gave. */
+    static RowSelection decode(String text) {
+        try {
+            var in = new ByteReader(Base64.getUrlDecoder().decode(text.getBytes(UTF_8)));
+            return new RowSelection(in.text(), in.flag(), in.text());
+        } catch (IllegalArgumentException | CorruptException _) {
+            throw new Problem(400, "cursor: pass one from an earlier page, unchanged");
+        }
+    }
+
+    /** It is safe in a URL, so that a cursor can carry it. */
+    String encoded() {
+        byte[] bytes = new ByteWriter().text(sort).flag(descending).text(search).toArray();
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    }
+
+    public boolean isSorted() {
+        return !sort.isEmpty();
+    }
+
+    /** @throws Problem if it sorts by a column that is not among those */
+    public void requireFits(List<String> columns) {
+        if (isSorted() && !columns.contains(sort)) {
+            throw new Problem(
+                    400, "sort: the answer has no column \"" + sort + "\"; it has " + String.join(", ", columns));
+        }
+    }
+
+    /** A row is found if one of its texts contains what is sought, in any case, or one of its exact numbers is just that. */
+    Predicate<Row> filter() {
+        return row -> search.isEmpty() || row.values().stream().anyMatch(this::isFoundIn);
+    }
+
+    private boolean isFoundIn(Row.Value value) {
+        return value instanceof Row.Exact(Object exact)
+                && (exact instanceof String text
+                        ? text.toLowerCase(Locale.ROOT).contains(search)
+                        : exact != null && exact.toString().equals(search));
+    }
+}

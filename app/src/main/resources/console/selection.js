@@ -1,0 +1,52 @@
+// Which rows of an answer are on show. The hub sorts, searches and pages over all of them; this page never does.
+
+/**
+ * @typedef {object} Selection
+ * @property {string} sort a column, or '' for the query's own order
+ * @property {boolean} descending
+ * @property {string} search
+ */
+
+/** @typedef {{columns: string[], group_columns: string[]}} Plan what `POST /v1/explain` says of a query */
+
+export const PAGE_ROWS = 1_000;
+
+/** The hub skips no more rows than this. A search or the opposite order reaches the rest. */
+export const MAX_OFFSET = 100_000;
+
+/**
+ * Without ORDER BY, rows would come by name, so the first value puts the largest first.
+ *
+ * @param {string} sql
+ * @param {Plan} plan
+ * @returns {Selection}
+ */
+export function firstSelection(sql, plan) {
+  const isOrdered = /\border\s+by\b(?![^(]*\))/i.test(sql);
+  const sort = isOrdered ? '' : plan.columns.find(column => !plan.group_columns.includes(column)) ?? '';
+  return {sort, descending: sort !== '', search: ''};
+}
+
+/**
+ * A heading's first click sorts values from the largest and names from A. The next turns the order round.
+ *
+ * @param {Selection} selection
+ * @param {string} column
+ * @param {boolean} isKey
+ * @returns {Selection}
+ */
+export const sortedBy = (selection, column, isKey) =>
+  ({...selection, sort: column, descending: column === selection.sort ? !selection.descending : !isKey});
+
+/**
+ * @param {Selection} selection
+ * @param {number} offset
+ */
+export function pageParameters({sort, descending, search}, offset) {
+  return new URLSearchParams({
+    limit: String(PAGE_ROWS),
+    ...offset > 0 && {offset: String(offset)},
+    ...sort && {sort, order: descending ? 'desc' : 'asc'},
+    ...search && {search},
+  }).toString();
+}

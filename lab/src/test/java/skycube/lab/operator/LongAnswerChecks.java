@@ -1,0 +1,68 @@
+package skycube.lab.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.http.HttpRequest;
+import org.junit.jupiter.api.Test;
+import skycube.lab.client.Api;
+
+/** An answer of several pages, in the console and on the command line. Its records would upset the checks before it. */
+abstract class LongAnswerChecks {
+    private static final String SQL = "SELECT domain, count(*) AS hits, count(*) FILTER (WHERE status >= 500) AS errors"
+            + " FROM requests WHERE domain LIKE '%.many' GROUP BY domain";
+    private static final long HOUR = 3_600_000;
+
+    private final Stage stage = OperatorTest.stage();
+
+    /** The busiest domains come last by name, so the first page in the query's own order has none of them. */
+    @Test
+    void theTableAndTheChartGoByAllRowsAndNotByTheFirstPage() throws Exception {
+        long start = saveManyDomains();
+        try (Browser browser = stage.console("many")) {
+            browser.await("#rest", "Rows 1 to 1,000 of 2,500 rows, all sorted by hits, descending");
+            browser.await("#series", "d2499.many");
+            assertThat(browser.texts("#rows td").subList(0, 3)).containsExactly("d2499.many", "50", "0");
+            browser.await("#chart .value", "");
+
+            browser.click("th[data-column=errors]");
+            browser.await("#rest", "all sorted by errors, descending");
+            assertThat(browser.texts("#rows td").subList(0, 3)).containsExactly("d1700.many", "7", "7");
+            browser.picture("sorted");
+
+            browser.pressEnterOn("th[data-column=domain]");
+            browser.await("#rest", "all sorted by domain, ascending");
+            browser.click("#next");
+            browser.await("#rest", "Rows 1,001 to 2,000 of 2,500");
+            assertThat(browser.texts("tr[data-rank='1,001'] td").getFirst()).isEqualTo("d1000.many");
+
+            browser.type("search", "D249");
+            browser.await("#rest", "10 rows with “D249”");
+            assertThat(browser.complaints()).isEmpty();
+        }
+        String shown = stage.run("query", "show", "many", "--at=" + start, "--sort=errors", "--desc", "--limit=1")
+                .out();
+        assertThat(shown).contains("d1700.many", "2499 more rows");
+        assertThat(stage.run("query", "watch", "many", "--sort=nothing").err()).contains("no column \"nothing\"");
+        assertThat(stage.run("query", "rm", "many").exitCode()).isZero();
+    }
+
+    /** Returns the start of their window. */
+    private long saveManyDomains() throws Exception {
+        long now = System.currentTimeMillis();
+        stage.run("query", "add", "many", SQL, "--window=1h", "--refresh=1s", "--since=" + now, "--json")
+                .json();
+        var lines = new StringBuilder();
+        for (int domain = 0; domain < 2_500; domain++) {
+            String line =
+                    "{\"ts\":%d,\"domain\":\"d%04d.many\",\"path\":\"/\",\"status\":%d,\"bytes\":1,\"latency_us\":1}\n"
+                            .formatted(now, domain, domain == 1_700 ? 503 : 200);
+            lines.append(line.repeat(domain == 1_700 ? 7 : Math.max(1, (domain - 2_494) * 10)));
+        }
+        Api site = stage.cluster.clients().ingestAt("s1").getFirst();
+        Api.Reply receipt = site.send(site.request("/v1/records")
+                .header("Content-Type", "application/x-ndjson")
+                .POST(HttpRequest.BodyPublishers.ofString(lines.toString())));
+        assertThat(receipt.status()).isEqualTo(200);
+        return Math.max(now, receipt.body().get("sealed_before").asLong()) / HOUR * HOUR;
+    }
+}
