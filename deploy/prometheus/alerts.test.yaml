@@ -13,6 +13,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, site: fra}
             exp_annotations: {summary: "No hub hears fra, so answers lack it", runbook: a-site-is-missing}
+  - name: a silent producer is reported by whichever hub hears its site
+    interval: 1m
+    input_series:
+      - {series: 'skycube_site_silent_producers{instance="east", site="fra"}', values: 0 0 2x3 0x5}
+      - {series: 'skycube_site_reachable{instance="east", site="fra"}', values: 1x11}
+      - {series: 'skycube_site_silent_producers{instance="west", site="fra"}', values: 0 0 2x9}
+      - {series: 'skycube_site_reachable{instance="west", site="fra"}', values: 1x3 0x7}
+    alert_rule_test:
+      - {alertname: SkycubeProducerSilent, eval_time: 1m}
+      - alertname: SkycubeProducerSilent
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: fra}
+            exp_annotations: {summary: "Producers at fra have fallen silent, so answers lack their records", runbook: a-producer-is-silent}
+      - {alertname: SkycubeProducerSilent, eval_time: 8m}
   - name: windows that are owed for a moment after each end raise nothing
     interval: 1m
     input_series:

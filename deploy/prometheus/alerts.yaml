@@ -23,6 +23,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No hub hears {{ $labels.site }}, so answers lack it", runbook: a-site-is-missing}
+      - alert: SkycubeProducerSilent
+        expr: max by (site) (skycube_site_silent_producers and skycube_site_reachable == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Producers at {{ $labels.site }} have fallen silent, so answers lack their records", runbook: a-producer-is-silent}
       - alert: SkycubeHubsApart
         expr: skycube_hub_peer_reachable == 0
         for: 2m
@@ -48,7 +53,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Windows have been waiting for {{ $labels.site }} for 20 minutes", runbook: a-window-is-stuck}
       - alert: SkycubeSealBehind
-        expr: skycube_site_seal_lag_seconds > 120 and skycube_site_leader == 1
+        expr: skycube_site_seal_lag_seconds > 120 and skycube_site_leader == 1 and skycube_site_silent_leases == 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The site of {{ $labels.instance }} is not sealing time", runbook: a-window-is-stuck}

@@ -39,6 +39,7 @@ paths:
       parameters:
         - {name: Skycube-Producer, in: header, description: "Names that begin with skycube-mark: are the shipper's.", schema: {type: string, maxLength: 128}}
         - {name: Skycube-Sequence, in: header, schema: {type: integer, minimum: 0}}
+        - {name: Skycube-Sent-Through, in: header, description: Takes or renews the producer's lease., schema: {type: integer}}
         - {name: Skycube-Site, in: header, description: A node of another site replies 421., schema: {type: string}}
         - {name: Content-Encoding, in: header, schema: {enum: [gzip, zstd]}}
       requestBody:
@@ -70,6 +71,56 @@ paths:
       requestBody: {required: true, content: {application/x-protobuf: {}, application/json: {}}}
       responses:
         "200": {description: OTLP's reply., content: {application/x-protobuf: {}, application/json: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/leases:
+    get:
+      tags: [site]
+      summary: The producers for which the site holds its seal
+      responses:
+        "200":
+          description: The one that is furthest behind comes first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [site, clock, sealed_before, producer_wait_ms, leases]
+                properties:
+                  site: {type: string}
+                  clock: {type: integer}
+                  sealed_before: {type: integer}
+                  producer_wait_ms: {type: integer}
+                  leases:
+                    type: array
+                    items:
+                      type: object
+                      required: [producer, address, sent_through, renewed_at, state]
+                      properties:
+                        producer: {type: string}
+                        address: {type: string}
+                        sent_through: {type: integer}
+                        renewed_at: {type: integer}
+                        state: {enum: [current, silent, overdue]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/leases/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put:
+      tags: [site]
+      summary: Take or renew a producer's lease without a batch
+      security: [{ingest: []}]
+      parameters:
+        - {name: Skycube-Sequence, in: header, required: true, description: The number of the producer's next batch., schema: {type: integer, minimum: 0}}
+        - {name: Skycube-Sent-Through, in: header, required: true, schema: {type: integer}}
+      responses:
+        "200": {$ref: "#/components/responses/Lease"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      tags: [site]
+      summary: Give a lease back, or end it
+      security: [{ingest: []}, {operator: []}]
+      parameters:
+        - {name: Skycube-Sequence, in: header, description: "From the producer itself: its next number, which this uses up.", schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {$ref: "#/components/responses/Lease"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rejected:
     get:
@@ -313,6 +364,19 @@ components:
     Problem:
       description: RFC 9457. 429, 503 and 507 carry Retry-After.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Lease:
+      description: The request is fsynced on two nodes.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [producer, held, sent_through, sealed_before, clock]
+            properties:
+              producer: {type: string}
+              held: {type: boolean, description: Whether the producer has a lease now.}
+              sent_through: {type: [integer, "null"]}
+              sealed_before: {type: integer}
+              clock: {type: integer, description: The site's.}
     Prometheus: {description: Prometheus's text format., content: {text/plain: {}}}
     Query: {description: The query., content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
     Answer: {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
@@ -321,6 +385,10 @@ components:
     Names: {type: array, items: {type: string}}
     Duration: {type: string, pattern: "^[0-9]+(ms|s|m|h|d)$"}
     Degradations: {type: array, items: {enum: [time, dimensions, sketch]}}
+    LineRanges:
+      description: For a named producer with over 100 bad lines, the first and last number of each run of them.
+      type: array
+      items: {type: array, minItems: 2, maxItems: 2, items: {type: integer}}
     Rejections:
       type: array
       maxItems: 100
@@ -337,7 +405,9 @@ components:
         column: {type: integer}
         existing: {$ref: "#/components/schemas/Query"}
         newest_sequence: {type: integer}
+        out_of_service: {enum: [not_yet, retired, written_off], description: Why no answer would count the batch. It is not saved.}
         rejected: {$ref: "#/components/schemas/Rejections"}
+        rejected_lines: {$ref: "#/components/schemas/LineRanges"}
         rejected_count: {type: integer}
         kept_from: {type: integer}
         routes: {$ref: "#/components/schemas/Names", description: What the node does serve.}
@@ -349,8 +419,10 @@ components:
         saved: {type: integer}
         late: {type: integer}
         uncounted: {type: integer, description: "If there are any, the saved records that lie outside the site's time in service."}
+        in_service: {type: object, description: It comes with uncounted., properties: {since: {type: integer}, until: {type: integer}}}
         sealed_before: {type: integer}
         rejected: {$ref: "#/components/schemas/Rejections"}
+        rejected_lines: {$ref: "#/components/schemas/LineRanges"}
         rejected_count: {type: integer}
     Query:
       type: object
@@ -398,6 +470,7 @@ components:
               through: {type: integer}
               complete: {type: boolean}
               late: {type: integer}
+              silent_producers: {type: integer, description: Producers with a lease whose records the window may lack.}
               data_loss: {type: boolean, description: The site may have lost records of this window or is sending it again after a loss.}
               degraded_by: {$ref: "#/components/schemas/Degradations"}
         missing: {$ref: "#/components/schemas/Names"}
@@ -467,6 +540,7 @@ components:
         bytes_per_minute: {type: integer}
         link_bytes_per_second: {type: integer, description: The site's own estimate.}
         backlog_bytes: {type: integer}
+        silent_producers: {type: integer, description: Producers with a lease that have fallen silent.}
         windows_owed: {type: integer, description: Ended windows that it should have completed by now.}
         ms_to_final: {type: [integer, "null"], description: Expected from the backlog and the rate.}
         degraded_by: {$ref: "#/components/schemas/Degradations"}

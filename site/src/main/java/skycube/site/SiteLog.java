@@ -51,7 +51,13 @@ public interface SiteLog extends ControlLog, AutoCloseable {
     }
 
     /** A line that was not saved, numbered from 1. */
-    record Rejection(int line, String error) {}
+    record Rejection(int line, String error) {
+        /** A receipt explains only so many. */
+        public static final int MAX_LISTED = 100;
+    }
+
+    /** The lines from the first to the last, numbered from 1, of which each is rejected or blank. */
+    record LineRange(int first, int last) {}
 
     /**
      * All that decides a body's rejected lines, apart from the body itself and the schema.
@@ -63,12 +69,55 @@ public interface SiteLog extends ControlLog, AutoCloseable {
         public static final ParseContext UNKNOWN = new ParseContext(0, 0);
     }
 
-    /** @param rejected the first hundred */
+    /**
+     * One request of a producer without a name, by which a retry is told from another batch with an equal body.
+     *
+     * @param id unique within the site, and never 0
+     * @param digest of the body, the token and the producer's address
+     * @param differsThrough it is no retry of the equal bodies that were saved up to this position
+     * @param repeats the id of the failed attempt that it repeats, or 0
+     */
+    record Attempt(long id, long digest, long differsThrough, long repeats) {
+        public static final long RETRY_WITHIN_MILLIS = 600_000;
+    }
+
+    /**
+     * @param rejected the first hundred
+     * @param renewal of the sender's lease, which takes effect together with the batch
+     * @param attempt only a batch without a sender has one
+     */
     record Submission(
-            @Nullable Sender sender, Batch batch, List<Rejection> rejected, int rejectedCount, ParseContext context) {
+            @Nullable Sender sender,
+            Batch batch,
+            List<Rejection> rejected,
+            int rejectedCount,
+            ParseContext context,
+            LeaseRequest.@Nullable Renew renewal,
+            @Nullable Attempt attempt) {
+        public Submission(
+                @Nullable Sender sender,
+                Batch batch,
+                List<Rejection> rejected,
+                int rejectedCount,
+                ParseContext context) {
+            this(sender, batch, rejected, rejectedCount, context, null, null);
+        }
+
         /** For a batch that was not parsed from a body. */
         public Submission(@Nullable Sender sender, Batch batch, List<Rejection> rejected, int rejectedCount) {
             this(sender, batch, rejected, rejectedCount, ParseContext.UNKNOWN);
+        }
+
+        public Submission withRenewal(LeaseRequest.@Nullable Renew other) {
+            return new Submission(sender, batch, rejected, rejectedCount, context, other, attempt);
+        }
+
+        public Submission withAttempt(Attempt other) {
+            return new Submission(sender, batch, rejected, rejectedCount, context, renewal, other);
+        }
+
+        public Submission withBatch(Batch other) {
+            return new Submission(sender, other, rejected, rejectedCount, context, renewal, attempt);
         }
     }
 
@@ -78,8 +127,9 @@ public interface SiteLog extends ControlLog, AutoCloseable {
      * The batch is fsynced on two nodes.
      *
      * @param uncounted how many of the saved records were booked outside the site's time in service. The log leaves it 0.
-     * @param parseAgainIn null unless the batch was saved before and the log has dropped its {@code rejected}. Parsing
+     * @param parseAgainIn null unless the batch was saved before and the log does not know all its bad lines. Parsing
      *     the body in this context gives that list again.
+     * @param rejectedLines where all the bad lines are, if {@code rejected} lists only some. The log leaves it empty.
      */
     record Receipt(
             long position,
@@ -89,27 +139,49 @@ public interface SiteLog extends ControlLog, AutoCloseable {
             long sealedBefore,
             List<Rejection> rejected,
             int rejectedCount,
-            @Nullable ParseContext parseAgainIn)
+            @Nullable ParseContext parseAgainIn,
+            List<LineRange> rejectedLines)
             implements Outcome {
         public Receipt(
                 long position, int saved, int late, long sealedBefore, List<Rejection> rejected, int rejectedCount) {
-            this(position, saved, late, 0, sealedBefore, rejected, rejectedCount, null);
+            this(position, saved, late, 0, sealedBefore, rejected, rejectedCount, null, List.of());
         }
 
         public Receipt withRejected(List<Rejection> lines) {
-            return new Receipt(position, saved, late, uncounted, sealedBefore, lines, rejectedCount, null);
+            return withRejected(lines, List.of());
+        }
+
+        public Receipt withRejected(List<Rejection> lines, List<LineRange> all) {
+            return new Receipt(position, saved, late, uncounted, sealedBefore, lines, rejectedCount, null, all);
         }
 
         public Receipt withUncounted(int records) {
-            return new Receipt(position, saved, late, records, sealedBefore, rejected, rejectedCount, parseAgainIn);
+            return new Receipt(
+                    position, saved, late, records, sealedBefore, rejected, rejectedCount, parseAgainIn, rejectedLines);
         }
 
         public Receipt withoutRejected(ParseContext context) {
-            return new Receipt(position, saved, late, uncounted, sealedBefore, List.of(), rejectedCount, context);
+            return new Receipt(
+                    position, saved, late, uncounted, sealedBefore, List.of(), rejectedCount, context, List.of());
         }
     }
 
     record Conflict(long newestSequence) implements Outcome {}
+
+    /**
+     * The batch is not saved, since it may repeat one of those attempts, whose equal bodies are.
+     *
+     * @param newestPosition of those bodies
+     */
+    record EqualBodies(List<Long> attempts, long newestPosition) implements Outcome {}
+
+    /**
+     * A {@link LeaseRequest} is fsynced on two nodes.
+     *
+     * @param lease null if the producer has none now
+     * @param isKnown whether it has one, or has lately had one
+     */
+    record LeaseReceipt(@Nullable Lease lease, boolean isKnown, long sealedBefore) implements Outcome {}
 
     /** The batch may or may not be saved. */
     record Refusal(Trouble trouble, String detail) implements Outcome {}
@@ -118,8 +190,10 @@ public interface SiteLog extends ControlLog, AutoCloseable {
         OVERLOADED,
         UNAVAILABLE,
         DISK_FULL,
-        /** The batch is surely not saved, and sending it again does not help. */
-        WRITTEN_OFF
+        /** After this and the next two, the batch is surely not saved, since no answer would count it. */
+        WRITTEN_OFF,
+        RETIRED,
+        NOT_YET_IN_SERVICE
     }
 
     enum Role {

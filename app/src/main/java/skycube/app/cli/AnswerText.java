@@ -71,21 +71,26 @@ final class AnswerText {
                                 complete)
                 + names("; MISSING: ", answer.path("missing"))
                 + names("; written off: ", answer.path("written_off"))
-                + dataLosses(sites);
+                + marks(sites);
     }
 
-    /** Whether a site was written off, or has lost data, so that even a final answer may lack saved records. */
+    /** Whether a site was written off, has lost data or had silent producers, so that even a final answer may lack records. */
     static boolean mayLackRecords(JsonNode answer) {
         return !answer.path("written_off").isEmpty()
-                || !dataLosses(answer.get("sites")).isEmpty();
+                || !marks(answer.get("sites")).isEmpty();
     }
 
-    private static String dataLosses(JsonNode sites) {
+    private static String marks(JsonNode sites) {
+        return sitesWith("data_loss", "; LOST DATA: ", sites)
+                + sitesWith("silent_producers", "; SILENT PRODUCERS at ", sites);
+    }
+
+    private static String sitesWith(String mark, String label, JsonNode sites) {
         String names = sites.propertyStream()
-                .filter(site -> site.getValue().has("data_loss"))
+                .filter(site -> site.getValue().has(mark))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.joining(", "));
-        return names.isEmpty() ? "" : "; LOST DATA: " + names;
+        return names.isEmpty() ? "" : label + names;
     }
 
     private static String names(String label, JsonNode names) {

@@ -79,11 +79,16 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
                 .valueStream()
                 .filter(site -> site.hasNonNull("finals_held_after") && !site.hasNonNull("refused"))
                 .map(StatusCommand::hold);
+        Stream<String> silences = status.get("sites")
+                .valueStream()
+                .filter(StatusCommand::hasSilentProducers)
+                .map(StatusCommand::silence);
         return Stream.of(
                         status.get("warnings").valueStream().map(JsonNode::asText),
                         refusals,
                         doubts,
                         holds,
+                        silences,
                         keeping(status))
                 .flatMap(notes -> notes)
                 .map(note -> "\n\nNote that " + note + ".")
@@ -116,6 +121,17 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
                 .formatted(
                         site.get("site").asText(),
                         Instant.ofEpochMilli(site.get("finals_held_after").asLong()));
+    }
+
+    private static boolean hasSilentProducers(JsonNode site) {
+        return site.path("silent_producers").asInt() > 0
+                && !site.path("retired").asBoolean();
+    }
+
+    private static String silence(JsonNode site) {
+        return ("%2$s of the producers at %1$s have fallen silent, so its finals wait for them, and are marked once the wait has run out."
+                        + " `skycube lease list %1$s` names them")
+                .formatted(site.get("site").asText(), site.get("silent_producers"));
     }
 
     private static String doubt(JsonNode site) {
@@ -160,6 +176,9 @@ public final class StatusCommand implements Subcommand, Callable<Integer> {
         }
         if (!site.get("reachable").asBoolean()) {
             return site.hasNonNull("refused") ? "REFUSED" : "MISSING";
+        }
+        if (hasSilentProducers(site)) {
+            return "SILENT PRODUCERS";
         }
         return site.get("degraded_by").isEmpty() ? "ok" : "degraded: " + Terminal.joined(site.get("degraded_by"));
     }

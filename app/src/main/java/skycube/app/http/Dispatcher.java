@@ -138,7 +138,7 @@ final class Dispatcher extends Handler.Abstract {
                 .flatMap(header ->
                         tokens.bearerOf(header.substring(SCHEME.length()).strip()))
                 .orElseThrow(() -> new Problem(401, "send " + needed + " as \"Authorization: Bearer TOKEN\""));
-        if (bearer.isOperator() != needsOperator) {
+        if (bearer.isOperator() != needsOperator && access != Routes.Access.INGEST_OR_OPERATOR) {
             throw new Problem(403, "this needs " + needed);
         }
         return bearer.name();

@@ -16,6 +16,7 @@ public final class Routes {
     public enum Access {
         PUBLIC,
         INGEST,
+        INGEST_OR_OPERATOR,
         OPERATOR
     }
 

@@ -77,7 +77,7 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
 
     private void reportSites(Metrics metrics) {
         String help =
-                "Sites that the answer covers, covers completely, misses, leaves out, or has after a loss of data.";
+                "Sites that the answer covers, covers completely, misses, leaves out, or has after a loss of data or with silent producers.";
         ObjLongConsumer<String> sites =
                 (state, count) -> metrics.gauge("skycube_answer_sites", help, count, "query", query, "state", state);
         sites.accept("covered", answer.sites().size());
@@ -89,6 +89,11 @@ record AnswerMetrics(String query, List<String> keyColumns, Answer answer) {
         sites.accept(
                 "data_loss",
                 answer.sites().stream().filter(Answer.Coverage::dataLoss).count());
+        sites.accept(
+                "silent_producers",
+                answer.sites().stream()
+                        .filter(site -> site.silentProducers() > 0)
+                        .count());
     }
 
     private void report(Row row, Map<String[], Integer> seen, Metrics metrics) {

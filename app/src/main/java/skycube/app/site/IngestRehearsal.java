@@ -31,7 +31,7 @@ final class IngestRehearsal {
             var sequence = new Intake.Sequence("rehearsal", batch);
             var request =
                     new Intake.Request(new ByteArrayInputStream(body), Format.NDJSON, Encoding.IDENTITY, sequence, "");
-            Json.MAPPER.writeValueAsBytes(RecordsApi.toJson((Receipt) intake.take(request)));
+            Json.MAPPER.writeValueAsBytes(Receipts.toJson((Receipt) intake.take(request)));
         }
     }
 

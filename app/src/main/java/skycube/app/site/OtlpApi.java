@@ -19,26 +19,25 @@ record OtlpApi(RecordsApi records) {
     private static final int REJECTED_LOG_RECORDS = 1 << 3;
     private static final int ERROR_MESSAGE = 2 << 3 | 2;
 
-    void save(Call call) throws IOException {
-        Receipt receipt = take(call);
-        if (receipt.saved() == 0 && receipt.rejectedCount() > 0) {
-            throw RecordsApi.noGoodLine(receipt);
-        }
-        if (RecordsApi.mediaType(call).equals(PROTOBUF)) {
-            call.reply(200, PROTOBUF, protobufReply(receipt));
-        } else {
-            call.reply(200, jsonReply(receipt));
-        }
-    }
-
-    private Receipt take(Call call) throws IOException {
+    void save(Call call) throws IOException, InterruptedException {
         try {
-            return records.take(call, OtlpApi::formatOf);
+            records.serve(call, OtlpApi::formatOf, receipt -> replyTo(receipt, RecordsApi.mediaType(call)));
         } catch (Problem problem) {
             // OTLP's clients would drop a batch on these two, which are worth another try.
             boolean retry = problem.status() == 507 || problem.status() == 408;
             throw retry ? new Problem(503, String.valueOf(problem.getMessage())) : problem;
         }
+    }
+
+    private static RecordsApi.Reply replyTo(Receipt receipt, String mediaType) throws IOException {
+        if (receipt.saved() == 0 && receipt.rejectedCount() > 0) {
+            throw Receipts.noGoodLine(receipt);
+        }
+        return new RecordsApi.Reply(
+                mediaType,
+                mediaType.equals(PROTOBUF)
+                        ? protobufReply(receipt)
+                        : Json.MAPPER.writeValueAsBytes(jsonReply(receipt)));
     }
 
     private static Format formatOf(String mediaType) {
@@ -48,7 +47,8 @@ record OtlpApi(RecordsApi records) {
             default ->
                 throw new Problem(
                         415,
-                        "Content-Type: expected %s or application/json, found \"%s\"".formatted(PROTOBUF, mediaType));
+                        "Content-Type: expected %s or application/json, found %s"
+                                .formatted(PROTOBUF, ProducerHeaders.quoted(mediaType)));
         };
     }
 

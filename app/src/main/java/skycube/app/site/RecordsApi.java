@@ -3,10 +3,11 @@ package skycube.app.site;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import skycube.app.http.Call;
 import skycube.app.http.Json;
@@ -16,48 +17,43 @@ import skycube.site.SiteLog;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
+import skycube.site.ingest.Attempts;
 import skycube.site.ingest.BodyException;
 import skycube.site.ingest.Encoding;
 import skycube.site.ingest.Format;
 import skycube.site.ingest.Intake;
 import skycube.site.ingest.RejectedLines;
+import skycube.site.ingest.UnnamedRequest;
+import skycube.wire.FleetSite;
 
 /** {@code POST /v1/records}, and the sample of what it rejected. */
-final class RecordsApi {
-    private static final Pattern PRODUCER = Pattern.compile("[!-~]{1,128}");
-    private static final Pattern SEQUENCE = Pattern.compile("\\d{1,19}");
+record RecordsApi(
+        Supplier<FleetSite> member,
+        Intake intake,
+        Attempts attempts,
+        Runnable requireServing,
+        Supplier<SiteLog.Expected> expect) {
     /** A client that is still sending cannot hear a refusal, so this much more of its body is read and dropped. */
     private static final long MAX_DRAINED_BYTES = 64 << 20;
 
-    private final String site;
-    private final Intake intake;
-    private final Runnable requireServing;
-    private final Supplier<SiteLog.Expected> expect;
+    /** Within a site, a socket that has been closed answers a write with a reset in far less than this. */
+    private static final Duration RESET_WAIT = Duration.ofMillis(200);
 
-    RecordsApi(String site, Intake intake, Runnable requireServing, Supplier<SiteLog.Expected> expect) {
-        this.site = site;
-        this.intake = intake;
-        this.requireServing = requireServing;
-        this.expect = expect;
+    /** The body of a 200. */
+    record Reply(String contentType, byte[] body) {}
+
+    /** Makes the reply for a receipt, or throws a {@link Problem}. */
+    interface Replier {
+        Reply replyTo(Receipt receipt) throws IOException;
     }
 
-    void save(Call call) throws IOException {
-        Receipt receipt = take(call, RecordsApi::formatOf);
-        if (receipt.saved() == 0) {
-            throw noGoodLine(receipt);
-        }
-        call.reply(200, toJson(receipt));
-    }
-
-    static ObjectNode toJson(Receipt receipt) {
-        ObjectNode json = Json.object()
-                .put("position", receipt.position())
-                .put("saved", receipt.saved())
-                .put("late", receipt.late())
-                .put("sealed_before", receipt.sealedBefore())
-                .putPOJO("rejected", receipt.rejected())
-                .put("rejected_count", receipt.rejectedCount());
-        return receipt.uncounted() > 0 ? json.put("uncounted", receipt.uncounted()) : json;
+    void save(Call call) throws IOException, InterruptedException {
+        serve(call, RecordsApi::formatOf, receipt -> {
+            if (receipt.saved() == 0) {
+                throw Receipts.noGoodLine(receipt);
+            }
+            return new Reply("application/json", Json.MAPPER.writeValueAsBytes(Receipts.toJson(receipt, member.get())));
+        });
     }
 
     void listRejected(Call call) throws IOException {
@@ -76,12 +72,46 @@ final class RecordsApi {
     }
 
     /** @param formats tells the format from the media type, or throws a 415 */
-    Receipt take(Call call, Function<String, Format> formats) throws IOException {
+    void serve(Call call, Function<String, Format> formats, Replier replier) throws IOException, InterruptedException {
+        if (ProducerHeaders.isNamed(call)) {
+            Reply reply = replier.replyTo(take(call, formats, null));
+            call.reply(200, reply.contentType, reply.body);
+            return;
+        }
+        try (var unnamed = new UnnamedRequest(attempts, call.peer() + " " + call.bearer(), call::hasHungUp)) {
+            deliver(call, replier.replyTo(Receipts.shortened(take(call, formats, unnamed))));
+            unnamed.onAnswered();
+        }
+    }
+
+    /**
+     * Throws if the reply has surely not arrived. A client that has timed out looks just like one that has only closed its
+     * sending side and still reads. So such a client gets the reply in two writes, of which the second fails if it is gone.
+     */
+    private static void deliver(Call call, Reply reply) throws IOException, InterruptedException {
+        if (!call.hasHungUp()) {
+            call.reply(200, reply.contentType, reply.body);
+            return;
+        }
+        OutputStream out = call.stream(reply.contentType);
+        out.write(reply.body);
+        out.flush();
+        Thread.sleep(RESET_WAIT);
+        out.close();
+    }
+
+    private Receipt take(Call call, Function<String, Format> formats, @Nullable UnnamedRequest unnamed)
+            throws IOException {
         InputStream body = call.bodyStream();
         try (var _ = expect.get()) {
-            SiteHeader.requireSite(call, site);
+            SiteHeader.requireSite(call, member.get().name());
             var request = new Intake.Request(
-                    body, formats.apply(mediaType(call)), encodingOf(call), sequenceOf(call), call.peer());
+                    body,
+                    formats.apply(mediaType(call)),
+                    encodingOf(call),
+                    ProducerHeaders.ofBatch(call),
+                    call.peer(),
+                    unnamed);
             requireServing.run(); // Until it serves, a node does not know the site's time, by which lines are judged.
             return receiptOf(intake.take(request));
         } catch (BodyException e) {
@@ -105,31 +135,9 @@ final class RecordsApi {
                                 "this producer's newest batch has sequence " + newest
                                         + ": send that very body again, or go on with a higher number")
                         .with("newest_sequence", newest);
-            case Refusal(SiteLog.Trouble trouble, String detail) ->
-                throw new Problem(
-                        statusOf(trouble),
-                        detail
-                                + (trouble == SiteLog.Trouble.WRITTEN_OFF
-                                        ? ". The batch is not saved"
-                                        : "; the batch may or may not be saved, so send it again"));
-        };
-    }
-
-    static Problem noGoodLine(Receipt receipt) {
-        String detail = receipt.rejected().stream()
-                .findFirst()
-                .map(first -> "no line is good; line %d: %s".formatted(first.line(), first.error()))
-                .orElse("the body holds no records");
-        return new Problem(400, detail)
-                .with("rejected", receipt.rejected())
-                .with("rejected_count", receipt.rejectedCount());
-    }
-
-    private static int statusOf(SiteLog.Trouble trouble) {
-        return switch (trouble) {
-            case OVERLOADED -> 429;
-            case UNAVAILABLE, WRITTEN_OFF -> 503;
-            case DISK_FULL -> 507;
+            case Refusal refusal -> throw Refusals.problemOf(refusal, "the batch");
+            case SiteLog.EqualBodies _, SiteLog.LeaseReceipt _ ->
+                throw new IllegalStateException("a batch got " + outcome);
         };
     }
 
@@ -150,8 +158,8 @@ final class RecordsApi {
             default ->
                 throw new Problem(
                         415,
-                        "Content-Type: expected application/x-ndjson, or application/json for an array, found \""
-                                + mediaType + "\"");
+                        "Content-Type: expected application/x-ndjson, or application/json for an array, found "
+                                + ProducerHeaders.quoted(mediaType));
         };
     }
 
@@ -165,26 +173,10 @@ final class RecordsApi {
             case "", "identity" -> Encoding.IDENTITY;
             case "gzip", "x-gzip" -> Encoding.GZIP;
             case "zstd" -> Encoding.ZSTD;
-            default -> throw new Problem(415, "Content-Encoding: expected gzip, zstd or none, found \"" + name + "\"");
+            default ->
+                throw new Problem(
+                        415, "Content-Encoding: expected gzip, zstd or none, found " + ProducerHeaders.quoted(name));
         };
-    }
-
-    private static Intake.@Nullable Sequence sequenceOf(Call call) {
-        String producer = call.header("Skycube-Producer");
-        String number = call.header("Skycube-Sequence");
-        if (producer == null && number == null) {
-            return null;
-        }
-        if (producer == null || number == null) {
-            throw new Problem(400, "send both Skycube-Producer and Skycube-Sequence, or neither");
-        }
-        if (!PRODUCER.matcher(producer).matches()) {
-            throw new Problem(400, "Skycube-Producer: expected 1 to 128 printable ASCII characters, without spaces");
-        }
-        if (!SEQUENCE.matcher(number).matches() || Long.parseUnsignedLong(number) < 0) {
-            throw new Problem(400, "Skycube-Sequence: expected a number from 0 to 2^63 - 1, found \"" + number + "\"");
-        }
-        return new Intake.Sequence(producer, Long.parseLong(number));
     }
 
     private static String lowerCase(@Nullable String header) {

@@ -7,6 +7,7 @@ import skycube.site.Retention;
 import skycube.site.SiteLog;
 import skycube.site.ingest.Intake;
 import skycube.site.log.ReplicatedLog;
+import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.SiteSettings;
 import skycube.site.uplink.Uplink;
 import skycube.site.views.SiteCube;
@@ -38,6 +39,12 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loo
         metrics.gauge("skycube_site_reachable_peers", "Of the site's two other nodes.", figures.reachablePeers());
         metrics.gauge(
                 "skycube_site_producers", "Names that the site remembers, of at most 500,000.", log.producerCount());
+        LeaseSummary leases = log.leaseSummary();
+        metrics.gauge("skycube_site_leases", "Producers with a lease, of at most 50,000.", leases.count());
+        metrics.gauge(
+                "skycube_site_silent_leases",
+                "Of those, the ones whose producers have fallen silent.",
+                leases.silent());
         metrics.gauge("skycube_site_record_bytes", "What the saved records take on disk.", figures.recordBytes());
         metrics.gauge("skycube_site_waiting_bytes", "Batches on their way into the log.", figures.waitingBytes());
         metrics.gauge("skycube_site_suspect_segments", "Segments that may be damaged.", figures.suspectSegments());
@@ -55,6 +62,10 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loo
                 "skycube_site_lateness_seconds",
                 "How long after its time a record may be sent.",
                 settings.latenessMillis() / 1e3);
+        metrics.gauge(
+                "skycube_site_producer_wait_seconds",
+                "How long the site holds its seal for a silent producer.",
+                settings.producerWaitMillis() / 1e3);
     }
 
     private void reportCube(Metrics metrics) {
@@ -111,6 +122,10 @@ record SiteMetrics(ReplicatedLog log, SiteCube cube, Intake intake, LinkLoop loo
         metrics.counter("skycube_ingest_bytes_total", "Bytes of bodies, once decoded.", stats.decodedBytes());
         metrics.counter("skycube_ingest_records_total", "Records in this node's receipts.", stats.savedRecords());
         metrics.counter("skycube_ingest_late_records_total", "Of those, the late ones.", stats.lateRecords());
+        metrics.counter(
+                "skycube_ingest_uncounted_records_total",
+                "Of those, the ones that were booked outside the site's time in service.",
+                stats.uncountedRecords());
         metrics.counter(
                 "skycube_ingest_rejected_lines_total",
                 "Bad lines. GET /v1/rejected shows the latest.",

@@ -71,6 +71,7 @@ final class SiteNode {
     private final ReplicatedLog log;
     private final CompiledCatalog catalog;
     private final Uplink uplink;
+    private final ServicePeriodCheck service;
     private final Intake intake;
     private final AnswerPages pages;
     /** Until the uplink exists, nothing may expire. */
@@ -93,7 +94,7 @@ final class SiteNode {
         uplink = new Uplink(uplinkParts);
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
-        var service = new ServicePeriodCheck(schema, this::member, log::append);
+        service = new ServicePeriodCheck(schema, this::member, log::sealedBefore, log::append);
         intake = new Intake(schema, log::time, service::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
@@ -114,15 +115,19 @@ final class SiteNode {
     }
 
     Routes routes() {
-        var records = new RecordsApi(node.site().name(), intake, this::role, log::expect);
+        var records = new RecordsApi(this::member, intake, log.attempts(), this::role, log::expect);
         var barrier = new ReadBarrier(log, progress);
         var export = new ExportApi(node.site().name(), schema, log.records(), barrier);
         var sql = new SqlApi(schema, this::member, log::fleetNews, cube, barrier, pages);
+        var leases = new LeasesApi(node.site().name(), log, service, barrier);
         return new Routes()
                 .health(this::health)
                 .metrics(node, new SiteMetrics(log, cube, intake, loop, uplink)::report)
                 .add("POST", "/v1/records", Access.INGEST, records::save)
                 .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save)
+                .add("PUT", "/v1/leases/{name}", Access.INGEST, leases::renew)
+                .add("DELETE", "/v1/leases/{name}", Access.INGEST_OR_OPERATOR, leases::end)
+                .add("GET", "/v1/leases", Access.OPERATOR, leases::list)
                 .add("GET", "/v1/records", Access.OPERATOR, export::export, "from", "to")
                 .add("POST", "/v1/sql", Access.OPERATOR, sql::answer, PageRequest.parametersAnd("cursor"))
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
@@ -194,6 +199,7 @@ final class SiteNode {
                                 new Retention(
                                         retention.recordsMillis(), retention.minutesMillis(), retention.hoursMillis()),
                                 node.site().latenessMillis())
+                        .withProducerWait(node.site().producerWaitMillis())
                         .with(node.topology().rollUp(node.isFromFirstRelease())),
                 () -> hubsNeedFrom.getAsLong(),
                 cube::rolledUpBefore,

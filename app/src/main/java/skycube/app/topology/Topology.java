@@ -24,7 +24,8 @@ public record Topology(
     /** @param via by hub, the address that stands in for its {@code link} */
     public record Hub(String name, Address http, Address link, Map<String, Address> via) {}
 
-    public record Site(Layout.Site layout, Map<String, Address> via, List<SiteNode> nodes) {
+    /** @param producerWaitMillis how long the site holds its seal for a silent producer with a lease */
+    public record Site(Layout.Site layout, long producerWaitMillis, Map<String, Address> via, List<SiteNode> nodes) {
         public long latenessMillis() {
             return layout.latenessMillis();
         }

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import skycube.cube.Place;
 import skycube.cube.Schema;
+import skycube.site.log.state.SiteSettings;
 import skycube.wire.Layout;
 
 /** Reads one topology, and checks what no single key can: that names and addresses are not used twice. */
@@ -66,7 +67,7 @@ final class TopologyReader {
     }
 
     private Topology.Site site(Setting site) {
-        site.allowing("name", "region", "home", "via", "nodes", "lateness", "since", "until");
+        site.allowing("name", "region", "home", "via", "nodes", "lateness", "producer_wait", "since", "until");
         var place = new Place(newName(site), site.get("region").text());
         String home = site.get("home").as(Setting::checkName, hubNames.getFirst());
         site.get("home").require(hubNames.contains(home), "expected one of the hubs: " + String.join(", ", hubNames));
@@ -77,7 +78,20 @@ final class TopologyReader {
         site.get("lateness").require(lateness <= MAX_LATENESS_MILLIS, "must be 1h at most");
         var nodes = site.get("nodes").items().stream().map(this::node).toList();
         site.get("nodes").require(nodes.size() == NODES_PER_SITE, "expected three nodes, found " + nodes.size());
-        return new Topology.Site(new Layout.Site(place, home, since, until, lateness), via(site.get("via")), nodes);
+        return new Topology.Site(
+                new Layout.Site(place, home, since, until, lateness),
+                producerWait(site.get("producer_wait"), lateness),
+                via(site.get("via")),
+                nodes);
+    }
+
+    /** A shorter wait would run out between two renewals. Hubs open no window that lies much over an hour beyond the seals. */
+    private static long producerWait(Setting setting, long lateness) {
+        long longest = MAX_LATENESS_MILLIS + 300_000 - lateness;
+        long wait = setting.as(Times::duration, Math.min(longest, SiteSettings.DEFAULT_PRODUCER_WAIT_MILLIS));
+        setting.require(
+                wait >= 5_000 && wait <= longest, "must be 5s at least, and together with lateness 65m at most");
+        return wait;
     }
 
     private Topology.SiteNode node(Setting node) {

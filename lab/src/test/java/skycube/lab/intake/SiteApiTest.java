@@ -8,6 +8,8 @@ import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +34,7 @@ import skycube.lab.client.Api.Reply;
 import skycube.lab.client.Wait;
 import skycube.lab.cluster.Blueprint;
 import skycube.lab.cluster.Cluster;
+import skycube.lab.cluster.NodeProcess;
 import skycube.lab.traffic.Profile;
 import skycube.lab.traffic.Traffic;
 
@@ -82,6 +85,60 @@ class SiteApiTest {
     }
 
     @Test
+    void aBodyWithoutANameIsARetryIfItsSenderGaveUpWaitingAndANewBatchIfItGotA200() throws Exception {
+        String body = line(now(), "/unnamed");
+        NodeProcess slow = cluster.node(producers.getFirst().name());
+        slow.pause();
+        try (Socket impatient = connect(0)) {
+            impatient.getOutputStream().write(rawPost(body));
+        } finally {
+            slow.resume();
+        }
+        Wait.until("the first is saved", Duration.ofMinutes(1), () -> saved("/unnamed") == 1);
+
+        assertThat(post(1, bytes(body), "Content-Type", NDJSON).status()).isEqualTo(200);
+        assertThat(saved("/unnamed")).isEqualTo(1);
+        assertThat(post(2, bytes(body), "Content-Type", NDJSON).status()).isEqualTo(200);
+        assertThat(saved("/unnamed")).isEqualTo(2);
+    }
+
+    @Test
+    void aSenderThatClosesOnlyItsOwnSideGetsIts200SoAnEqualBodyIsANewBatch() throws Exception {
+        String body = line(now(), "/half-closed");
+
+        assertThat(exchange(body)).startsWith("HTTP/1.1 200").contains("\"saved\":1");
+        assertThat(post(1, bytes(body), "Content-Type", NDJSON).status()).isEqualTo(200);
+        assertThat(saved("/half-closed")).isEqualTo(2);
+    }
+
+    @Test
+    void aReplyToAProducerWithoutANameIsUnder4096BytesWhateverItsBadLines() throws Exception {
+        String good = line(now(), "/short");
+        for (String status : List.of("null", '"' + "\\u0001😀".repeat(2_000) + '"')) {
+            String bad = good.replace(":200", ":" + status).repeat(200);
+            for (String body : List.of(bad, good + bad)) {
+                String reply = exchange(body);
+
+                assertThat(bytes(reply).length).isLessThan(4_096);
+                assertThat(reply).contains("\"rejected_count\":200", "\"error\":\"status: ");
+            }
+        }
+    }
+
+    @Test
+    void aNamedProducerIsToldWhereAllItsBadLinesAreAlsoOnARetry() throws Exception {
+        String good = line(now(), "/among");
+        byte[] body = bytes(good + "{}\n".repeat(150) + "\n{}\n" + good + "{}\n");
+
+        Reply first = post(0, body, named("keeper", 1));
+
+        assertThat(first.body().path("rejected_lines")).hasToString("[[2,153],[155,155]]");
+        assertThat(post(1, body, named("keeper", 1))).isEqualTo(first);
+        assertThat(post(2, bytes("{}\n".repeat(101)), named("keeper", 2)).body().path("rejected_lines"))
+                .hasToString("[[1,101]]");
+    }
+
+    @Test
     void anExportAtAnyNodeHasTheBatchWhoseReceiptHasJustCome() throws Exception {
         for (int i = 0; i < 30; i++) {
             Reply receipt = post(i % 3, bytes(line(now(), "/fresh" + i)), named("hasty", i));
@@ -123,6 +180,9 @@ class SiteApiTest {
         assertProblem(400, "both", post(0, good, "Content-Type", NDJSON, "Skycube-Producer", "p"));
         assertProblem(400, "Skycube-Sequence", post(0, good, named("p", -1)));
         assertProblem(400, "Skycube-Producer", post(0, good, named("p".repeat(129), 1)));
+        assertProblem(400, "needs both", post(0, good, "Content-Type", NDJSON, "Skycube-Sent-Through", "" + now()));
+        assertProblem(400, "milliseconds", post(0, good, named("p", 1, "Skycube-Sent-Through", "" + now() / 1_000)));
+        assertProblem(400, "any of /", post(0, good, named("a/b", 1, "Skycube-Sent-Through", "" + now())));
         assertProblem(400, "not valid gzip", post(0, good, named("p", 1, "Content-Encoding", "gzip")));
         assertProblem(400, "one array", post(0, good, "Content-Type", "application/json"));
         assertProblem(413, "16 MiB", post(0, new byte[20 << 20], "Content-Type", NDJSON));
@@ -275,6 +335,32 @@ class SiteApiTest {
     private static Reply post(int node, byte[] body, String... headers) throws IOException, InterruptedException {
         Api api = producers.get(node);
         return api.send(api.request("/v1/records").headers(headers).POST(BodyPublishers.ofByteArray(body)));
+    }
+
+    private static long saved(String path) throws IOException, InterruptedException {
+        var span = new Span(Span.sliceOf(now()) - 600_000, Span.sliceOf(now()) + 60_000);
+        String count = "SELECT count(*) AS n FROM requests WHERE path = '" + path + "'";
+        return sql(0, count, span).body().requiredAt("/rows/0/n").asLong();
+    }
+
+    /** Posts without a name, closes its side of the connection, and returns the whole reply as it was sent. */
+    private static String exchange(String body) throws IOException {
+        try (Socket socket = connect(0)) {
+            socket.getOutputStream().write(rawPost(body));
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    private static Socket connect(int node) throws IOException {
+        URI address = producers.get(node).address();
+        return new Socket(address.getHost(), address.getPort());
+    }
+
+    private static byte[] rawPost(String body) {
+        return bytes(
+                "POST /v1/records HTTP/1.1\r\nHost: site\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n%s"
+                        .formatted(producers.getFirst().token(), NDJSON, bytes(body).length, body));
     }
 
     private static String[] named(String producer, long sequence, String... more) {

@@ -76,7 +76,7 @@ abstract class OpenApiChecks {
                         ? operation(route).get("security")
                         : description.get("security");
                 for (var token : tokens.entrySet()) {
-                    if (!security.path(0).has(token.getKey())) {
+                    if (security.valueStream().noneMatch(way -> way.has(token.getKey()))) {
                         int status = send(
                                 role, route, route.split(" ")[1].replaceAll("\\{\\w+}", "1"), null, token.getValue());
                         assertThat(status)
@@ -141,6 +141,9 @@ abstract class OpenApiChecks {
         expect(200, "site", "POST /v1/logs", "", "{\"resourceLogs\": []}");
         expect(200, "site", "GET /v1/records?from=" + settled + "&to=" + (settled + 5_000), "", null);
         expect(200, "site", "GET /v1/rejected", "", null);
+        expect(200, "site", "PUT /v1/leases/{name}", "described", null);
+        expect(200, "site", "GET /v1/leases", "", null);
+        expect(200, "site", "DELETE /v1/leases/{name}", "described", null);
     }
 
     /** @param segments what stands for the template's braces, with spaces between */
@@ -164,6 +167,10 @@ abstract class OpenApiChecks {
                 .method(
                         route.split(" ")[0],
                         body == null ? HttpRequest.BodyPublishers.noBody() : HttpRequest.BodyPublishers.ofString(body));
+        if (route.contains("/v1/leases/")) {
+            request.header("Skycube-Sequence", "1")
+                    .header("Skycube-Sent-Through", Long.toString(System.currentTimeMillis()));
+        }
         var reply = client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
         try (InputStream content = reply.body()) {
             JsonNode described =

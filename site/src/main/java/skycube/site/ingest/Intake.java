@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -13,10 +14,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skycube.cube.Schema;
+import skycube.site.LeaseRequest;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.ParseContext;
 import skycube.site.SiteLog.Receipt;
-import skycube.site.SiteLog.Rejection;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
 import skycube.site.SiteTime;
@@ -27,22 +28,39 @@ public final class Intake {
     /** A reader keeps the arrays of its largest batch, so one that has read more than this is not kept. */
     private static final int MAX_RETAINED_BYTES = 2 << 20;
 
-    /** A producer's name for itself, and its number for this batch. */
-    public record Sequence(String producer, long number) {}
+    /**
+     * A producer's name for itself, and its number for this batch.
+     *
+     * @param sentThrough present if the batch takes or renews the producer's lease
+     */
+    public record Sequence(String producer, long number, OptionalLong sentThrough) {
+        public Sequence(String producer, long number) {
+            this(producer, number, OptionalLong.empty());
+        }
+    }
 
-    /** @param peer where it came from, to show beside its bad lines if it has no {@code sequence} */
+    /**
+     * @param peer where it came from, to show beside its lease, or beside its bad lines if it has no {@code sequence}
+     * @param unnamed recognises a retry if it has no {@code sequence}
+     */
     public record Request(
             InputStream body,
             Format format,
             Encoding encoding,
             @Nullable Sequence sequence,
-            String peer) {}
+            String peer,
+            @Nullable UnnamedRequest unnamed) {
+        public Request(InputStream body, Format format, Encoding encoding, @Nullable Sequence sequence, String peer) {
+            this(body, format, encoding, sequence, peer, null);
+        }
+    }
 
     /** Since the node started. A batch that is sent again counts again. */
-    public record Stats(long decodedBytes, long savedRecords, long lateRecords, long heldBytes) {}
+    public record Stats(
+            long decodedBytes, long savedRecords, long lateRecords, long uncountedRecords, long heldBytes) {}
 
     /** @param copy empty unless the producer has a name */
-    private record ReadBody(Submission submission, BodyCopy copy) {}
+    private record ReadBody(Submission submission, Parsed parsed, long hash, BodyCopy copy) {}
 
     private final Schema schema;
     private final Supplier<SiteTime> clock;
@@ -53,6 +71,7 @@ public final class Intake {
     private final LongAdder decodedBytes = new LongAdder();
     private final LongAdder savedRecords = new LongAdder();
     private final LongAdder lateRecords = new LongAdder();
+    private final LongAdder uncountedRecords = new LongAdder();
 
     /**
      * @param log see {@link skycube.site.SiteLog#append}
@@ -79,13 +98,14 @@ public final class Intake {
             if (submission.batch().size() == 0 && submission.sender() == null) {
                 return new Receipt(0, 0, 0, 0, submission.rejected(), submission.rejectedCount());
             }
-            Outcome outcome = log.apply(submission).join();
+            Outcome outcome = request.unnamed() instanceof UnnamedRequest unnamed
+                    ? unnamed.save(submission, body.hash(), log)
+                    : log.apply(submission).join();
             if (outcome instanceof Receipt receipt) {
                 savedRecords.add(receipt.saved());
                 lateRecords.add(receipt.late());
-                if (receipt.parseAgainIn() instanceof ParseContext first) {
-                    return receipt.withRejected(rejectionsOf(body.copy(), first, share));
-                }
+                uncountedRecords.add(receipt.uncounted());
+                return submission.sender() == null ? receipt : withAllBadLines(receipt, body, share);
             }
             return outcome;
         }
@@ -96,7 +116,12 @@ public final class Intake {
     }
 
     public Stats stats() {
-        return new Stats(decodedBytes.sum(), savedRecords.sum(), lateRecords.sum(), allowance.heldBytes());
+        return new Stats(
+                decodedBytes.sum(),
+                savedRecords.sum(),
+                lateRecords.sum(),
+                uncountedRecords.sum(),
+                allowance.heldBytes());
     }
 
     private ReadBody read(Request request, Allowance.Share share) throws BodyException {
@@ -109,8 +134,9 @@ public final class Intake {
             rejectedLines.add(parsed, sequence == null ? request.peer() : sequence.producer(), now.millis());
             Sender sender = sequence == null ? null : new Sender(sequence.producer(), sequence.number(), body.hash());
             var context = new ParseContext(now.millis(), request.format().ordinal());
-            return new ReadBody(
-                    new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context), copy);
+            var submission =
+                    new Submission(sender, parsed.batch(), parsed.rejections(), parsed.badLineCount(), context);
+            return new ReadBody(submission.withRenewal(renewalOf(request, now)), parsed, body.hash(), copy);
         } catch (BodyException e) {
             throw e;
         } catch (IOException e) {
@@ -118,14 +144,31 @@ public final class Intake {
         }
     }
 
+    private static LeaseRequest.@Nullable Renew renewalOf(Request request, SiteTime now) {
+        return request.sequence() instanceof Sequence(String producer, long number, OptionalLong sentThrough)
+                        && sentThrough.isPresent()
+                ? new LeaseRequest.Renew(producer, number, sentThrough.getAsLong(), request.peer(), now.millis())
+                : null;
+    }
+
+    /** A named producer may keep its bad lines, so it is told where they all are, also when it repeats a batch. */
+    private Receipt withAllBadLines(Receipt receipt, ReadBody body, Allowance.Share share) throws BodyException {
+        if (receipt.parseAgainIn() == null && receipt.rejected().size() == receipt.rejectedCount()) {
+            return receipt;
+        }
+        Parsed parsed = receipt.parseAgainIn() instanceof ParseContext first
+                ? parseAgain(body.copy(), first, share)
+                : body.parsed();
+        return receipt.withRejected(
+                parsed.rejections(), parsed.badLineCount() > Parsed.MAX_LISTED ? parsed.badRanges() : List.of());
+    }
+
     /** The log has recognised the body by its hash, so this gives the bad lines that the first receipt listed. */
-    private List<Rejection> rejectionsOf(BodyCopy body, ParseContext first, Allowance.Share share)
-            throws BodyException {
+    private Parsed parseAgain(BodyCopy body, ParseContext first, Allowance.Share share) throws BodyException {
         try {
             return parse(
-                            Format.values()[first.format()].toLines(body.replay(), schema, share),
-                            SiteTime.exactly(first.clockMillis()))
-                    .rejections();
+                    Format.values()[first.format()].toLines(body.replay(), schema, share),
+                    SiteTime.exactly(first.clockMillis()));
         } catch (BodyException e) {
             throw e;
         } catch (IOException e) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import skycube.cube.BatchBuilder;
 import skycube.cube.Schema;
+import skycube.site.SiteLog.LineRange;
 import skycube.site.SiteTime;
 
 /**
@@ -28,7 +29,9 @@ public final class NdjsonReader {
     private final BatchBuilder records;
     private final List<Parsed.BadLine> badLines = new ArrayList<>();
     private final byte[] usualBuffer = new byte[BUFFER_BYTES + SPARE_BYTES];
+    private final List<LineRange> badRanges = new ArrayList<>();
     private int badLineCount;
+    private int recordsAtLastBadLine;
     private int lineNumber;
 
     public NdjsonReader(Schema schema) {
@@ -46,6 +49,7 @@ public final class NdjsonReader {
     public Parsed read(InputStream in, SiteTime now) throws IOException {
         records.clear();
         badLines.clear();
+        badRanges.clear();
         badLineCount = 0;
         lineNumber = 0;
         byte[] buffer = usualBuffer;
@@ -62,7 +66,7 @@ public final class NdjsonReader {
         }
         buffer[filled] = '\n';
         readLines(buffer, filled, now);
-        return new Parsed(records.build(), List.copyOf(badLines), badLineCount);
+        return new Parsed(records.build(), List.copyOf(badLines), badLineCount, List.copyOf(badRanges));
     }
 
     private static int endOfWholeLines(byte[] buffer, int filled) {
@@ -97,14 +101,21 @@ public final class NdjsonReader {
             end++;
         }
         if (end > start && badLines.size() == Parsed.MAX_LISTED) {
-            badLineCount++;
+            countBadLine();
         } else if (end > start) {
             String excerpt = new String(buffer, from, Math.min(end - from, MAX_EXCERPT_BYTES), UTF_8);
             careful.read(buffer, from, end, nowMillis, records).ifPresent(error -> {
                 badLines.add(new Parsed.BadLine(lineNumber, error, excerpt));
-                badLineCount++;
+                countBadLine();
             });
         }
         return end;
+    }
+
+    /** Only a good line ends a range, so there are no more ranges than records, plus one. */
+    private void countBadLine() {
+        boolean continues = badLineCount++ > 0 && records.size() == recordsAtLastBadLine;
+        badRanges.add(new LineRange(continues ? badRanges.removeLast().first() : lineNumber, lineNumber));
+        recordsAtLastBadLine = records.size();
     }
 }

@@ -22,7 +22,7 @@ final class ForwardedCommands {
                     var _ = BatchCodec.decode(schema, save.encoded());
                     yield Optional.empty();
                 }
-                case Command.Remember _ -> Optional.empty();
+                case Command.Remember _, Command.ChangeLease _ -> Optional.empty();
                 case Command other ->
                     Optional.of("only the leader itself proposes a "
                             + other.getClass().getSimpleName());

@@ -18,6 +18,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status.Code;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import skycube.site.ingest.Attempts;
 
 /** What the nodes of a site ask of each other besides Raft: gRPC calls of plain bytes, at the log port. */
 enum PeerCall {
@@ -36,6 +37,8 @@ enum PeerCall {
     ROLL_UP(_ -> Duration.ofSeconds(10)),
     /** Settings, which the leader is to commit. Unlike a batch, they are taken while a disk is full. */
     CONFIGURE(_ -> Duration.ofSeconds(5)),
+    /** The id of an attempt that the node took, for whether it has ended without a 200. The reply waits for that end. */
+    ATTEMPT(_ -> Attempts.PATIENCE),
     /** Nothing, for a {@link ReadIndex.Report}. */
     READ_INDEX(_ -> Duration.ofSeconds(1));
 

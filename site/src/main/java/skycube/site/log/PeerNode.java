@@ -12,6 +12,7 @@ import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Now;
@@ -212,6 +213,12 @@ final class PeerNode implements SegmentRepairer.Source, PaneSource, RollUpSource
 
     CompletableFuture<ReadIndex.Report> readIndexReport() {
         return PeerCall.READ_INDEX.make(channel, new byte[0]).thenApply(ReadIndex.Report::decode);
+    }
+
+    CompletableFuture<Boolean> hasAttemptFailed(long id) {
+        return PeerCall.ATTEMPT
+                .make(channel, new ByteWriter().fixed(id).toArray())
+                .thenApply(reply -> new ByteReader(reply).flag());
     }
 
     Tunnel openTunnel() {

@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 import skycube.cube.Batch;
 import skycube.cube.CorruptException;
 import skycube.cube.Schema;
+import skycube.site.Lease;
 import skycube.site.SiteLog;
 import skycube.site.log.raft.EntryId;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.FleetNews;
+import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.Outcomes;
 import skycube.site.log.state.SiteSettings;
@@ -28,7 +30,7 @@ import skycube.wire.SettingHistory;
 import skycube.wire.vote.ControlMessages;
 import skycube.wire.vote.LogMark;
 
-/** This node's copy of the replicated state. Entries are applied under its lock; the getters need none. */
+/** This node's copy of the replicated state. Entries are applied under its lock; the summaries need none. */
 final class Replica {
     /** What other threads may know without waiting for the listener. */
     record Summary(
@@ -74,6 +76,7 @@ final class Replica {
 
     private volatile int producerCount;
     private volatile Supplier<LogMark> newestMark = () -> LogMark.NONE;
+    private volatile LeaseSummary leaseSummary = LeaseSummary.NONE;
 
     /** @param onEpoch is told the sealed time at which each epoch begins */
     Replica(Schema schema, BiConsumer<String, Batch> onNamedBatch, LongConsumer onEpoch) {
@@ -93,6 +96,15 @@ final class Replica {
 
     int producerCount() {
         return producerCount;
+    }
+
+    LeaseSummary leaseSummary() {
+        return leaseSummary;
+    }
+
+    /** It waits for the entry that is being applied. */
+    synchronized List<Lease> leases() {
+        return state == null ? List.of() : state.leases();
     }
 
     /** The listener hears nothing more until {@link #announceTo}. */
@@ -128,10 +140,11 @@ final class Replica {
                 publish(summary.applied(), applying, 0);
             }
             outcomes.add(outcome.map(Outcomes::encode).orElse(new byte[0]));
-            // A batch that is refused says nothing of how far its producer has got.
+            // A batch that is refused says nothing of how far its producer has got, and a lease says it exactly.
             if (outcome.filter(SiteLog.Receipt.class::isInstance).isPresent()
                     && command instanceof Command.Save save
                     && save.submission().sender() instanceof SiteLog.Sender sender
+                    && save.submission().renewal() == null
                     && !sender.isMark()) {
                 onNamedBatch.accept(sender.producer(), save.submission().batch());
             }
@@ -170,6 +183,7 @@ final class Replica {
 
     private void publish(EntryId applied, LogState from, int bytes) {
         producerCount = from.producerCount();
+        leaseSummary = from.leaseSummary();
         summary = new Summary(
                 applied,
                 from.position(),

@@ -14,18 +14,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skycube.cube.BatchBuilder;
 import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
 import skycube.cube.Disk;
 import skycube.cube.Now;
 import skycube.cube.Span;
+import skycube.site.Lease;
+import skycube.site.LeaseRequest;
 import skycube.site.PaneSource;
 import skycube.site.Records;
 import skycube.site.RollUpSource;
 import skycube.site.SiteLog;
 import skycube.site.SiteTime;
+import skycube.site.ingest.Attempts;
 import skycube.site.log.PeerNode.Attention;
 import skycube.site.log.raft.Hint;
 import skycube.site.log.raft.Incarnations;
@@ -36,6 +41,7 @@ import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.FleetNews;
 import skycube.site.log.state.Holdings;
+import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.Outcomes;
 import skycube.site.log.state.RollUpQuorum;
 import skycube.site.log.state.SealPolicy;
@@ -84,6 +90,7 @@ public final class ReplicatedLog implements SiteLog {
     private final SegmentFolder segments;
     private final SegmentStore store;
     private final List<PeerNode> peers;
+    private final Attempts attempts;
     private final Hint hint;
     private final CopyDetector copies;
     private final MemberNames names;
@@ -113,6 +120,10 @@ public final class ReplicatedLog implements SiteLog {
         peers = config.others().stream()
                 .map(member -> new PeerNode(member, fieldsDigest, tls, clock, surroundings::now))
                 .toList();
+        attempts = new Attempts(
+                config.node(),
+                peers.stream().collect(Collectors.toMap(PeerNode::name, peer -> peer::hasAttemptFailed)),
+                () -> surroundings.now().elapsed());
         segments = new SegmentFolder(config.folder().resolve("records"));
         store = new SegmentStore(segments, config.schema());
         segmentRepairer = new SegmentRepairer(store, segments, this::sourcesOfRecords, this::keptFromAtPeers);
@@ -206,13 +217,36 @@ public final class ReplicatedLog implements SiteLog {
 
     @Override
     public CompletableFuture<Outcome> append(Submission submission) {
+        return submit(() -> new Command.Save(submission, BatchCodec.encode(submission.batch())));
+    }
+
+    /** As {@link #append}, but a request that succeeds gets a {@link LeaseReceipt}. */
+    public CompletableFuture<Outcome> changeLease(LeaseRequest request) {
+        return submit(() -> new Command.ChangeLease(request));
+    }
+
+    /** As far as this node has applied the log. */
+    public List<Lease> leases() {
+        return replica.leases();
+    }
+
+    /** Cheap. */
+    public LeaseSummary leaseSummary() {
+        return replica.leaseSummary();
+    }
+
+    /** Tells which of this site's requests have ended without a 200. */
+    public Attempts attempts() {
+        return attempts;
+    }
+
+    private CompletableFuture<Outcome> submit(Supplier<Command> command) {
         Health health = health();
         if (health.role() == Role.NOT_SERVING) {
             return CompletableFuture.completedFuture(
                     new Refusal(isDiskFull ? Trouble.DISK_FULL : Trouble.UNAVAILABLE, health.detail()));
         }
-        byte[] command = Commands.encode(new Command.Save(submission, BatchCodec.encode(submission.batch())));
-        return admit(command, this::route).thenApply(Outcomes::decode);
+        return admit(Commands.encode(command.get()), this::route).thenApply(Outcomes::decode);
     }
 
     @Override
@@ -281,6 +315,11 @@ public final class ReplicatedLog implements SiteLog {
     @Override
     public LogHistory history() {
         return replica.summary().history();
+    }
+
+    /** As far as this node has applied the log. Cheap. */
+    public long sealedBefore() {
+        return replica.summary().sealedBefore();
     }
 
     /** How many producers' names the site remembers. Cheap. */
@@ -393,7 +432,14 @@ public final class ReplicatedLog implements SiteLog {
             sealer.onNodeRefusing(now);
         }
         sealer.onApplied(own.applied().index(), progress.committed(), now);
-        sealer.poll(term, replica.summary(), holdings(), savingPeers(isStuck), unsettledMillis, now);
+        sealer.poll(
+                term,
+                replica.summary(),
+                replica.leaseSummary(),
+                holdings(),
+                savingPeers(isStuck),
+                unsettledMillis,
+                now);
         if (term.isPresent()
                 && fullDisks().refusal().isPresent()
                 && !reachablePeers().isEmpty()) {
@@ -599,6 +645,9 @@ public final class ReplicatedLog implements SiteLog {
                                 new Span(in.varint(), in.varint()),
                                 in.varint()));
             case CONFIGURE -> proposeSettings(SiteSettings.read(in));
+            case ATTEMPT ->
+                attempts.hasFailedHere(in.fixed())
+                        .thenApply(failed -> new ByteWriter().flag(failed).toArray());
             case READ_INDEX -> readIndexReport().thenApply(ReadIndex.Report::encode);
         };
     }

@@ -10,9 +10,10 @@ import skycube.cube.Span;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.Commands;
 import skycube.site.log.state.Holdings;
+import skycube.site.log.state.LeaseSummary;
 import skycube.site.log.state.SealPolicy;
 
-/** Runs a {@link SealPolicy} while this node leads, and proposes the seals. Safe for any thread. */
+/** Runs a {@link SealPolicy} while this node leads, and proposes the seals and the notes by which leases run out. Safe for any thread. */
 final class Sealer {
     private final LogConfig config;
     private final Proposer proposer;
@@ -21,6 +22,7 @@ final class Sealer {
     private @Nullable SealPolicy policy;
     private OptionalLong term = OptionalLong.empty();
     private long expiredAsOf;
+    private long notedAt = Now.LONG_AGO;
     private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(new byte[0]);
 
     /** @param tick how often it is polled */
@@ -42,11 +44,12 @@ final class Sealer {
     void poll(
             OptionalLong leadingTerm,
             Replica.Summary state,
+            LeaseSummary leases,
             Holdings held,
             int reachable,
             long unsettledMillis,
             Now now) {
-        long before = due(leadingTerm, state, reachable, unsettledMillis, now);
+        long before = Math.min(due(leadingTerm, state, reachable, unsettledMillis, now), leases.sealLimit());
         if (before > state.sealedBefore() && pending.isDone()) {
             long neededFrom = Math.max(0, config.neededFrom().getAsLong());
             Command command = state.sealedBefore() == 0 && !state.settings().equals(config.settings())
@@ -54,6 +57,12 @@ final class Sealer {
                     : new Command.Seal(
                             before, Math.min(held.keepFrom(neededFrom), before), Math.min(neededFrom, before));
             pending = proposer.propose(Commands.encode(command));
+        } else if (leadingTerm.isPresent()
+                && reachable > 0
+                && leases.needsNote(now.since(notedAt))
+                && pending.isDone()) {
+            notedAt = now.elapsed();
+            pending = proposer.propose(Commands.encode(new Command.NoteServing(now.wall())));
         }
     }
 

@@ -23,6 +23,7 @@ import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
+import skycube.site.SiteLog.Trouble;
 import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
@@ -35,6 +36,7 @@ class ServicePeriodCheckTest {
     private final ServicePeriodCheck check = new ServicePeriodCheck(
             Schema.CDN,
             () -> site,
+            log::sealedBefore,
             submission -> CompletableFuture.completedFuture(
                     log.apply(new Command.Save(submission, BatchCodec.encode(submission.batch())))
                             .orElseThrow()));
@@ -62,6 +64,28 @@ class ServicePeriodCheckTest {
 
         assertThat(receipt.saved()).isEqualTo(5);
         assertThat(receipt.uncounted()).isEqualTo(3);
+    }
+
+    @Test
+    void aBatchOfWhichNoRecordWouldCountIsNotSavedAndAnEarlierOneStillGetsItsReceipt() throws IOException {
+        site = site.withTimes(NOW + 5_000, NOW + 10_000);
+
+        assertThat(((Refusal) send(1, NOW + 4_999)).trouble()).isEqualTo(Trouble.NOT_YET_IN_SERVICE);
+        Outcome inService = send(2, NOW + 5_000);
+        assertThat(((Refusal) send(3, NOW + 10_000)).trouble()).isEqualTo(Trouble.RETIRED);
+        log.apply(new Command.Seal(NOW + 10_000, 0));
+
+        assertThat(send(2, NOW + 5_000)).isInstanceOf(Receipt.class).isEqualTo(inService);
+        assertThat(((Refusal) send(3, NOW + 9_000)).trouble()).isEqualTo(Trouble.RETIRED);
+        assertThat(log.position()).isEqualTo(3);
+    }
+
+    @Test
+    void noLeaseIsTakenUntilTheSealHasReachedSince() {
+        site = site.withTimes(NOW + 5_000, Long.MAX_VALUE);
+        assertThat(check.takesLeases()).isFalse();
+        log.apply(new Command.Seal(NOW + 5_000, 0));
+        assertThat(check.takesLeases()).isTrue();
     }
 
     @Test

@@ -197,6 +197,7 @@ final class NodeMain implements SiteLog.Listener {
             case Receipt receipt -> "SAVED " + receipt.position() + " " + receipt.late();
             case Conflict conflict -> "CONFLICT " + conflict.newestSequence();
             case Refusal refusal -> refusal.trouble() + " " + refusal.detail();
+            case SiteLog.Outcome other -> throw new AssertionError("a named batch got " + other);
         };
     }
 

@@ -1,6 +1,7 @@
 package skycube.site.log.state;
 
 import java.util.List;
+import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
 import skycube.wire.SignedEntry;
 import skycube.wire.vote.VoteRequest;
@@ -11,7 +12,7 @@ public sealed interface Command {
     record Save(SiteLog.Submission submission, byte[] encoded) implements Command {}
 
     /**
-     * Closes all time before {@code before}, and lets records expire by the retention, except those from {@code keepFrom} on.
+     * Closes all time before {@code before} that no lease holds open, and lets records expire by the retention, except those from {@code keepFrom} on.
      * Retained totals from {@code neededFrom} on stay too.
      */
     record Seal(long before, long keepFrom, long neededFrom) implements Command {
@@ -43,6 +44,11 @@ public sealed interface Command {
             this(term, id, startMillis, false);
         }
     }
+
+    record ChangeLease(LeaseRequest request) implements Command {}
+
+    /** The site takes records at this time, which therefore counts towards its wait for silent producers. */
+    record NoteServing(long clockMillis) implements Command {}
 
     /** Changes these settings, and leaves the others. */
     record Configure(SiteSettings changes) implements Command {}

@@ -4,7 +4,9 @@ import java.util.List;
 import skycube.cube.BatchCodec;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.CorruptException;
 import skycube.cube.Schema;
+import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
@@ -27,6 +29,9 @@ import skycube.wire.vote.ControlMessages;
  * 9 news     see {@link FleetNews}
  * 10 count digest:8*
  * 11 request     see {@link ControlMessages}
+ * 20 request     see {@link LeaseRequests}
+ * 21 clockMillis
+ * 22 like 0, and then a renewal of the lease if it is named, or else its attempt: id:8 digest:8 differsThrough repeats:8
  * </pre>
  *
  * An entry of an earlier release has no context.
@@ -39,13 +44,15 @@ public final class Commands {
         switch (command) {
             case Command.Save(Submission submission, byte[] encoded) -> {
                 Sender sender = submission.sender();
-                out.oneByte(0).flag(sender != null);
+                out.oneByte(submission.renewal() == null && submission.attempt() == null ? 0 : 22)
+                        .flag(sender != null);
                 if (sender != null) {
                     Producers.write(sender, out);
                 }
                 Outcomes.writeRejections(submission.rejected(), out);
                 out.varint(submission.rejectedCount()).bytes(encoded);
                 Outcomes.writeContext(submission.context(), out);
+                writeMore(submission, out);
             }
             case Command.Seal(long before, long keepFrom, long neededFrom) ->
                 out.oneByte(7).varint(before).varint(keepFrom).varint(neededFrom);
@@ -55,6 +62,8 @@ public final class Commands {
             case Command.NoteFleetNews(FleetNews news) -> news.write(out.oneByte(9));
             case Command.BeginEpoch(long term, long id, long startMillis, boolean isOnCopies) ->
                 out.oneByte(isOnCopies ? 6 : 3).varint(term).fixed(id).signed(startMillis);
+            case Command.ChangeLease(LeaseRequest request) -> LeaseRequests.write(request, out.oneByte(20));
+            case Command.NoteServing(long clockMillis) -> out.oneByte(21).varint(clockMillis);
             case Command.Configure(SiteSettings changes) -> changes.write(out.oneByte(4));
             case Command.Expire(long asOf, long keepFrom, long neededFrom) ->
                 out.oneByte(8).varint(asOf).varint(keepFrom).varint(neededFrom);
@@ -64,30 +73,53 @@ public final class Commands {
 
     public static Command decode(Schema schema, byte[] bytes) {
         var in = new ByteReader(bytes);
-        return switch (in.below(12)) {
-            case 0 -> readSave(schema, in);
+        int kind = in.oneByte();
+        return switch (kind) {
+            case 0, 22 -> readSave(schema, kind == 22, in);
             case 1 -> new Command.Seal(in.varint(), in.varint());
             case 2 -> new Command.Remember(SignedEntry.read(in));
             case 3 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed());
             case 4 -> new Command.Configure(SiteSettings.read(in));
             case 5 -> new Command.Expire(in.varint(), in.varint());
+            case 6 -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), true);
             case 7 -> new Command.Seal(in.varint(), in.varint(), in.varint());
             case 8 -> new Command.Expire(in.varint(), in.varint(), in.varint());
             case 9 -> new Command.NoteFleetNews(FleetNews.read(in));
             case 11 -> new Command.Vote(ControlMessages.decodeRequest(in.bytes()));
             case 10 -> new Command.Forget(in.list(in::fixed));
-            default -> new Command.BeginEpoch(in.varint(), in.fixed(), in.signed(), true);
+            case 20 -> new Command.ChangeLease(LeaseRequests.read(in));
+            case 21 -> new Command.NoteServing(in.varint());
+            default -> throw new CorruptException("there is no command of kind " + kind);
         };
     }
 
-    private static Command readSave(Schema schema, ByteReader in) {
+    private static Command readSave(Schema schema, boolean hasMore, ByteReader in) {
         Sender sender = in.flag() ? Producers.readSender(in) : null;
         List<SiteLog.Rejection> rejected = Outcomes.readRejections(in);
         int rejectedCount = Outcomes.number(in);
         byte[] encoded = in.bytes();
         var context = in.remaining() > 0 ? Outcomes.readContext(in) : SiteLog.ParseContext.UNKNOWN;
-        return new Command.Save(
-                new Submission(sender, BatchCodec.decodeOnDemand(schema, encoded), rejected, rejectedCount, context),
-                encoded);
+        var submission =
+                new Submission(sender, BatchCodec.decodeOnDemand(schema, encoded), rejected, rejectedCount, context);
+        return new Command.Save(hasMore ? readMore(submission, in) : submission, encoded);
+    }
+
+    private static void writeMore(Submission submission, ByteWriter out) {
+        if (submission.renewal() instanceof LeaseRequest.Renew renewal) {
+            LeaseRequests.write(renewal, out);
+        } else if (submission.attempt() instanceof SiteLog.Attempt attempt) {
+            out.fixed(attempt.id()).fixed(attempt.digest());
+            out.varint(attempt.differsThrough()).fixed(attempt.repeats());
+        }
+    }
+
+    private static Submission readMore(Submission submission, ByteReader in) {
+        if (submission.sender() == null) {
+            return submission.withAttempt(new SiteLog.Attempt(in.fixed(), in.fixed(), in.varint(), in.fixed()));
+        }
+        if (LeaseRequests.read(in) instanceof LeaseRequest.Renew renewal) {
+            return submission.withRenewal(renewal);
+        }
+        throw new CorruptException("a batch can only renew a lease");
     }
 }

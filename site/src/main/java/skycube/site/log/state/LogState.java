@@ -7,8 +7,13 @@ import skycube.cube.Batch;
 import skycube.cube.Booked;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.Span;
+import skycube.site.Horizon;
+import skycube.site.Lease;
+import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Conflict;
+import skycube.site.SiteLog.LeaseReceipt;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.Receipt;
 import skycube.site.SiteLog.Refusal;
@@ -34,12 +39,21 @@ public final class LogState {
     private static final int FIRST_VERSION_WITH_NAME_DIGESTS = 6;
     private static final int FIRST_VERSION_WITH_FLEET_NEWS = 8;
     private static final int FIRST_VERSION_WITH_VOTES = 10;
+    private static final int FIRST_VERSION_WITH_LEASES = 10;
+
+    private static final Refusal BEGINNING = new Refusal(Trouble.UNAVAILABLE, "the site's log is only just beginning");
+    private static final Refusal NO_ROOM_FOR_LEASE = new Refusal(
+            Trouble.OVERLOADED,
+            "the site has " + Leases.MAX_LEASES
+                    + " leases, and no room for another; end those of servers that are gone");
 
     private final Archive archive;
     private final Producers producers = new Producers();
     private final Marks marks = new Marks();
     private final LogDigests digests = new LogDigests();
     private Votes votes = new Votes();
+    private final Leases leases = new Leases();
+    private final RecentBodies bodies = new RecentBodies();
     private SiteLog.@Nullable Listener listener;
     private Catalog catalog = Catalog.EMPTY;
     private FleetNews fleetNews = FleetNews.NONE;
@@ -57,14 +71,22 @@ public final class LogState {
     /** Resets the listener to the present position, and from now on tells it of each batch and seal. */
     public void announceTo(SiteLog.Listener newListener) {
         listener = newListener;
+        newListener.onSilence(leases.silence());
         newListener.onReset(position, sealedBefore);
     }
 
-    /** Only a {@link Command.Save} has an outcome. */
+    /** Only a {@link Command.Save} and a {@link Command.ChangeLease} have an outcome. */
     public Optional<Outcome> apply(Command command) {
         switch (command) {
             case Command.Save(Submission submission, byte[] encoded) -> {
-                return Optional.of(save(submission, encoded));
+                return Optional.of(saveAndRenew(submission, encoded));
+            }
+            case Command.ChangeLease(LeaseRequest request) -> {
+                return Optional.of(changeLease(request));
+            }
+            case Command.NoteServing(long clockMillis) -> {
+                leases.onServing(clockMillis, settings.producerWaitMillis());
+                announceSilence();
             }
             case Command.Seal(long before, long keepFrom, long neededFrom) -> seal(before, keepFrom, neededFrom);
             case Command.Expire(long asOf, long keepFrom, long neededFrom) -> expire(asOf, keepFrom, neededFrom);
@@ -101,6 +123,18 @@ public final class LogState {
 
     public int producerCount() {
         return producers.count();
+    }
+
+    public List<Lease> leases() {
+        return leases.all();
+    }
+
+    public LeaseSummary leaseSummary() {
+        return new LeaseSummary(
+                leases.count(),
+                leases.silence().present(),
+                leases.sealLimit(settings.latenessMillis()),
+                leases.runOutBefore());
     }
 
     public Catalog catalog() {
@@ -140,6 +174,8 @@ public final class LogState {
         fleetNews.write(out);
         votes.write(out);
         digests.write(out);
+        leases.write(out);
+        bodies.write(out);
     }
 
     public static LogState read(ByteReader in, Archive archive) {
@@ -171,6 +207,10 @@ public final class LogState {
             state.votes = Votes.read(in);
             state.digests.read(in);
         }
+        if (version >= FIRST_VERSION_WITH_LEASES) {
+            state.leases.read(in);
+            state.bodies.read(in);
+        }
         return state;
     }
 
@@ -192,30 +232,59 @@ public final class LogState {
         }
     }
 
-    private Outcome save(Submission submission, byte[] encoded) {
+    private Outcome changeLease(LeaseRequest request) {
+        return refusalOf(request).orElseGet(() -> {
+            leases.apply(request, sealedBefore + settings.latenessMillis());
+            String producer = request.producer();
+            return new LeaseReceipt(leases.of(producer).orElse(null), leases.knows(producer), sealedBefore);
+        });
+    }
+
+    /** Says why the log cannot take a batch, or that request with it or alone, if it cannot. */
+    private Optional<Outcome> refusalOf(@Nullable LeaseRequest request) {
         if (position == 0) {
-            return new Refusal(Trouble.UNAVAILABLE, "the site's log is only just beginning");
+            return Optional.of(BEGINNING);
         }
-        Sender sender = submission.sender();
-        Optional<Outcome> earlier = sender == null ? Optional.empty() : producers.recall(sender);
-        if (earlier.isPresent()) {
-            return earlier.get();
+        return request instanceof LeaseRequest.Renew && !leases.hasRoomFor(request.producer())
+                ? Optional.of(NO_ROOM_FOR_LEASE)
+                : Optional.empty();
+    }
+
+    private Outcome saveAndRenew(Submission submission, byte[] encoded) {
+        Outcome outcome = refusalOf(submission.renewal())
+                .or(() -> recall(submission))
+                .orElseGet(() -> submission.batch().size() == 0 ? takeEmpty(submission) : save(submission, encoded));
+        if (outcome instanceof Receipt && submission.renewal() instanceof LeaseRequest renewal) {
+            leases.apply(renewal, sealedBefore + settings.latenessMillis());
         }
-        Batch batch = submission.batch();
-        if (batch.size() == 0) {
-            if (sender != null && sender.isMark()) {
-                // Sequence 0 asks for the mark, and any other sets it.
-                if (sender.sequence() > 0) {
-                    marks.set(
-                            sender.producer(),
-                            Math.max(sealedBefore, submission.context().clockMillis()));
-                } else if (marks.contains(sender.producer())) {
-                    return new Conflict(1);
-                }
+        return outcome;
+    }
+
+    private Optional<Outcome> recall(Submission submission) {
+        if (submission.sender() instanceof Sender sender) {
+            return producers.recall(sender);
+        }
+        return Optional.ofNullable(submission.attempt()).flatMap(attempt -> bodies.recall(attempt, submission));
+    }
+
+    /** A batch without records takes no position, and its number stays free. */
+    private Outcome takeEmpty(Submission submission) {
+        if (submission.sender() instanceof Sender sender && sender.isMark()) {
+            // Sequence 0 asks for the mark, and any other sets it.
+            if (sender.sequence() > 0) {
+                marks.set(
+                        sender.producer(),
+                        Math.max(sealedBefore, submission.context().clockMillis()));
+            } else if (marks.contains(sender.producer())) {
+                return new Conflict(1);
             }
-            // It only asked whether it was saved before. It takes no position, and its number stays free.
-            return new Receipt(position, 0, 0, sealedBefore, submission.rejected(), submission.rejectedCount());
         }
+        return new Receipt(position, 0, 0, sealedBefore, submission.rejected(), submission.rejectedCount());
+    }
+
+    private Outcome save(Submission submission, byte[] encoded) {
+        Sender sender = submission.sender();
+        Batch batch = submission.batch();
         var receipt = new Receipt(
                 position + 1,
                 batch.size(),
@@ -228,6 +297,9 @@ public final class LogState {
                     Trouble.OVERLOADED,
                     "the site remembers " + Producers.MAX_NAMES
                             + " producers, each for 8 days, and has no room for a new name; use one that it knows, or wait");
+        }
+        if (submission.attempt() instanceof SiteLog.Attempt attempt) {
+            bodies.record(attempt, receipt, submission.context().clockMillis());
         }
         var booked = new Booked(++position, sealedBefore, batch);
         archive.add(booked, encoded);
@@ -256,15 +328,27 @@ public final class LogState {
         }
     }
 
-    private void seal(long before, long keepFrom, long neededFrom) {
+    private void announceSilence() {
+        if (listener != null) {
+            listener.onSilence(leases.silence());
+        }
+    }
+
+    /** The leader may not have known of a lease when it proposed the seal, so the limit is applied here. */
+    private void seal(long proposed, long keepFrom, long neededFrom) {
+        long before = Math.min(proposed, leases.sealLimit(settings.latenessMillis()));
         if (before <= sealedBefore) {
             return;
         }
+        leases.onSealed(new Span(sealedBefore, before), settings.latenessMillis());
+        announceSilence();
         sealedBefore = before;
+        bodies.forgetOld(before);
         producers.forgetSilent(before);
         marks.forgetOld(before);
-        archive.seal(
-                ++position, before, archive.horizon().afterSeal(before, keepFrom, neededFrom, settings.retention()));
+        Horizon horizon = archive.horizon()
+                .afterSeal(before, Math.min(keepFrom, before), Math.min(neededFrom, before), settings.retention());
+        archive.seal(++position, before, horizon);
         digests.onSeal(before, archive.keptFrom());
         if (listener != null) {
             listener.onSeal(position, before);

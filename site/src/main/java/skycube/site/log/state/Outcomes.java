@@ -3,7 +3,10 @@ package skycube.site.log.state;
 import java.util.List;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.site.Lease;
 import skycube.site.SiteLog.Conflict;
+import skycube.site.SiteLog.EqualBodies;
+import skycube.site.SiteLog.LeaseReceipt;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.ParseContext;
 import skycube.site.SiteLog.Receipt;
@@ -19,6 +22,8 @@ import skycube.site.SiteLog.Trouble;
  * 1 newestSequence
  * 2 trouble text
  * 3 like 0, and then a context                                    context = clockMillis format
+ * 4 count attempt:8* newestPosition
+ * 5 held? [Lease] isKnown sealedBefore
  * </pre>
  */
 public final class Outcomes {
@@ -38,6 +43,15 @@ public final class Outcomes {
                 }
             }
             case Conflict(long newestSequence) -> out.oneByte(1).varint(newestSequence);
+            case EqualBodies(List<Long> attempts, long newestPosition) ->
+                out.oneByte(4).list(attempts, out::fixed).varint(newestPosition);
+            case LeaseReceipt receipt -> {
+                out.oneByte(5).flag(receipt.lease() != null);
+                if (receipt.lease() instanceof Lease lease) {
+                    lease.write(out);
+                }
+                out.flag(receipt.isKnown()).varint(receipt.sealedBefore());
+            }
             case Refusal(Trouble trouble, String detail) ->
                 out.oneByte(2).varint(trouble.ordinal()).text(detail);
         }
@@ -46,11 +60,13 @@ public final class Outcomes {
 
     public static Outcome decode(byte[] bytes) {
         var in = new ByteReader(bytes);
-        return switch (in.below(4)) {
+        return switch (in.below(6)) {
             case 0 -> readReceipt(in);
             case 1 -> new Conflict(in.varint());
             case 2 -> new Refusal(Trouble.values()[in.below(Trouble.values().length)], in.text());
-            default -> readReceipt(in).withoutRejected(readContext(in));
+            case 3 -> readReceipt(in).withoutRejected(readContext(in));
+            case 4 -> new EqualBodies(in.list(in::fixed), in.varint());
+            default -> new LeaseReceipt(in.flag() ? Lease.read(in) : null, in.flag(), in.varint());
         };
     }
 

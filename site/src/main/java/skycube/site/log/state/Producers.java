@@ -7,6 +7,7 @@ import java.util.Optional;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Digest;
+import skycube.site.SiteLog;
 import skycube.site.SiteLog.Conflict;
 import skycube.site.SiteLog.Outcome;
 import skycube.site.SiteLog.ParseContext;
@@ -144,6 +145,7 @@ final class Producers {
                 ? receipt
                 : rejections
                         .get(name)
+                        .filter(_ -> receipt.rejectedCount() <= SiteLog.Rejection.MAX_LISTED)
                         .map(receipt::withRejected)
                         .orElseGet(() -> receipt.withoutRejected(newest.context()));
     }

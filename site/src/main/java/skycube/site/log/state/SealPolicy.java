@@ -21,9 +21,11 @@ import skycube.cube.Span;
  *   <li>by 22 s for 15 s when the other follower fails next, since a producer may meet both failures;
  *   <li>for a request that has reached a node but not yet the log, up to 15 s;
  *   <li>for a batch that is committed, until it is applied and so its producer is known;
- *   <li>for a named producer that has not got past it yet, as {@link Progress} decides. Time for which the site
+ *   <li>for a named producer without a lease that has not got past it yet, as {@link Progress} decides. Time for which the site
  *       itself keeps the receipts waiting is not counted against it.
  * </ul>
+ *
+ * <p>These holds guess at producers that do not say how far they have sent. One that does is held for by {@link Leases} alone.
  *
  * <p>Each term of a leader has a policy of its own. The {@code wall} of every {@link Now} is the {@link SiteClock}'s.
  * Not safe for several threads.
@@ -219,11 +221,15 @@ public final class SealPolicy {
     }
 
     /**
-     * How far a producer has got. It holds the seal for 15 s after it last kept up, first fell behind, or gained a
-     * second on the clock. Its lag is finite, so one that stays behind holds the seal for a bounded time only.
+     * How far a producer without a lease has got, as its records' times suggest. It holds the seal for 15 s after it last kept
+     * up, first fell behind, gained a second on the clock, or advanced in the first minutes after a failure.
+     * Its lag is finite, so one that stays behind holds the seal for a bounded time only.
      */
     private static final class Progress {
         private static final long GAIN_MILLIS = 1_000;
+
+        /** Receipts may be too slow for it to gain, so for this long after a failure it need only advance. */
+        private static final long RECOVERY_MILLIS = 300_000;
 
         private static final int STRAY_BATCHES = 3;
 
@@ -233,6 +239,7 @@ public final class SealPolicy {
         private long renewedAt;
         private long heardAt;
         private long advancedAt;
+        private long putBehindAt = Now.LONG_AGO;
         /** Since it was last heard. */
         private long receiptWaitMillis;
 
@@ -249,7 +256,12 @@ public final class SealPolicy {
             advancedAt = time > reached ? now.elapsed() : advancedAt;
             reached = Math.max(reached, time);
             long lag = now.wall() - reached;
-            if (excused || leastLag <= latenessMillis || lag <= Math.max(latenessMillis, leastLag - GAIN_MILLIS)) {
+            putBehindAt = lag <= latenessMillis ? Now.LONG_AGO : excused ? now.elapsed() : putBehindAt;
+            boolean isRecovering = advancedAt == now.elapsed() && now.since(putBehindAt) < RECOVERY_MILLIS;
+            if (excused
+                    || isRecovering
+                    || leastLag <= latenessMillis
+                    || lag <= Math.max(latenessMillis, leastLag - GAIN_MILLIS)) {
                 leastLag = lag;
                 renewedAt = now.elapsed();
             }

@@ -32,7 +32,8 @@ public record SiteSettings(Map<Key, Long> millis) {
         HOURS("retention.hours"),
         LATENESS("lateness"),
         ROLLUP_LEFT_OUT("the dimensions that the roll-up leaves out"),
-        ROLLUP_ERASED("the dimensions with rollup: false");
+        ROLLUP_ERASED("the dimensions with rollup: false"),
+        PRODUCER_WAIT("producer_wait");
 
         private final String inTopology;
 
@@ -45,7 +46,7 @@ public record SiteSettings(Map<Key, Long> millis) {
             return switch (this) {
                 case RECORDS, MINUTES, HOURS -> value < other;
                 case ROLLUP_ERASED -> (value & ~other) != 0;
-                case LATENESS, ROLLUP_LEFT_OUT -> false;
+                case LATENESS, ROLLUP_LEFT_OUT, PRODUCER_WAIT -> false;
             };
         }
 
@@ -58,6 +59,8 @@ public record SiteSettings(Map<Key, Long> millis) {
                     : value % 1_000 == 0 ? value / 1_000 + "s" : value + "ms";
         }
     }
+
+    public static final long DEFAULT_PRODUCER_WAIT_MILLIS = 900_000;
 
     /** These hold in a new log, until its first leader has committed its own. */
     public static final SiteSettings INITIAL = of(
@@ -79,7 +82,12 @@ public record SiteSettings(Map<Key, Long> millis) {
                         Key.MINUTES, retention.minutesMillis(),
                         Key.HOURS, retention.hoursMillis(),
                         Key.LATENESS, latenessMillis))
-                .with(RollUpDimensions.ALL);
+                .with(RollUpDimensions.ALL)
+                .withProducerWait(DEFAULT_PRODUCER_WAIT_MILLIS);
+    }
+
+    public SiteSettings withProducerWait(long waitMillis) {
+        return with(new SiteSettings(Map.of(Key.PRODUCER_WAIT, waitMillis)));
     }
 
     public SiteSettings with(RollUpDimensions rollUp) {
@@ -98,6 +106,11 @@ public record SiteSettings(Map<Key, Long> millis) {
     /** How long after its own time a record may be sent without turning late. */
     public long latenessMillis() {
         return get(Key.LATENESS);
+    }
+
+    /** For how long of its serving the site holds the seal for a producer with a lease. */
+    public long producerWaitMillis() {
+        return get(Key.PRODUCER_WAIT);
     }
 
     public boolean isEmpty() {

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import skycube.cube.Batch;
 import skycube.cube.Now;
 import skycube.cube.Span;
-import skycube.testing.KnownBug;
 
 /** A leader on a virtual clock, polled every 100 ms, and what it seals while producers and nodes misbehave. */
 class SealPolicyTest {
@@ -149,7 +148,6 @@ class SealPolicyTest {
     }
 
     @Test
-    @KnownBug(value = "it looks like a producer that is too slow by itself", failsWith = "the seal")
     void aBacklogStaysPunctualWhileReceiptsAreTooSlowForItsProducerToGain() {
         runTo(4_000, () -> send("p", elapsed));
         elapsed += 10_000;
@@ -159,6 +157,15 @@ class SealPolicyTest {
             send("p", due);
             runTo(elapsed + 700);
         }
+    }
+
+    @Test
+    void aProducerThatNeverRecoversFromAFailureHoldsTheSealForFiveMinutes() {
+        policy = new SealPolicy(LATENESS, false, now());
+        runTo(320_000, () -> send("p", elapsed / 2));
+        assertThat(sealed).isEqualTo(START + 155_000);
+        runTo(345_000, () -> send("p", elapsed / 2));
+        assertThat(sealed).isEqualTo(START + 340_000);
     }
 
     @Test

@@ -1,0 +1,110 @@
+package skycube.app.site;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.OptionalLong;
+import skycube.app.http.Call;
+import skycube.app.http.Json;
+import skycube.app.http.Problem;
+import skycube.app.http.SiteHeader;
+import skycube.site.Lease;
+import skycube.site.LeaseRequest;
+import skycube.site.SiteLog;
+import skycube.site.SiteLog.LeaseReceipt;
+import skycube.site.ingest.ServicePeriodCheck;
+import skycube.site.log.ReplicatedLog;
+import skycube.site.log.state.LeaseSummary;
+
+/** {@code /v1/leases}: a producer renews its lease or gives it back, and an operator lists the leases or ends one. */
+record LeasesApi(String site, ReplicatedLog log, ServicePeriodCheck service, ReadBarrier barrier) {
+    void renew(Call call) throws IOException {
+        String producer = producerOf(call);
+        OptionalLong sequence = ProducerHeaders.sequence(call);
+        OptionalLong sentThrough = ProducerHeaders.sentThrough(call);
+        if (sequence.isEmpty() || sentThrough.isEmpty()) {
+            throw new Problem(
+                    400,
+                    "send the number of your next batch as %s, and the time through which you have sent as %s"
+                            .formatted(ProducerHeaders.SEQUENCE, ProducerHeaders.SENT_THROUGH));
+        }
+        var renewal = new LeaseRequest.Renew(
+                producer, sequence.getAsLong(), sentThrough.getAsLong(), call.peer(), log.clockMillis());
+        try (var _ = log.expect()) {
+            reply(
+                    call,
+                    producer,
+                    service.takesLeases() ? commit(renewal) : new LeaseReceipt(null, false, log.sealedBefore()));
+        }
+    }
+
+    /** With a sequence number it is the producer that gives its lease back. Without, somebody ends it in its absence. */
+    void end(Call call) throws IOException {
+        String producer = producerOf(call);
+        OptionalLong sequence = ProducerHeaders.sequence(call);
+        LeaseReceipt receipt = commit(
+                sequence.isPresent()
+                        ? new LeaseRequest.GiveBack(producer, sequence.getAsLong())
+                        : new LeaseRequest.End(producer));
+        if (!receipt.isKnown()) {
+            throw new Problem(404, "%s has no lease at %s; GET /v1/leases lists them".formatted(producer, site));
+        }
+        reply(call, producer, receipt);
+    }
+
+    /** The one that is furthest behind comes first. */
+    void list(Call call) throws IOException, InterruptedException {
+        SiteHeader.requireSite(call, site);
+        long sealedBefore =
+                barrier.await(Long.MAX_VALUE, ReadBarrier.LIMIT_MILLIS).sealedBefore();
+        long clock = log.clockMillis();
+        LeaseSummary summary = log.leaseSummary();
+        ObjectNode reply = Json.object()
+                .put("site", site)
+                .put("clock", clock)
+                .put("sealed_before", sealedBefore)
+                .put("producer_wait_ms", log.settings().producerWaitMillis());
+        var leases = reply.putArray("leases");
+        log.leases().stream()
+                .sorted(Comparator.comparingLong(Lease::sentThrough).thenComparing(Lease::producer))
+                .forEach(lease -> leases.addObject()
+                        .put("producer", lease.producer())
+                        .put("address", lease.address())
+                        .put("sent_through", lease.sentThrough())
+                        .put("renewed_at", lease.renewedAt())
+                        .put("state", stateOf(lease, summary, clock)));
+        call.reply(200, reply);
+    }
+
+    private static String stateOf(Lease lease, LeaseSummary summary, long clock) {
+        if (lease.holdsFrom() < summary.runOutBefore()) {
+            return "overdue";
+        }
+        return lease.holdsFrom() < clock - LeaseSummary.SILENT_AFTER_MILLIS ? "silent" : "current";
+    }
+
+    private String producerOf(Call call) {
+        SiteHeader.requireSite(call, site);
+        return ProducerHeaders.leaseName(call.segment("name"));
+    }
+
+    private LeaseReceipt commit(LeaseRequest request) {
+        SiteLog.Outcome outcome = log.changeLease(request).join();
+        if (outcome instanceof SiteLog.Refusal refusal) {
+            throw Refusals.problemOf(refusal, "the change of the lease");
+        }
+        return (LeaseReceipt) outcome;
+    }
+
+    private void reply(Call call, String producer, LeaseReceipt receipt) throws IOException {
+        Lease lease = receipt.lease();
+        call.reply(
+                200,
+                Json.object()
+                        .put("producer", producer)
+                        .put("held", lease != null)
+                        .put("sent_through", lease == null ? null : lease.sentThrough())
+                        .put("sealed_before", receipt.sealedBefore())
+                        .put("clock", log.clockMillis()));
+    }
+}

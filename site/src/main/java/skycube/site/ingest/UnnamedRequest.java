@@ -1,0 +1,86 @@
+package skycube.site.ingest;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import skycube.cube.Digest;
+import skycube.site.SiteLog.Attempt;
+import skycube.site.SiteLog.EqualBodies;
+import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.Refusal;
+import skycube.site.SiteLog.Submission;
+import skycube.site.SiteLog.Trouble;
+
+/**
+ * One request of a producer that sends no sequence numbers. It counts as a retry only if an equal body from the same source
+ * is saved, and the request that brought that one is known to have ended without a 200. So each 200 stands for a saved batch
+ * of its own. Close it once the reply has gone, or cannot go. One thread uses it.
+ */
+public final class UnnamedRequest implements AutoCloseable {
+    /** Equal bodies may keep arriving while it asks about earlier ones. After so many rounds it is saved, being in doubt. */
+    private static final int MAX_ROUNDS = 4;
+
+    private static final Refusal ABANDONED = new Refusal(
+            Trouble.UNAVAILABLE,
+            "an equal body is saved, and the sender of this one has closed its side of the connection");
+
+    private final Attempts attempts;
+    private final String source;
+    private final BooleanSupplier hasHungUp;
+    private long id;
+    private boolean isAnswered;
+
+    /**
+     * @param source the producer's token and address
+     * @param hasHungUp whether the producer has stopped waiting for the reply
+     */
+    public UnnamedRequest(Attempts attempts, String source, BooleanSupplier hasHungUp) {
+        this.attempts = attempts;
+        this.source = source;
+        this.hasHungUp = hasHungUp;
+    }
+
+    /** The producer may have got a 200. */
+    public void onAnswered() {
+        isAnswered = true;
+    }
+
+    @Override
+    public void close() {
+        if (id != 0) {
+            attempts.end(id, !isAnswered);
+        }
+    }
+
+    /** Blocks until the batch is saved, recognised as a retry, or refused. */
+    Outcome save(Submission submission, long bodyHash, Function<Submission, CompletableFuture<Outcome>> log) {
+        id = attempts.begin();
+        var attempt = new Attempt(id, Digest.of(bodyHash + " " + source), 0, 0);
+        for (int round = 1; ; round++) {
+            Outcome outcome = log.apply(submission.withAttempt(attempt)).join();
+            if (!(outcome instanceof EqualBodies(List<Long> earlier, long newestPosition))) {
+                return outcome;
+            }
+            Optional<Long> failed = firstFailed(earlier);
+            if (failed.isEmpty() && hasHungUp.getAsBoolean()) {
+                // It has waited in a paused node, and the equal body is probably its own retry.
+                return ABANDONED;
+            }
+            long checked = failed.isEmpty() ? newestPosition : attempt.differsThrough();
+            attempt =
+                    new Attempt(id, attempt.digest(), round < MAX_ROUNDS ? checked : Long.MAX_VALUE, failed.orElse(0L));
+        }
+    }
+
+    private Optional<Long> firstFailed(List<Long> earlier) {
+        List<CompletableFuture<Boolean>> answers =
+                earlier.stream().map(attempts::hasFailed).toList();
+        return IntStream.range(0, earlier.size())
+                .filter(i -> answers.get(i).join())
+                .mapToObj(earlier::get)
+                .findFirst();
+    }
+}

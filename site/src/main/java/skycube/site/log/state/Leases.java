@@ -1,0 +1,193 @@
+package skycube.site.log.state;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Span;
+import skycube.site.Lease;
+import skycube.site.LeaseRequest;
+import skycube.site.Silence;
+
+/**
+ * The producers' leases. There is one rule: a slice is not sealed until each lease has got past its end by the lateness,
+ * or the {@link ProducerWait} has run out for the time at which the lease stands. A slice that is sealed in the second way
+ * is marked in the {@link Silence}.
+ *
+ * <pre>
+ * count Lease* count (producer sequence sentThrough)* ProducerWait Silence
+ * </pre>
+ */
+final class Leases {
+    /** They take at most 20 MB of heap, and the ended ones as much. At this bound a new lease is refused. */
+    static final int MAX_LEASES = 50_000;
+
+    /** A producer renews every few seconds, and may spend 10 s on a node that has failed. */
+    static final long SILENT_AFTER_MILLIS = 15_000;
+
+    /** How far a producer had got when its lease ended. A request that is no further is an old one. */
+    private record Ending(long sequence, long sentThrough) {
+        boolean isPassedBy(LeaseRequest.Renew request) {
+            return request.sequence() > sequence || (request.sequence() == sequence && credited(request) > sentThrough);
+        }
+    }
+
+    private final Map<String, Lease> held = new LinkedHashMap<>();
+
+    /** How many leases hold the seal at each time. */
+    private final TreeMap<Long, Integer> holds = new TreeMap<>();
+
+    /** The oldest first. Beyond {@link #MAX_LEASES} it is forgotten, long after any request was on its way. */
+    private final LinkedHashMap<String, Ending> endings = new LinkedHashMap<>();
+
+    private final ProducerWait wait = new ProducerWait();
+    private Silence silence = Silence.NONE;
+
+    int count() {
+        return held.size();
+    }
+
+    List<Lease> all() {
+        return List.copyOf(held.values());
+    }
+
+    Optional<Lease> of(String producer) {
+        return Optional.ofNullable(held.get(producer));
+    }
+
+    boolean knows(String producer) {
+        return held.containsKey(producer) || endings.containsKey(producer);
+    }
+
+    boolean hasRoomFor(String producer) {
+        return held.size() < MAX_LEASES || held.containsKey(producer);
+    }
+
+    /** The same object until it changes. */
+    Silence silence() {
+        return silence;
+    }
+
+    /** See {@link ProducerWait#runOutBefore}. */
+    long runOutBefore() {
+        return wait.runOutBefore();
+    }
+
+    /** Nothing beyond this time may be sealed. It is {@code Long.MAX_VALUE} if no lease holds the seal. */
+    long sealLimit(long latenessMillis) {
+        Long earliest = holds.ceilingKey(wait.runOutBefore());
+        return earliest == null ? Long.MAX_VALUE : Span.sliceOf(earliest - latenessMillis);
+    }
+
+    /** @param sealStandsAt the time at which a new lease holds the seal, if its producer is further behind */
+    void apply(LeaseRequest request, long sealStandsAt) {
+        switch (request) {
+            case LeaseRequest.Renew renewal -> renew(renewal, sealStandsAt);
+            case LeaseRequest.GiveBack(String producer, long sequence) -> {
+                if (sequence >= newestSequence(producer)) {
+                    end(producer, new Ending(sequence, Long.MAX_VALUE));
+                }
+            }
+            case LeaseRequest.End(String producer) ->
+                of(producer).ifPresent(lease -> end(producer, new Ending(lease.sequence(), lease.sentThrough())));
+        }
+    }
+
+    /** The site serves at that time, so the wait goes on and the silent producers are counted anew. */
+    void onServing(long clockMillis, long waitMillis) {
+        wait.onServing(clockMillis, waitMillis);
+        long silentBefore = Math.max(clockMillis - SILENT_AFTER_MILLIS, wait.runOutBefore());
+        silence = silence.withPresent(holds.headMap(silentBefore).values().stream()
+                .mapToInt(Integer::intValue)
+                .sum());
+    }
+
+    /** Marks each slice of a span that has just been sealed with the number of leases that had not got past it. */
+    void onSealed(Span sealed, long latenessMillis) {
+        long from = sealed.start();
+        int passed = 0;
+        for (var hold : holds.headMap(sealed.end() + latenessMillis).entrySet()) {
+            long firstLacking = Math.max(from, Span.sliceOf(hold.getKey() - latenessMillis));
+            mark(new Span(from, firstLacking), passed);
+            from = firstLacking;
+            passed += hold.getValue();
+        }
+        mark(new Span(from, sealed.end()), passed);
+    }
+
+    void write(ByteWriter out) {
+        out.list(held.values(), lease -> lease.write(out));
+        out.list(
+                endings.entrySet(),
+                ending -> out.text(ending.getKey())
+                        .varint(ending.getValue().sequence)
+                        .varint(ending.getValue().sentThrough));
+        wait.write(out);
+        silence.write(out);
+    }
+
+    void read(ByteReader in) {
+        in.list(() -> Lease.read(in)).forEach(this::put);
+        for (int left = in.count(); left > 0; left--) {
+            endings.put(in.text(), new Ending(in.varint(), in.varint()));
+        }
+        wait.read(in);
+        silence = Silence.read(in);
+    }
+
+    /** A producer whose clock is ahead has not sent what is yet to happen. */
+    private static long credited(LeaseRequest.Renew request) {
+        return Math.min(request.sentThrough(), request.clockMillis());
+    }
+
+    private void renew(LeaseRequest.Renew request, long sealStandsAt) {
+        String producer = request.producer();
+        Lease old = held.get(producer);
+        boolean isOutdated = old != null
+                ? request.sequence() < old.sequence()
+                : endings.get(producer) instanceof Ending ending && !ending.isPassedBy(request);
+        if (!isOutdated) {
+            long sentThrough = Math.max(credited(request), old == null ? 0 : old.sentThrough());
+            long holdsFrom = Math.max(sentThrough, old == null ? sealStandsAt : old.holdsFrom());
+            endings.remove(producer);
+            put(new Lease(
+                    producer, request.address(), request.sequence(), sentThrough, holdsFrom, request.clockMillis()));
+        }
+    }
+
+    private long newestSequence(String producer) {
+        return of(producer)
+                .map(Lease::sequence)
+                .orElseGet(() -> endings.get(producer) instanceof Ending ending ? ending.sequence : 0L);
+    }
+
+    private void end(String producer, Ending ending) {
+        if (held.remove(producer) instanceof Lease lease) {
+            release(lease);
+        }
+        endings.putLast(producer, ending);
+        if (endings.size() > MAX_LEASES) {
+            endings.pollFirstEntry();
+        }
+    }
+
+    private void put(Lease lease) {
+        if (held.put(lease.producer(), lease) instanceof Lease old) {
+            release(old);
+        }
+        holds.merge(lease.holdsFrom(), 1, Integer::sum);
+    }
+
+    private void release(Lease lease) {
+        holds.computeIfPresent(lease.holdsFrom(), (_, leases) -> leases > 1 ? leases - 1 : null);
+    }
+
+    private void mark(Span span, int producers) {
+        if (producers > 0 && span.length() > 0) {
+            silence = silence.with(new Silence.Mark(span, producers));
+        }
+    }
+}

@@ -1,0 +1,200 @@
+package skycube.site.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static skycube.site.ingest.NdjsonReaderTest.GOOD;
+import static skycube.site.ingest.NdjsonReaderTest.NOW;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import skycube.cube.BatchCodec;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+import skycube.cube.Schema;
+import skycube.site.SiteLog.Outcome;
+import skycube.site.SiteLog.Receipt;
+import skycube.site.SiteLog.Refusal;
+import skycube.site.SiteLog.Submission;
+import skycube.site.SiteTime;
+import skycube.site.log.state.Command;
+import skycube.site.log.state.Commands;
+import skycube.site.log.state.LogState;
+import skycube.site.log.state.MemoryRecords;
+import skycube.site.log.state.Outcomes;
+
+/** Three nodes over one log take the same body again and again from producers without a name. */
+class UnnamedRetryTest {
+    private static final List<String> NODES = List.of("a", "b", "c");
+
+    private final MemoryRecords records = new MemoryRecords();
+    private final Map<String, Attempts> attempts = new HashMap<>();
+    private final Set<String> unreachable = new HashSet<>();
+    private LogState log = new LogState(records);
+    private long clock = NOW;
+    private final Intake intake = new Intake(Schema.CDN, () -> SiteTime.exactly(clock), this::append, Long.MAX_VALUE);
+
+    @BeforeEach
+    void begin() {
+        log.apply(new Command.Seal(NOW, 0));
+        NODES.forEach(this::start);
+    }
+
+    @Test
+    void aRetryAtAnyNodeGetsTheFirstReceiptHoweverOftenItFails() {
+        Outcome first = send("a", "edge", false);
+
+        assertThat(send("b", "edge", false)).isEqualTo(first);
+        assertThat(send("b", "edge", false)).isEqualTo(first);
+        assertThat(send("c", "edge", true)).isEqualTo(first);
+        assertThat(savedBatches()).isEqualTo(1);
+    }
+
+    @Test
+    void anEqualBodyIsSavedOnceTheEarlierOneHasHadIts200() {
+        send("a", "edge", true);
+        send("b", "edge", false);
+        send("c", "edge", true);
+        send("c", "edge", true);
+
+        assertThat(savedBatches()).isEqualTo(3);
+    }
+
+    @Test
+    void anEqualBodyFromElsewhereOrAfterTenMinutesIsNoRetry() {
+        send("a", "edge", false);
+        send("a", "other edge", true);
+        clock += 600_001;
+        send("a", "edge", true);
+
+        assertThat(savedBatches()).isEqualTo(3);
+    }
+
+    @Test
+    void inDoubtItIsSaved() {
+        send("a", "edge", false);
+        unreachable.add("a");
+        send("b", "edge", true);
+        assertThat(savedBatches()).isEqualTo(2);
+
+        send("c", "other edge", false);
+        start("c");
+        send("c", "other edge", true);
+        assertThat(savedBatches()).isEqualTo(4);
+    }
+
+    @Test
+    void aCheckpointRemembersTheBodies() {
+        Outcome first = send("a", "edge", false);
+        var out = new ByteWriter();
+        log.write(out);
+        log = LogState.read(new ByteReader(out.toArray()), records);
+
+        assertThat(send("b", "edge", true)).isEqualTo(first);
+    }
+
+    @Test
+    void aRequestThatComesAfterItsOwnRetryAndHasNoClientIsNotSaved() {
+        send("b", "edge", true);
+        try (var stale = new UnnamedRequest(attempts.get("a"), "edge", () -> true)) {
+            assertThat(take(stale)).isInstanceOf(Refusal.class);
+        }
+        assertThat(savedBatches()).isEqualTo(1);
+    }
+
+    @Test
+    void aRetryWaitsForTheEndOfTheRequestThatItMayRepeat() {
+        var first = new UnnamedRequest(attempts.get("a"), "edge", () -> false);
+        Outcome receipt = take(first);
+        var asked = new CompletableFuture<Void>();
+        Attempts a = attempts.get("a");
+        attempts.put(
+                "b",
+                new Attempts(
+                        "b",
+                        Map.of(
+                                "a",
+                                id -> {
+                                    CompletableFuture<Boolean> answer = a.hasFailedHere(id);
+                                    asked.complete(null);
+                                    return answer;
+                                },
+                                "c",
+                                a::hasFailedHere),
+                        () -> 0));
+        var _ = asked.thenRun(first::close);
+
+        assertThat(send("b", "edge", true)).isEqualTo(receipt);
+    }
+
+    @Test
+    void amongEqualBodiesAtOnceEach200StandsForABatchOfItsOwn() throws Exception {
+        List<Long> positions = Collections.synchronizedList(new ArrayList<>());
+        try (var senders = Executors.newFixedThreadPool(8)) {
+            for (int batch = 0; batch < 400; batch++) {
+                var random = new SplittableRandom(batch);
+                senders.execute(() -> {
+                    while (random.nextInt(3) == 0) {
+                        send(NODES.get(random.nextInt(3)), "edge", false);
+                    }
+                    positions.add(((Receipt) send(NODES.get(random.nextInt(3)), "edge", true)).position());
+                });
+            }
+        }
+        assertThat(positions).hasSize(400).doesNotHaveDuplicates();
+    }
+
+    private void start(String node) {
+        Map<String, LongFunction<CompletableFuture<Boolean>>> peers = NODES.stream()
+                .filter(other -> !other.equals(node))
+                .collect(Collectors.toMap(
+                        other -> other,
+                        other -> id -> unreachable.contains(other)
+                                ? CompletableFuture.failedFuture(new IOException("no way"))
+                                : attempts.get(other).hasFailedHere(id)));
+        attempts.put(node, new Attempts(node, peers, () -> clock));
+    }
+
+    private Outcome send(String node, String source, boolean isAnswered) {
+        try (var request = new UnnamedRequest(attempts.get(node), source, () -> false)) {
+            Outcome outcome = take(request);
+            if (isAnswered) {
+                request.onAnswered();
+            }
+            return outcome;
+        }
+    }
+
+    private Outcome take(UnnamedRequest request) {
+        try {
+            var body = new ByteArrayInputStream(GOOD.getBytes(UTF_8));
+            return intake.take(new Intake.Request(body, Format.NDJSON, Encoding.IDENTITY, null, "peer", request));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private synchronized CompletableFuture<Outcome> append(Submission submission) {
+        byte[] command = Commands.encode(new Command.Save(submission, BatchCodec.encode(submission.batch())));
+        Outcome outcome = log.apply(Commands.decode(Schema.CDN, command)).orElseThrow();
+        return CompletableFuture.completedFuture(Outcomes.decode(Outcomes.encode(outcome)));
+    }
+
+    private long savedBatches() {
+        return log.position() - 1;
+    }
+}
