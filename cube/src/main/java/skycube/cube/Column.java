@@ -93,6 +93,32 @@ public sealed interface Column {
         }
     }
 
+    /** Where a record stands in its site's log. SQL cannot name these two, but they order the records that tie. */
+    enum Arrival implements Column {
+        /** Its batch's position. */
+        POSITION,
+        /** Its place among the saved lines of that batch, from 0. */
+        LINE;
+
+        @Override
+        public Type type() {
+            return Type.INTEGER;
+        }
+    }
+
+    /** Bytes that sort as one {@link FirstRecords.ByScalar} of a view's order does, so that a hub need not work it out. */
+    record SortKey(int term) implements Column {
+        @Override
+        public String name() {
+            return "sort key " + term;
+        }
+
+        @Override
+        public Type type() {
+            return Type.TEXT;
+        }
+    }
+
     /** Where a record was saved. It is the same for all records of a site, so no site groups by it. */
     enum Location implements Column {
         site,

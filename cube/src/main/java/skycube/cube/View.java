@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param keys the group columns, less those of {@link Column.Location}
  * @param measures the first is always {@link Measure#RECORDS}, which tells whether a group exists
  * @param distributions the columns whose values are counted, for percentiles
+ * @param first null unless it lists records
  */
-public record View(Filter filter, List<Column> keys, List<Measure> measures, List<Distribution> distributions) {
+public record View(
+        Filter filter,
+        List<Column> keys,
+        List<Measure> measures,
+        List<Distribution> distributions,
+        @Nullable FirstRecords first) {
     /** A total over the group's records that pass the filter. Only a count has no column. */
     public record Measure(Fold fold, @Nullable Column column, Filter filter) {
         public static final Measure RECORDS = new Measure(Fold.COUNT, null, Filter.ALL);
@@ -35,13 +41,23 @@ public record View(Filter filter, List<Column> keys, List<Measure> measures, Lis
         }
     }
 
+    /** One that totals all its records. */
+    public View(Filter filter, List<Column> keys, List<Measure> measures, List<Distribution> distributions) {
+        this(filter, keys, measures, distributions, null);
+    }
+
+    public boolean listsRecords() {
+        return first != null;
+    }
+
     /** Text that is equal for equal views only, in every version. */
     public String canonical() {
         return Stream.concat(
                                 measures.stream().map(Measure::canonical),
                                 distributions.stream().map(Distribution::canonical))
                         .collect(Collectors.joining(", ", "[", "]"))
-                + where(filter) + " BY " + keys.stream().map(Column::canonical).toList();
+                + where(filter) + " BY " + keys.stream().map(Column::canonical).toList()
+                + (first == null ? "" : first.canonical());
     }
 
     /** Names the view on disk and on the link. It is computed on each call, so keep it. */
@@ -49,9 +65,11 @@ public record View(Filter filter, List<Column> keys, List<Measure> measures, Lis
         return Digest.of(canonical());
     }
 
-    /** Whether any of its filters tests that column. */
+    /** Whether any of its filters or expressions tests that column. */
     public boolean tests(Column column) {
         return filter.tests(column)
+                || (first != null
+                        && first.scalars().anyMatch(scalar -> scalar.columns().contains(column)))
                 || measures.stream().anyMatch(measure -> measure.filter.tests(column))
                 || distributions.stream().anyMatch(values -> values.filter.tests(column));
     }

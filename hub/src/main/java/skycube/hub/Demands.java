@@ -27,6 +27,9 @@ public final class Demands {
     /** A listing must show each group with 0.02% of the records, and there can be this many. */
     static final int LISTING_DEPTH = 5_000;
 
+    /** A site that is asked for log lines looks this often whether it has sealed their span. */
+    private static final long LISTING_REFRESH_MILLIS = 1_000;
+
     private final Function<String, Plan> compiler;
     private final String site;
     private Optional<Fleet> fleet = Optional.empty();
@@ -80,6 +83,9 @@ public final class Demands {
     }
 
     private static Demand demand(Definition definition, Plan plan, long id, View view, Series windows, long until) {
+        if (plan.listsRecords()) {
+            return new Demand(id, view, windows, until, LISTING_REFRESH_MILLIS, true, 0, true);
+        }
         boolean whole =
                 plan.listsAll() && !definition.bounded() && plan.percentiles().isEmpty();
         int depth = plan.limit().orElse(plan.listsAll() ? LISTING_DEPTH : 100);

@@ -100,7 +100,7 @@ final class Registrar {
     }
 
     CompletableFuture<Registration> register(QueryRequest request, Now now) {
-        Plan.compile(parts.layout().schema(), request.sql());
+        Plan.compileStanding(parts.layout().schema(), request.sql());
         if (links.sites().time().hasSecondClock(now) || registry.byName().containsKey(request.name())) {
             // The query that has the name may just have been deleted at the other hub.
             return register(request, CONFIRM_MILLIS, now)
@@ -221,16 +221,29 @@ final class Registrar {
 
     CompletableFuture<Lookup> lookBack(
             String sql, Span span, long timeoutMillis, BooleanSupplier isAbandoned, Now now) {
-        Plan.compile(parts.layout().schema(), sql);
+        boolean listsRecords = Plan.compile(parts.layout().schema(), sql).listsRecords();
         var once = new Definition(
                 nextId, Definition.LOOK_BACK, sql, Series.once(span), Span.SLICE_MILLIS, false, "", time(), false);
         if (tryAdd(once).orElse(null) instanceof String refusal) {
             return CompletableFuture.completedFuture(new Lookup.NotYet(refusal));
         }
-        return waits.await(() -> answers.isOver(once) || isAbandoned.getAsBoolean(), timeoutMillis, now)
+        return waits.await(
+                        () -> answers.isOver(once)
+                                || (listsRecords && hasOpenLines(once))
+                                || isAbandoned.getAsBoolean(),
+                        timeoutMillis,
+                        now)
                 .thenCompose(_ -> answers.read(once, span.start(), null, polledAt.get()))
                 .whenComplete((_, _) ->
                         waits.await(() -> true, 0, polledAt.get()).thenRun(() -> learn(List.of(DeletedIds.of(once)))));
+    }
+
+    /** Whether every site has sent its log lines, and one has done so without waiting for its seal. To wait on would have them sent again. */
+    private boolean hasOpenLines(Definition once) {
+        return answers.openAnswer(once)
+                .filter(answer -> answer.exact() && answer.missing().isEmpty())
+                .filter(answer -> answer.sites().stream().anyMatch(site -> !site.complete()))
+                .isPresent();
     }
 
     StandingQuery standing(String name, Definition definition) {

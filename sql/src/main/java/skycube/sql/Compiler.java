@@ -7,8 +7,10 @@ import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import skycube.cube.Column;
 import skycube.cube.Filter;
+import skycube.cube.FirstRecords;
 import skycube.cube.Schema;
 import skycube.cube.View;
 
@@ -45,6 +47,9 @@ final class Compiler {
                     .refuse("there is no table " + select.table().text() + "; the only one is " + schema.table());
         }
         var compiler = new Compiler(schema, select, maxNestedLiterals);
+        if (LineBinder.applies(select)) {
+            return compiler.planOfLines(sql);
+        }
         // The first pass only learns which totals are needed; the second finds them in their final order.
         compiler.plan(sql);
         compiler.slots.sort();
@@ -62,13 +67,48 @@ final class Compiler {
                         .map(sort -> sort(sort, outputs, binder))
                         .toList();
         if (groupBy.isEmpty() && !binder.sawAggregate()) {
-            throw select.items().getFirst().value().at().refuse("a query needs an aggregate or GROUP BY");
+            throw select.items()
+                    .getFirst()
+                    .value()
+                    .at()
+                    .refuse("a query needs an aggregate or GROUP BY, unless it lists plain columns");
         }
         View view = slots.view(withoutPlaces(where), CompiledPlan.viewKeys(groupBy));
         ConditionLimits.check(view, having);
-        // A WHERE that no record can pass rules out no site by its name, so answers still say how far each has come.
-        Filter coverage = where.equals(Filter.NONE) ? filters.asWritten(select.where()) : where;
-        return new CompiledPlan(sql, view, coverage, groupBy, slots.percentiles(), outputs, having, orderBy, limit());
+        return new CompiledPlan(
+                sql, view, coverage(select.where()), groupBy, slots.percentiles(), outputs, having, orderBy, limit());
+    }
+
+    private CompiledPlan planOfLines(String sql) {
+        var lines = new LineBinder(names, select);
+        atMost(MAX_SORTS, "terms in ORDER BY", select.orderBy(), Syntax.Sort::value);
+        FirstRecords first = lines.first(limit());
+        List<Column> groupBy = lines.keys(first);
+        List<Output> outputs = outputs(new GroupBinder(names, groupBy, filters, slots));
+        Syntax where = lines.whereWithoutScalars();
+        var view = new View(
+                withoutPlaces(filters.inNormalForm(where)),
+                CompiledPlan.viewKeys(groupBy),
+                List.of(View.Measure.RECORDS),
+                List.of(),
+                first);
+        ConditionLimits.check(view, Condition.TRUE);
+        return new CompiledPlan(
+                sql,
+                view,
+                coverage(where),
+                groupBy,
+                List.of(),
+                outputs,
+                Condition.TRUE,
+                LineBinder.orderByKeys(first),
+                limit());
+    }
+
+    /** A WHERE that no record can pass rules out no site by its name, so answers still say how far each has come. */
+    private Filter coverage(@Nullable Syntax where) {
+        Filter normal = filters.inNormalForm(where);
+        return normal.equals(Filter.NONE) ? filters.asWritten(where) : normal;
     }
 
     /** Leaves out each term that is decided by where a record was saved. */

@@ -72,6 +72,16 @@ public interface Plan {
         return Compiler.compile(schema, sql, RecordFilters.MAX_NESTED_LITERALS);
     }
 
+    /** As {@link #compile}, for a query that is to be answered in every window. */
+    static Plan compileStanding(Schema schema, String sql) {
+        Plan plan = compile(schema, sql);
+        if (plan.listsRecords()) {
+            throw new SqlException(
+                    "a standing query needs an aggregate or GROUP BY; ask for log lines once, by POST /v1/sql", 1, 1);
+        }
+        return plan;
+    }
+
     /** For a query that was accepted earlier, perhaps by a version without the limit on nested literals. */
     static Plan compileStored(Schema schema, String sql) {
         return Compiler.compile(schema, sql);
@@ -112,6 +122,11 @@ public interface Plan {
 
     /** Those of the {@link #outputs} that are group columns, and so say which group a row is. */
     List<String> keyOutputs();
+
+    /** Whether its rows are log lines rather than totals. Each is then a group of its own. */
+    default boolean listsRecords() {
+        return view().listsRecords();
+    }
 
     /** Whether every group is a row. */
     default boolean listsAll() {

@@ -55,6 +55,28 @@ record RandomQuery(String sql, String oracleSql, String ungatedSql, int keyCount
                 keys.size());
     }
 
+    /** One that lists log lines. DuckDB's table has them in the order in which they were saved. */
+    static RandomQuery ofLines(SplittableRandom random) {
+        var draw = new Draw(random);
+        List<String> columns =
+                Stream.concat(KEYS.stream(), RARER_KEYS.stream().limit(4)).toList();
+        List<String> items = Stream.generate(() -> draw.one(columns))
+                .limit(random.nextInt(1, 6))
+                .distinct()
+                .toList();
+        String lines = "SELECT " + String.join(", ", items) + " FROM requests"
+                + (random.nextBoolean() ? " WHERE " + draw.filter(2) : "");
+        List<String> order = Stream.generate(() -> draw.one(draw.one(columns), "1") + draw.one("", " DESC"))
+                .limit(random.nextInt(4))
+                .toList();
+        String limit = " LIMIT " + draw.one("0", "1", "7", "40", "10000");
+        return new RandomQuery(
+                lines + clause(" ORDER BY ", order.stream()) + limit,
+                lines + clause(" ORDER BY ", Stream.concat(order.stream(), Stream.of("ts, site, rowid"))) + limit,
+                lines,
+                items.size());
+    }
+
     private static String clause(String keyword, Stream<String> terms) {
         String text = terms.collect(Collectors.joining(", "));
         return text.isEmpty() ? "" : keyword + text;

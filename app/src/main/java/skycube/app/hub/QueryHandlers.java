@@ -39,7 +39,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
         Setting body = call.json(KEYS);
         QueryRequest request =
                 Problem.ifInvalid(() -> request(Setting.checkName(call.segment("name")), body, call.bearer()));
-        Plan.compile(schema, request.sql()); // so that bad text costs the loop nothing
+        Plan.compileStanding(schema, request.sql()); // so that bad text costs the loop nothing
         switch (hubCaller.<Registration>await((hub, now) -> hub.register(request, now))) {
             case Registration.Registered(StandingQuery query, boolean isNew) ->
                 call.reply(isNew ? 201 : 200, json(query));
@@ -105,7 +105,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
     void explain(Call call) throws IOException {
         Setting body = call.json(KEYS);
         QueryRequest request = Problem.ifInvalid(() -> request("", body, call.bearer()));
-        Plan plan = Plan.compile(schema, request.sql());
+        Plan plan = Plan.compileStanding(schema, request.sql());
         call.reply(200, hubCaller.<JsonNode>ask((hub, _) -> {
             Explanation explanation = hub.explain(request);
             Long cost = explanation.sharedWith().stream()

@@ -33,7 +33,9 @@ record RehearsalPlan(List<Demand> demands, int records) {
     /** Views without a filter come first, since made-up records pass few filters. */
     static RehearsalPlan of(List<Demand> all, long memoryBytes) {
         var byKind = new LinkedHashMap<Kind, Demand>();
-        all.forEach(demand -> byKind.putIfAbsent(kindOf(demand), demand));
+        all.stream()
+                .filter(demand -> !demand.view().listsRecords())
+                .forEach(demand -> byKind.putIfAbsent(kindOf(demand), demand));
         List<Demand> chosen = byKind.values().stream()
                 .sorted(Comparator.comparing(demand -> kindOf(demand).isFiltered))
                 .limit(MAX_VIEWS)

@@ -30,6 +30,7 @@ import skycube.app.topology.Topology;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Spill;
+import skycube.duckdb.DuckDbPool;
 import skycube.site.NodeDisk;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
@@ -83,6 +84,7 @@ final class SiteNode {
         var disk = new NodeDisk(node.data().path());
         Spill spill = SpillCollector.start(node.data().path(), disk::bytesForSpill);
         cube = new SiteCube(cubeParts());
+        cube.evaluateWith(new DuckDbScalars(new DuckDbPool(DuckDbPool.Limits.of(1))));
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());
         cube.rollUpBy(() -> log.settings().rollUp());

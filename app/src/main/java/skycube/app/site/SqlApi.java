@@ -22,6 +22,7 @@ import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Binding;
+import skycube.duckdb.DuckDbException;
 import skycube.hub.model.Answer;
 import skycube.site.RecordsBehindException;
 import skycube.site.log.state.FleetNews;
@@ -152,6 +153,9 @@ final class SqlApi {
             case RecordsBehindException e -> new Problem(503, e.getMessage() + "; try another node of the site");
             case StaleSnapshotException e -> new Problem(503, e.getMessage() + "; ask again");
             case TooCostlyException e -> new Problem(422, String.valueOf(e.getMessage()));
+            case Problem e -> e;
+            case DuckDbException e ->
+                new Problem(422, "a condition or order of the log lines failed: " + e.getMessage());
             case RejectedExecutionException e -> new Problem(429, String.valueOf(e.getMessage()));
             case null, default -> new IllegalStateException("a look at the cube failed", cause);
         };

@@ -15,6 +15,7 @@ import skycube.cube.Filter.In;
 import skycube.cube.Filter.Like;
 import skycube.cube.Filter.Not;
 import skycube.cube.Filter.Or;
+import skycube.cube.FirstRecords;
 import skycube.cube.Place;
 import skycube.cube.View;
 
@@ -27,12 +28,15 @@ public final class Binding {
 
     /** A view of the same shape, and with the same totals at that place, that names no location. */
     public static View bind(View view, Place place) {
-        return settle(
+        View bound = settle(
                 view,
                 view.keys(),
                 test -> test instanceof Between
                         ? test
                         : settle(TextMatcher.of(test), place).orElse(test));
+        return view.first() instanceof FirstRecords first
+                ? new View(bound.filter(), bound.keys(), bound.measures(), bound.distributions(), first.at(place))
+                : bound;
     }
 
     /**
@@ -50,7 +54,8 @@ public final class Binding {
                         .toList(),
                 view.distributions().stream()
                         .map(values -> new View.Distribution(values.column(), bind(values.filter(), verdicts)))
-                        .toList());
+                        .toList(),
+                view.first());
     }
 
     private static Filter bind(Filter filter, UnaryOperator<Filter> verdicts) {

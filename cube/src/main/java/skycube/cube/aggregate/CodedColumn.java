@@ -29,6 +29,12 @@ abstract sealed class CodedColumn permits TextColumn, IntegerColumn {
     /** Appends an entry's value as the key's next column. */
     abstract void appendTo(Key key, int entry);
 
+    /** Appends a record's value as the key's next column. */
+    void appendRecordTo(Key key, int record) {
+        prepare();
+        appendTo(key, codes[record]);
+    }
+
     static int[] atLeast(int[] scratch, int length) {
         return scratch.length >= length ? scratch : new int[length + length / 2];
     }

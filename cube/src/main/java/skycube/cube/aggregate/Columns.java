@@ -52,7 +52,8 @@ final class Columns {
         return switch (column) {
             case Column.Field field -> field;
             case Column.Level level -> level.source();
-            case Column.Time _ -> throw new IllegalArgumentException(column.name() + " comes from no field");
+            case Column.Time _, Column.Arrival _, Column.SortKey _ ->
+                throw new IllegalArgumentException(column.name() + " comes from no field");
             case Column.Location _ -> throw new IllegalArgumentException(column.name() + " must be bound first");
         };
     }

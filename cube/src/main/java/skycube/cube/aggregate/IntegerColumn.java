@@ -8,7 +8,7 @@ import skycube.cube.Booked;
 import skycube.cube.Column;
 import skycube.cube.Key;
 
-/** An integer field, a level or a time. Filters and measures read its values; only a group column needs its dictionary. */
+/** An integer column of any kind. Filters and measures read its values; only a group column needs its dictionary. */
 final class IntegerColumn extends CodedColumn {
     /** Values below this, such as every status, find their entry in an array. */
     private static final int SMALL = 1024;
@@ -51,7 +51,18 @@ final class IntegerColumn extends CodedColumn {
                     at += part.batch().size();
                 }
             }
-            case Column.Field _, Column.Location _ -> throw new IllegalStateException(column + " is not computed");
+            case Column.Arrival arrival -> number(arrival);
+            case Column.Field _, Column.Location _, Column.SortKey _ ->
+                throw new IllegalStateException(column + " is not computed");
+        }
+    }
+
+    private void number(Column.Arrival arrival) {
+        int at = 0;
+        for (Booked part : columns.parts()) {
+            for (int line = 0; line < part.batch().size(); line++) {
+                computed[at++] = arrival == Column.Arrival.LINE ? line : part.position();
+            }
         }
     }
 
@@ -65,6 +76,11 @@ final class IntegerColumn extends CodedColumn {
         for (int record = 0; record < size; record++) {
             computed[at + record] = time.stepOf(times[record]);
         }
+    }
+
+    @Override
+    void appendRecordTo(Key key, int record) {
+        key.integer(values()[record]);
     }
 
     @Override

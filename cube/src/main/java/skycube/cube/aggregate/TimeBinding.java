@@ -31,12 +31,14 @@ public final class TimeBinding {
         return view.tests(Column.Time.BOOKED) || view.keys().stream().anyMatch(TimeBinding::isBookedTime);
     }
 
-    /** Empty if the records of the span can differ in a time key, or in a test of the time that still matters. */
+    /** Empty if the view's records of the span can differ in a time key, or in a test of the time that still matters. */
     public static Optional<TimeBinding> of(View view, Span span) {
         View timeless = Binding.settle(view, otherKeys(view), test -> settle(test, span));
         boolean isSettled = !timeless.tests(Column.Time.BOOKED)
                 && view.keys().stream().filter(TimeBinding::isBookedTime).allMatch(key -> isOneStep(key, span));
-        return isSettled ? Optional.of(new TimeBinding(view, span, timeless)) : Optional.empty();
+        return isSettled || timeless.filter().equals(Filter.NONE)
+                ? Optional.of(new TimeBinding(view, span, timeless))
+                : Optional.empty();
     }
 
     /** The view without time, for a span that passes all its tests of the time. */

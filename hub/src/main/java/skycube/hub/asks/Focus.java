@@ -58,6 +58,9 @@ public record Focus(int[] candidates, int[] watch, Blur blur, Optional<Limit> li
 
     /** Takes time in proportion to the groups; any thread may call it. */
     public static Focus of(Plan plan, Groups groups, Result result, long records) {
+        if (plan.listsRecords()) {
+            return NONE; // The sites send all their lines unasked.
+        }
         long[] counts = groups.low()[0];
         long[] mostCounts = groups.high()[0];
         if (plan.listsAll()) {

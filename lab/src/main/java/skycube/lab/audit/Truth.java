@@ -132,7 +132,8 @@ public final class Truth implements AutoCloseable {
                 .map(column -> switch (column) {
                     case Column.Field field -> '"' + field.name() + '"';
                     case Column.Level level -> coarsened('"' + level.source().name() + '"', level.rule());
-                    case Column.Time time -> throw new IllegalArgumentException(time.name() + " is not declared");
+                    case Column.Time _, Column.Arrival _, Column.SortKey _ ->
+                        throw new IllegalArgumentException(column.name() + " is not declared");
                     case Column.Location location -> Duck.quote(location.of(place));
                 })
                 .collect(Collectors.joining(", "));

@@ -75,7 +75,17 @@ public final class Simulation {
     }
 
     public static Outcome run(Scenario scenario, Seams seams, Audience audience) {
-        var simulation = new Simulation(scenario, seams, audience);
+        return run(new Simulation(scenario, seams, audience));
+    }
+
+    /** @param client is given the simulation before it runs, to schedule requests of its own */
+    static Outcome runWith(Scenario scenario, Consumer<Simulation> client) {
+        var simulation = new Simulation(scenario, Seams.UNTOUCHED, (_, _, _) -> {});
+        client.accept(simulation);
+        return run(simulation);
+    }
+
+    private static Outcome run(Simulation simulation) {
         try {
             return simulation.outcome(simulation.runToEnd());
         } catch (Violation violation) {

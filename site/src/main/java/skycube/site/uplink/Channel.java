@@ -39,6 +39,7 @@ final class Channel {
     private final Shape shape;
     private final Windows windows;
     private final Cadence cadence = new Cadence();
+    private final ListingSchedule listings = new ListingSchedule();
     private final SizeEstimator refreshPrice = new SizeEstimator();
     private final SizeEstimator topUpPrice = new SizeEstimator();
     /** By slice, the increments of the cuts since the last refresh. */
@@ -138,7 +139,7 @@ final class Channel {
     }
 
     boolean isInCut() {
-        return continuous;
+        return continuous || view.listsRecords();
     }
 
     void onCut(Cube.Cut cut) {
@@ -163,8 +164,9 @@ final class Channel {
         return hasNewSeries;
     }
 
+    /** Log lines are never urgent, so they wait for the hubs' pace, and for all that makes another answer useful. */
     long urgentBytes(Outbox outbox) {
-        return outbox.urgentBacklog() > 0 ? 1 + topUpPrice.bytesOf(outbox.urgentBacklog()) : 0;
+        return !view.listsRecords() && outbox.urgentBacklog() > 0 ? 1 + topUpPrice.bytesOf(outbox.urgentBacklog()) : 0;
     }
 
     long backlogBytes(Outbox outbox) {
@@ -175,6 +177,12 @@ final class Channel {
         WorkTimer timer = draft.timer();
         long millisBefore = timer.frameMillis();
         cadence.onReport(windows.open().anyMatch(Outbox::isPressed), cutAt, now);
+        if (view.listsRecords()) {
+            if (!listings.takeTurn(windows, cut.sealedBefore(), now)) {
+                return;
+            }
+            windows.unfollow();
+        }
         windows.unfollowIfSealHasLeapt(cut.sealedBefore());
         int maxCells = refreshPrice.cellsWithin(maxBytes);
         List<Block> blocks = handOutIncrements(maxCells, () -> timer.hasMergeTime(millisBefore));

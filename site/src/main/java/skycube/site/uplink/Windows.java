@@ -87,7 +87,7 @@ final class Windows {
         this.cube = cube;
         this.view = view;
         this.shape = view.shape();
-        this.coarsener = new Coarsener(schema, view.keys());
+        this.coarsener = new Coarsener(schema, view.listsRecords() ? List.of() : view.keys());
     }
 
     void demand(List<Demand> demands) {
@@ -121,6 +121,11 @@ final class Windows {
                 .flatMap(demand -> Stream.of(demand.windows().endingAfter(sealedBefore))
                         .filter(rest -> rest.first() < demand.until()))
                 .toList();
+    }
+
+    /** Of each demand, the first window that is not sealed. */
+    Stream<Span> firstUnsealed(long sealedBefore) {
+        return unsealed(sealedBefore).stream().map(rest -> rest.window(rest.first()));
     }
 
     /** Whether some demand is not followed yet. */

@@ -28,6 +28,8 @@ final class Loads {
     private final Lanes open;
     private final Lanes sealed;
     private final Lanes splits;
+    /** A search for log lines may read hours of records, so searches get one thread in all, and leave no panes. */
+    private final TaskLane listings;
 
     Loads(Reader reader, ViewPanes panes, Executor executor, int threads) {
         this.reader = reader;
@@ -36,6 +38,7 @@ final class Loads {
         open = new Lanes(new TaskLane(executor, threads), new TaskLane(executor, threads));
         sealed = new Lanes(new TaskLane(executor, threads), new TaskLane(executor, threads));
         splits = new Lanes(new TaskLane(executor, threads), sealed.repairs);
+        listings = new TaskLane(executor, 1);
     }
 
     CompletableFuture<Partial> load(BoundView view, Span span, Snapshot snapshot, Cube.Overflow overflow) {
@@ -43,6 +46,8 @@ final class Loads {
         var ask = new Reader.Ask(view, span, snapshot, result::isDone);
         if (reader.isEmpty(ask)) {
             result.complete(Partial.empty(view.view().shape()));
+        } else if (view.view().listsRecords()) {
+            step(listings, result, () -> result.complete(reader.totals(ask, overflow)));
         } else {
             start(
                     ask,

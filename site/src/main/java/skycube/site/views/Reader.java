@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import skycube.cube.Filter;
@@ -40,6 +41,7 @@ final class Reader {
     private final StandingRollUp standing;
     private final RetainedTotals retained;
     private final Scanner scanner;
+    private final RecordLister lister;
     private final ToLongFunction<Snapshot> usableFrom;
 
     /** @param usableFrom records before this time count as expired */
@@ -49,6 +51,7 @@ final class Reader {
             StandingRollUp standing,
             RetainedTotals retained,
             Scanner scanner,
+            RecordLister lister,
             ToLongFunction<Snapshot> usableFrom) {
         this.usableFrom = usableFrom;
         this.records = records;
@@ -56,6 +59,7 @@ final class Reader {
         this.standing = standing;
         this.retained = retained;
         this.scanner = scanner;
+        this.lister = lister;
     }
 
     /** Whether the answer is known to be empty without reading anything. */
@@ -72,6 +76,9 @@ final class Reader {
     }
 
     Partial totals(Ask ask, Cube.Overflow overflow) {
+        if (ask.view.view().listsRecords()) {
+            return withCover(ask, cover -> lister.list(ask, cover));
+        }
         return gather(ask, Part.TOTALS, () -> new BoundedTotals(ask.view.view().shape(), overflow), BoundedTotals::add)
                 .rest();
     }
@@ -94,18 +101,24 @@ final class Reader {
                 .splits();
     }
 
+    private <T> T gather(Ask ask, Part part, Supplier<T> empty, BiConsumer<T, Chunk> add) {
+        return withCover(ask, cover -> {
+            T gathered = empty.get();
+            read(ask, cover, part, chunk -> add.accept(gathered, chunk));
+            return gathered;
+        });
+    }
+
     /**
      * Only {@link #cover} may call the span expired, unless its records are lost. Each failed attempt rules out a pane or some records, and no file of
      * the roll-up is copied twice, so the attempts end.
      */
-    private <T> T gather(Ask ask, Part part, Supplier<T> empty, BiConsumer<T, Chunk> add) {
+    private <T> T withCover(Ask ask, Function<Cover, T> attempt) {
         var copied = new Copied();
         while (true) {
-            T gathered = empty.get();
             Cover cover = cover(ask, copied);
             try {
-                read(ask, cover, part, chunk -> add.accept(gathered, chunk));
-                return gathered;
+                return attempt.apply(cover);
             } catch (LostPaneException | ExpiredException _) {
                 // Other totals may stand in for what has just gone. Part of it may have been counted, so start anew.
             } catch (LostRecordsException e) {

@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import skycube.cube.Booked;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Aggregator;
 import skycube.cube.aggregate.Aggregator.Tallies;
@@ -45,13 +46,18 @@ final class Scanner {
                 Grain.MINUTE.millis,
                 gatheredBytes,
                 new Aggregator.Overflow(scratchBytes, reader));
+        batches(scan, batch -> aggregator.add(batch, scan.span));
+        aggregator.drain().forEach(reader);
+    }
+
+    /** Hands over each batch that has records of the scan, and perhaps others. It fails as {@link #tallies} does. */
+    void batches(Scan scan, Consumer<Booked> reader) {
         requireKept(scan.span);
         records.get().scan(scan.span, scan.throughPosition, batch -> {
             requireWanted(scan.isAbandoned);
-            aggregator.add(batch, scan.span);
+            reader.accept(batch);
         });
         requireKept(scan.span);
-        aggregator.drain().forEach(reader);
         scannedMillis.add(scan.span.length());
     }
 

@@ -18,6 +18,7 @@ import skycube.cube.Demand;
 import skycube.cube.Partial;
 import skycube.cube.Place;
 import skycube.cube.Range;
+import skycube.cube.Scalar;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.Split;
@@ -93,6 +94,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
 
     private final Parts parts;
     private final Scanner scanner;
+    private final RecordLister lister;
     private final ViewPanes panes;
     private final DurablePanes rollUp;
     private final RetainedTotals retained;
@@ -122,6 +124,7 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
     public SiteCube(Parts parts) {
         this.parts = parts;
         scanner = new Scanner(parts.records, parts.settings);
+        lister = new RecordLister(scanner, parts.settings.lookBytes());
         panes = new ViewPanes(parts, scanner, () -> kept, () -> leader);
         var standing = new StandingRollUp(parts, () -> rollUpDimensions.get(), scanner);
         rollUp = standing.files().durable();
@@ -130,9 +133,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         retainer = new RetainedTotalsKeeper(retained, parts.records, () -> knowsAllQueries.getAsBoolean());
         backgroundTasks = new CubeBackgroundTasks(parts, scanner, panes, keeper, retainer);
         inbox = backgroundTasks.inbox();
-        var reader = new Reader(parts.records, panes, standing, retained, scanner, _ -> 0);
+        var reader = new Reader(parts.records, panes, standing, retained, scanner, lister, _ -> 0);
         // A hub's window must not rest on records that are about to go, or the next leader could not load it again.
-        var lastingReader = new Reader(parts.records, panes, standing, retained, scanner, retained::replacedBefore);
+        var lastingReader =
+                new Reader(parts.records, panes, standing, retained, scanner, lister, retained::replacedBefore);
         loads = new Loads(lastingReader, panes, parts.executor, parts.settings.threads());
         desk = new SpanReader.Desk(reader, parts.records, new TaskLane(parts.executor, 1), parts.settings.lookBytes());
         increments = new Increments(parts.settings.incrementBytes());
@@ -203,8 +207,10 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
         keep(views, views);
     }
 
-    /** Keeps exactly the views of these demands. Only those with long windows are rolled up to minutes and hours. */
-    public void keepFor(List<Demand> demands) {
+    /** Keeps the views of these demands, but for those that list records. Only those with long windows are rolled up to minutes and hours. */
+    public void keepFor(List<Demand> wanted) {
+        List<Demand> demands =
+                wanted.stream().filter(demand -> !demand.view().listsRecords()).toList();
         keep(
                 demands.stream().map(Demand::view).collect(Collectors.toSet()),
                 demands.stream()
@@ -212,6 +218,11 @@ public final class SiteCube implements Cube, SiteLog.Listener, PaneSource, RollU
                         .map(Demand::view)
                         .collect(Collectors.toSet()));
         retained.demand(demands, this::bind);
+    }
+
+    /** Lets this node list records by conditions and orders that are written in DuckDB's SQL. */
+    public void evaluateWith(Scalar.Evaluator evaluator) {
+        lister.evaluateWith(evaluator);
     }
 
     /**

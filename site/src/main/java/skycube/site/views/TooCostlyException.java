@@ -1,9 +1,18 @@
 package skycube.site.views;
 
-/** A look at the past would hold more groups than one query may. */
+/** A look at the past would hold more groups or lines than one query may. */
 public final class TooCostlyException extends RuntimeException {
     TooCostlyException(long cells) {
-        super("the query has more than " + cells + " groups and histogram buckets at this site: "
+        this("the query has more than " + cells + " groups and histogram buckets at this site: "
                 + "narrow its WHERE, group by coarser columns, or ask for a shorter span");
+    }
+
+    private TooCostlyException(String message) {
+        super(message);
+    }
+
+    static TooCostlyException ofLines(long maxBytes) {
+        return new TooCostlyException("the log lines take more than " + maxBytes
+                + " bytes at this site: lower the LIMIT, or select fewer columns");
     }
 }

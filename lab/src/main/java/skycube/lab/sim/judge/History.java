@@ -47,6 +47,13 @@ public final class History {
         return present().newest(window, savedBy);
     }
 
+    /** The window's records up to that position. Those that are booked at one time are in the order of the log. */
+    public List<Hit> hits(Span window, long through) {
+        var hits = new ArrayList<Hit>();
+        present().collect(window, through, hits);
+        return hits;
+    }
+
     /** Call it just before the site's log is replaced by that old copy of it, or by that empty log. */
     public void onRestore(SimulatedLog copy) {
         logs.add(present().restoredAs(copy));

@@ -1,0 +1,190 @@
+package skycube.cube.aggregate;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import skycube.cube.Batch;
+import skycube.cube.Booked;
+import skycube.cube.Column;
+import skycube.cube.FirstRecords;
+import skycube.cube.FirstRecords.ByColumn;
+import skycube.cube.FirstRecords.ByScalar;
+import skycube.cube.Gathering;
+import skycube.cube.Key;
+import skycube.cube.Partial;
+import skycube.cube.Scalar;
+import skycube.cube.Span;
+import skycube.cube.View;
+
+/** Keeps a view's {@link FirstRecords} among the batches that it is shown, in any order. Only one thread at a time may use it. */
+public final class RecordPicker {
+    private static final long PICK_OVERHEAD_BYTES = 80;
+
+    private record Pick(byte[] sortKey, byte[] key, long position) {
+        long bytes() {
+            return PICK_OVERHEAD_BYTES + sortKey.length + key.length;
+        }
+    }
+
+    /** Appends one column of a key, for the record at that place in the selection. */
+    private interface KeyPart {
+        void appendTo(Key key, int place);
+    }
+
+    private final Columns columns = new Columns();
+    private final Gathering gathering = new Gathering();
+    private final Selection selection = new Selection();
+    /** The last in the order is at its head. */
+    private final PriorityQueue<Pick> picks =
+            new PriorityQueue<>((a, b) -> Arrays.compareUnsigned(b.sortKey, a.sortKey));
+
+    private final View view;
+    private final FirstRecords first;
+    private final Conditions.Condition filter;
+    private final List<FirstRecords.Sort> order;
+    private final Scalar.Evaluator evaluator;
+    private final BooleanSupplier isAbandoned;
+    private long memoryBytes;
+
+    /** @param view bound by {@link Binding} */
+    public RecordPicker(View view, Scalar.Evaluator evaluator, BooleanSupplier isAbandoned) {
+        this.view = view;
+        this.first = requireNonNull(view.first());
+        this.filter = new Conditions(columns).of(view.filter());
+        this.order = Stream.concat(
+                        first.order().stream(), FirstRecords.TIES.stream().map(tie -> new ByColumn(tie, false)))
+                .toList();
+        this.evaluator = evaluator;
+        this.isAbandoned = isAbandoned;
+    }
+
+    /** The term that decides most. Without an order of its own, that is the booked time. */
+    public FirstRecords.Sort leadingSort() {
+        return order.stream()
+                .filter(sort -> !(sort instanceof ByColumn(Column.Location _, var _)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Takes a batch for the next {@link #pick}, and says whether that is due. */
+    public boolean gather(Booked booked) {
+        gathering.add(booked);
+        return gathering.memoryBytes() >= Aggregator.MAX_GATHERED_BYTES;
+    }
+
+    /** Looks at those of the gathered records that are booked in the span. */
+    public void pick(Span span) {
+        if (gathering.size() == 0) {
+            return;
+        }
+        List<Booked> parts = gathering.batches();
+        Batch batch = gathering.take();
+        columns.turnTo(batch, parts);
+        selection.selectAll(batch.size());
+        selection.keepBetween(batch.times(), span.start(), span.end() - 1);
+        filter.narrow(selection);
+        first.conditions().forEach(this::narrow);
+        if (selection.size > 0 && first.limit() > 0) {
+            offerSelection();
+        }
+    }
+
+    public boolean isFull() {
+        return picks.size() == first.limit();
+    }
+
+    public long memoryBytes() {
+        return memoryBytes;
+    }
+
+    /** Each record that was picked is a group. */
+    public Partial toPartial() {
+        Partial partial = Partial.empty(view.shape());
+        for (Pick pick : picks) {
+            partial.groups().set(partial.groups().row(pick.key, 0, pick.key.length), 0, pick.position);
+        }
+        return partial;
+    }
+
+    private void narrow(Scalar condition) {
+        if (selection.size == 0) {
+            return;
+        }
+        var arguments = ScalarArguments.of(condition, columns, selection);
+        List<byte[]> holds = evaluator.evaluate(condition, Scalar.Use.CONDITION, arguments.rows(), isAbandoned);
+        int kept = 0;
+        for (int place = 0; place < selection.size; place++) {
+            selection.records[kept] = selection.records[place];
+            kept += holds.get(arguments.rowOfPlace()[place]).length > 0 ? 1 : 0;
+        }
+        selection.size = kept;
+    }
+
+    private void offerSelection() {
+        List<KeyPart> terms = order.stream().map(this::partOf).toList();
+        List<KeyPart> keys = view.keys().stream()
+                .map(column -> column instanceof Column.SortKey(int term) ? terms.get(term) : partOf(column, false))
+                .toList();
+        long[] positions = columns.integer(Column.Arrival.POSITION).values();
+        var sortKey = new Key();
+        var key = new Key();
+        for (int place = 0; place < selection.size; place++) {
+            build(sortKey, terms, place);
+            if (!isFull() || precedesLast(sortKey)) {
+                build(key, keys, place);
+                keep(new Pick(sortKey.toArray(), key.toArray(), positions[selection.records[place]]));
+            }
+        }
+    }
+
+    private static void build(Key key, List<KeyPart> parts, int place) {
+        key.clear();
+        for (KeyPart part : parts) {
+            part.appendTo(key, place);
+        }
+    }
+
+    private boolean precedesLast(Key sortKey) {
+        byte[] last = picks.element().sortKey;
+        return Arrays.compareUnsigned(sortKey.bytes(), 0, sortKey.length(), last, 0, last.length) < 0;
+    }
+
+    private void keep(Pick pick) {
+        memoryBytes += pick.bytes() - (isFull() ? picks.remove().bytes() : 0);
+        picks.add(pick);
+    }
+
+    private KeyPart partOf(FirstRecords.Sort sort) {
+        return switch (sort) {
+            case ByColumn(var column, boolean descending) -> partOf(column, descending);
+            case ByScalar(var value, boolean descending) -> {
+                var arguments = ScalarArguments.of(value, columns, selection);
+                var use = descending ? Scalar.Use.DESCENDING : Scalar.Use.ASCENDING;
+                List<byte[]> sortKeys = evaluator.evaluate(value, use, arguments.rows(), isAbandoned);
+                yield (sortKey, place) -> {
+                    byte[] bytes = sortKeys.get(arguments.rowOfPlace()[place]);
+                    sortKey.text(bytes, 0, bytes.length);
+                };
+            }
+        };
+    }
+
+    /** A column's bytes sort as it does and never begin with those of another value, so their complements sort the other way. */
+    private KeyPart partOf(Column named, boolean descending) {
+        if (named instanceof Column.Location) {
+            return (_, _) -> {}; // All records of a site tie in it.
+        }
+        CodedColumn column = columns.coded(named);
+        return (sortKey, place) -> {
+            int from = sortKey.length();
+            column.appendRecordTo(sortKey, selection.records[place]);
+            for (int at = from; descending && at < sortKey.length(); at++) {
+                sortKey.bytes()[at] ^= (byte) 0xff;
+            }
+        };
+    }
+}

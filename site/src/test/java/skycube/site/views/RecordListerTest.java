@@ -1,0 +1,106 @@
+package skycube.site.views;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skycube.cube.Column.Time.BOOKED;
+import static skycube.site.views.Rig.START;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import skycube.cube.BatchBuilder;
+import skycube.cube.Column;
+import skycube.cube.Demand;
+import skycube.cube.Filter;
+import skycube.cube.FirstRecords;
+import skycube.cube.FirstRecords.ByColumn;
+import skycube.cube.Key;
+import skycube.cube.Partial;
+import skycube.cube.Schema;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.cube.View;
+
+/** What a search for log lines reads, and what it leaves alone. Each slice has 20 records, at its very start. */
+class RecordListerTest {
+    private static final Span SPAN = new Span(START, START + 20 * Span.SLICE_MILLIS);
+
+    private final Rig rig = new Rig(Rig.plain().withLimits(16 << 20, 3));
+
+    RecordListerTest() {
+        rig.fillSlices(20, new Draws(new SplittableRandom(1)));
+    }
+
+    @Test
+    void theNewestLinesAreFoundWithoutReadingTheOlderSlices() {
+        Partial lines = load(lines(Filter.ALL, 30, new ByColumn(BOOKED, true)), SPAN);
+
+        assertThat(timesOf(lines)).hasSize(30).containsOnly(SPAN.end() - 5_000, SPAN.end() - 10_000);
+        assertThat(rig.scannedSlices()).isEqualTo(2);
+    }
+
+    @Test
+    void slicesThatALimitOnTheTimeRulesOutAreNotRead() {
+        var twoSlices = new Filter.Between(BOOKED, START + 10_000, START + 19_999);
+
+        Partial lines = load(lines(twoSlices, 100, new ByColumn(Draws.column("path"), false)), SPAN);
+
+        assertThat(timesOf(lines)).hasSize(40);
+        assertThat(rig.scannedSlices()).isEqualTo(2);
+    }
+
+    @Test
+    void itsViewIsNeverTotalledAsRecordsComeAndLeavesNoPanes() {
+        View view = lines(Filter.ALL, 5);
+        rig.cube.keepFor(List.of(new Demand(view, Series.once(SPAN), 1_000, true, 0, true)));
+
+        assertThat(timesOf(load(view, SPAN))).hasSize(5).containsOnly(START);
+        assertThat(rig.cube.stats().views()).isZero();
+        assertThat(rig.cube.stats().paneBytes()).isZero();
+    }
+
+    @Test
+    void linesThatOutgrowAQuestionsMemoryAreRefused() {
+        var batch = new BatchBuilder(Schema.CDN);
+        for (int line = 0; line < 1_000; line++) {
+            batch.add(SPAN.end(), "a.example", "/" + "x".repeat(10_000), 200, 1, 1);
+        }
+        rig.add(batch.build());
+
+        assertThatThrownBy(() -> load(lines(Filter.ALL, 1_000), new Span(SPAN.end(), SPAN.end() + 5_000)))
+                .hasCauseInstanceOf(TooCostlyException.class)
+                .hasMessageContaining("lower the LIMIT");
+    }
+
+    @Test
+    void aSpanWhoseRecordsHaveExpiredIsNotTakenForEmpty() {
+        rig.seal(SPAN.end() + 60_000, START + 60_000);
+
+        assertThatThrownBy(() -> load(lines(Filter.ALL, 5), SPAN)).hasCauseInstanceOf(ExpiredException.class);
+    }
+
+    private Partial load(View view, Span span) {
+        rig.runTasks();
+        rig.cube.cut();
+        return rig.await(rig.cube.load(view, span));
+    }
+
+    private static View lines(Filter filter, int limit, FirstRecords.Sort... order) {
+        List<Column> keys = Stream.concat(FirstRecords.TIES.stream(), Stream.of(Draws.column("path")))
+                .toList();
+        return new View(
+                filter,
+                keys,
+                List.of(View.Measure.RECORDS),
+                List.of(),
+                new FirstRecords(limit, List.of(), List.of(order)));
+    }
+
+    private static List<Long> timesOf(Partial lines) {
+        return IntStream.range(0, lines.groups().size())
+                .mapToObj(row -> Key.integerAt(lines.groups().keys().get(row), 0))
+                .toList();
+    }
+}
