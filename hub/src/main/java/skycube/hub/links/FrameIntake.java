@@ -28,6 +28,7 @@ public final class FrameIntake {
     private final Connections connections;
     private final Peer peer;
     private final Membership membership;
+    private final LogWitnesses witnesses;
     private final FrameLimit frameLimit;
     private final DecodeQueue withFrames;
     private boolean owesAcknowledgements;
@@ -39,12 +40,14 @@ public final class FrameIntake {
             WorkerPool workerPool,
             SiteRoster sites,
             Connections connections,
-            Membership membership) {
+            Membership membership,
+            LogWitnesses witnesses) {
         this.windowStore = windowStore;
         this.workerPool = workerPool;
         this.sites = sites;
         this.connections = connections;
         this.membership = membership;
+        this.witnesses = witnesses;
         store = parts.store();
         peer = connections.peer();
         frameLimit = new FrameLimit(parts.capacity().heapBytes(), windowStore);
@@ -87,6 +90,7 @@ public final class FrameIntake {
                         .flatMap(List::stream)
                         .toList();
         turn.forEach(withFrames::addIfItHasFrames);
+        witnesses.onFrames(arrivals);
         boolean mustSync = hasWritten || now.since(syncedAt) >= IDLE_SYNC_MILLIS;
         if (mustSync && arrivals.isEmpty()) {
             store.sync(); // Otherwise the commit syncs it.

@@ -12,6 +12,8 @@ public interface LinkState {
 
     Membership membership();
 
+    LogWitnesses witnesses();
+
     /** Whether frames are waiting their turn, which would make a new answer stale at once. */
     boolean hasFrames();
 

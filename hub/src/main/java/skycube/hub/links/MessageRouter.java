@@ -149,8 +149,6 @@ final class MessageRouter {
         from.onFrame(now);
         Session session = from.session();
         intake.onFrame(from.site(), frame, false, session.connection().messageArrivedAt(), now)
-                // A site hangs up when it is refused, and the hub may need its catalog to accept its loss.
-                .filter(_ -> !catalogs.isArriving(session, now))
                 .ifPresent(reason -> session.send(new Message.Refused(reason), now));
     }
 

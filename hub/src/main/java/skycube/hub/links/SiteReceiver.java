@@ -85,6 +85,7 @@ public final class SiteReceiver {
     private FleetSite site;
     private @Nullable Refusal refusal;
     private PeerLog peerLog;
+    private OptionalLong partedAt = OptionalLong.empty();
     private @Nullable EncodedFrame firstFrame;
     private Chain chain = Chain.NONE;
     private FrameCodec.@Nullable Decoder decoder;
@@ -169,7 +170,26 @@ public final class SiteReceiver {
         }
     }
 
+    /** See {@link FollowedLog#partedAt}. While there is such a time, the site is refused. */
+    void setPartedAt(OptionalLong time) {
+        if (time.isPresent() && !time.equals(partedAt)) {
+            dropChain();
+        }
+        partedAt = time;
+    }
+
     private Optional<KnownLog.Fork> forkOf(EncodedFrame first, KnownLog own) {
+        Optional<KnownLog.Fork> byEpochs = forkByEpochs(first, own);
+        if (partedAt.isEmpty()) {
+            return byEpochs;
+        }
+        return Optional.of(new KnownLog.Fork(
+                Math.min(partedAt.getAsLong(), byEpochs.map(KnownLog.Fork::from).orElse(Long.MAX_VALUE)),
+                first.origin().orElseThrow().log(),
+                byEpochs.filter(KnownLog.Fork::isDeclared).isPresent()));
+    }
+
+    private Optional<KnownLog.Fork> forkByEpochs(EncodedFrame first, KnownLog own) {
         KnownLog peersLog = peerLog.heard();
         boolean isPeersLogOfUse = peersLog.lossEpoch() == own.lossEpoch()
                 && !peersLog.history().epochs().isEmpty();
@@ -380,8 +400,10 @@ public final class SiteReceiver {
         return found
                 + (fork.isDeclared()
                         ? "The loss was accepted at the site, which counts again as soon as both hubs have agreed on that"
-                        : "Stop all three of its nodes and then start them on their own folders, or if those are gone run `skycube accept-loss "
-                                + site.name() + "`");
+                        : partedAt.isPresent()
+                                ? "Run `skycube accept-loss " + site.name() + "`"
+                                : "Stop all three of its nodes and then start them on their own folders, or if those are gone run `skycube accept-loss "
+                                        + site.name() + "`");
     }
 
     /** @param knownPosition the furthest that any chain of this site has reported; one before it is a deposed leader's */

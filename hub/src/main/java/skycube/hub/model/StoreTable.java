@@ -37,6 +37,7 @@ public enum StoreTable {
     LAST_HEARD('H'),
     PEER_LOGS('o'),
     PEER_POSITIONS('O'),
+    FOLLOWED_LOGS('w'),
     DISK_LOSSES('L'),
     ABSENCES('A'),
     LONG_ABSENCE('a'),

@@ -66,6 +66,7 @@ final class HubConnection {
     /** When the hub came back. A session that only takes another route does not count. */
     private long changedAt;
 
+    private long refusedAt = Now.LONG_AGO;
     private long polledAt;
     private FlowControl flowControl =
             new FlowControl(false, Long.MIN_VALUE, false, Long.MAX_VALUE, Long.MAX_VALUE, List.of());
@@ -157,12 +158,15 @@ final class HubConnection {
         return catalog.fleet().map(fleet -> fleet.hub(hub).isPresent()).orElse(true);
     }
 
-    /** Says the reason in the log, once a minute, and tries again after a pause. */
+    /**
+     * Says the reason in the log, once a minute, and sends frames again after a pause. The connection stays open, since the
+     * hubs may need this site's vote to accept its loss.
+     */
     void onRefused(String reason, Now now) {
         if (refusals.admits(reason, now)) {
             LOG.error("The hub {} refuses this site's reports: {}", hub, reason);
         }
-        dialing.restart(REFUSED_MILLIS, now);
+        refusedAt = now.elapsed();
     }
 
     /**
@@ -178,7 +182,7 @@ final class HubConnection {
     /** Returns whether a session has ended. */
     boolean poll(long term, Catalog catalog, boolean reachesOtherHub, Now now) {
         dialing.poll(term, catalog, reachesOtherHub, isStalled(now), now);
-        Session next = isIn(catalog) ? dialing.session() : null;
+        Session next = isIn(catalog) && now.since(refusedAt) >= REFUSED_MILLIS ? dialing.session() : null;
         // What the last turn sent left only when that turn was over.
         inFlight.replaceAll(sent ->
                 sent.flight().sentAt() >= polledAt ? sent.noSoonerThan(now.elapsed() - BETWEEN_TURNS_MILLIS) : sent);
@@ -204,6 +208,13 @@ final class HubConnection {
             budget.onWaiting(inFlight.getFirst().flight(), now);
         }
         return hasEnded;
+    }
+
+    /** Unlike {@link #send}, it also reaches a hub that takes no frames. */
+    void sendVote(Message vote, Now now) {
+        if (dialing.session() instanceof Session open) {
+            open.send(vote, now);
+        }
     }
 
     void send(Message message, Now now) {

@@ -341,10 +341,10 @@ public final class Uplink implements Endpoint {
                         lines.stream().filter(each -> each.isIn(catalog)).toList(), catalog);
             }
             case Message.Unproved(var digests) -> control.onUnproved(digests);
-            case Message.ToVoter(var request) -> control.onRequest(request, line::send, now);
+            case Message.ToVoter(var request) -> control.onRequest(request, line::sendVote, now);
             case Message.Refused(String reason) -> line.onRefused(reason, now);
             case Relayed(String site, Message.ToVoter(var request)) ->
-                control.onRequest(request, (vote, later) -> line.send(new Relayed(site, vote), later), now);
+                control.onRequest(request, (vote, later) -> line.sendVote(new Relayed(site, vote), later), now);
             case Relayed(var _, Message.ToSite inner) ->
                 lines.stream().filter(other -> other != line).forEach(other -> onReply(other, inner, now));
             case Message.ToSite reply -> onReply(line, reply, now);

@@ -24,7 +24,7 @@ import skycube.wire.vote.VoteRequest;
  * safe for other threads.
  *
  * <pre>
- * isRunning running:8 count (timeStep digest)*
+ * knownFrom running:8 count (timeStep digest)*
  * </pre>
  */
 final class LogDigests {
@@ -35,7 +35,9 @@ final class LogDigests {
 
     private final LongArrayList times = new LongArrayList();
     private final IntArrayList digests = new IntArrayList();
-    private boolean isRunning;
+    /** Every seal from this time on has its mark. It is the greatest long until an epoch has begun. */
+    private long knownFrom = Long.MAX_VALUE;
+
     private long running;
     private volatile LogMark newest = LogMark.NONE;
 
@@ -44,7 +46,7 @@ final class LogDigests {
     }
 
     void onEpoch(LogHistory.Epoch epoch) {
-        isRunning = true;
+        knownFrom = Math.min(knownFrom, epoch.sealedBefore() + 1);
         running = epoch.id();
         mix(epoch.afterPosition());
         mix(epoch.startMillis());
@@ -57,13 +59,14 @@ final class LogDigests {
     }
 
     void onSeal(long before, long keptFrom) {
-        if (isRunning) {
+        if (before >= knownFrom) {
             mix(before);
             add(before, (int) (running >>> 32));
             int expired = Math.max(Math.min(firstFrom(keptFrom), times.size() - 1), times.size() - MAX_MARKS);
             if (expired >= SLACK_MARKS) {
                 times.removeElements(0, expired);
                 digests.removeElements(0, expired);
+                knownFrom = times.getLong(0);
             }
         }
     }
@@ -76,19 +79,18 @@ final class LogDigests {
                 found.add(new LogMark(time, digests.getInt(index)));
             }
         }
-        long knownFrom = times.isEmpty() ? Long.MAX_VALUE : times.getLong(0);
         return new VoteReply.LogRead(request.id(), knownFrom, new LogTrail(found));
     }
 
     void write(ByteWriter out) {
-        out.flag(isRunning).fixed(running).varint(times.size());
+        out.varint(knownFrom).fixed(running).varint(times.size());
         for (int i = 0; i < times.size(); i++) {
             out.varint(times.getLong(i) - (i == 0 ? 0 : times.getLong(i - 1))).signed(digests.getInt(i));
         }
     }
 
     void read(ByteReader in) {
-        isRunning = in.flag();
+        knownFrom = in.varint();
         running = in.fixed();
         for (int left = in.count(); left > 0; left--) {
             add(newest.sealedBefore() + in.varint(), (int) in.signed());

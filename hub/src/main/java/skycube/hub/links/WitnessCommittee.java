@@ -1,0 +1,139 @@
+package skycube.hub.links;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import skycube.cube.Now;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.LogTrail;
+import skycube.wire.vote.Quorum;
+import skycube.wire.vote.VoteReply;
+
+/** What a hub knows of the witnesses of one site's log: how far each has recorded the history that the hub follows. */
+final class WitnessCommittee {
+    static final long RETRY_MILLIS = 1_500;
+
+    private static final class Witness {
+        /** It lies on the followed history, and the witness has held it. */
+        LogMark held = LogMark.NONE;
+        /** What it holds instead, until the site has said whether that lies on its log. */
+        LogTrail unmatched = LogTrail.EMPTY;
+
+        OptionalLong partedAt = OptionalLong.empty();
+        long offeredThrough = Long.MIN_VALUE;
+        long offeredAt = Now.LONG_AGO;
+    }
+
+    private final Map<String, Witness> witnesses = new TreeMap<>();
+    private long witnessedThrough = Long.MIN_VALUE;
+
+    void setMembers(List<String> names) {
+        witnesses.keySet().retainAll(names);
+        names.forEach(name -> witnesses.computeIfAbsent(name, _ -> new Witness()));
+    }
+
+    /** A quorum of the witnesses has recorded the followed history up to this time. */
+    long witnessedThrough() {
+        return witnesses.isEmpty() ? Long.MAX_VALUE : witnessedThrough;
+    }
+
+    /** Makes the offers that are due, to the witnesses that lack that time. */
+    void offer(LogTrail followed, long wanted, BiConsumer<String, LogTrail> send, Now now) {
+        witnesses.forEach((name, witness) -> {
+            boolean isDue = witness.offeredThrough < wanted || now.since(witness.offeredAt) >= RETRY_MILLIS;
+            if (witness.held.sealedBefore() < wanted && isDue) {
+                witness.offeredThrough = followed.newest().sealedBefore();
+                witness.offeredAt = now.elapsed();
+                send.accept(name, since(witness.held, followed));
+            }
+        });
+    }
+
+    void onRecorded(String name, LogMark mark) {
+        if (witnesses.get(name) instanceof Witness witness && mark.sealedBefore() >= witness.held.sealedBefore()) {
+            witness.held = mark;
+            witness.unmatched = LogTrail.EMPTY;
+            witness.partedAt = OptionalLong.empty();
+            witnessedThrough = Math.max(witnessedThrough, heldByQuorum());
+        }
+    }
+
+    /** The witness's trail is all of one history, so any mark that it shares with the followed one counts. */
+    void onUnmatched(String name, LogTrail held, LogTrail followed) {
+        if (!(witnesses.get(name) instanceof Witness witness)) {
+            return;
+        }
+        if (followed.contains(held.newest())) {
+            onContinued(name, witness, held.newest());
+        } else {
+            held.marks().reversed().stream()
+                    .filter(followed::contains)
+                    .findFirst()
+                    .ifPresent(shared -> onRecorded(name, shared));
+            witness.unmatched = held;
+        }
+    }
+
+    /** By witness, the trails that only the site itself can place. */
+    Map<String, LogTrail> unmatched() {
+        var trails = new TreeMap<String, LogTrail>();
+        witnesses.forEach((name, witness) -> trails.put(name, witness.unmatched));
+        trails.values().removeIf(LogTrail::isEmpty);
+        return trails;
+    }
+
+    /** Takes the site's reply to a check of that witness's trail. */
+    void onRead(String name, LogTrail checked, VoteReply.LogRead read) {
+        if (witnesses.get(name) instanceof Witness witness) {
+            witness.unmatched = LogTrail.EMPTY;
+            witness.partedAt = FollowedLog.partingOf(checked, read);
+            if (witness.partedAt.isEmpty()) {
+                onContinued(name, witness, checked.newest());
+            }
+        }
+    }
+
+    /**
+     * When the followed history parted from another, if so many witnesses hold that one that no quorum is left. One alone
+     * may have a stolen key, and must not get a site refused.
+     */
+    OptionalLong partedAt() {
+        List<Long> times = witnesses.values().stream()
+                .flatMap(witness -> witness.partedAt.stream().boxed())
+                .toList();
+        return witnesses.size() - times.size() < Quorum.of(witnesses.size())
+                ? times.stream().mapToLong(Long::longValue).min()
+                : OptionalLong.empty();
+    }
+
+    private void onContinued(String name, Witness witness, LogMark mark) {
+        if (mark.sealedBefore() > witness.held.sealedBefore()) {
+            witness.offeredAt = Now.LONG_AGO;
+        }
+        onRecorded(name, mark);
+    }
+
+    private long heldByQuorum() {
+        return witnesses.values().stream()
+                .map(witness -> witness.held.sealedBefore())
+                .sorted(Comparator.reverseOrder())
+                .toList()
+                .get(Quorum.of(witnesses.size()) - 1);
+    }
+
+    /** The other hub may have given the witness any of the newest marks meanwhile, so an offer lists them all. */
+    private static LogTrail since(LogMark held, LogTrail followed) {
+        List<LogMark> later = followed.marks().stream()
+                .filter(mark -> mark.sealedBefore() > held.sealedBefore())
+                .toList();
+        var marks = new ArrayList<>(later.subList(Math.max(0, later.size() - LogTrail.DENSE_MARKS), later.size()));
+        if (!held.equals(LogMark.NONE)) {
+            marks.addFirst(held);
+        }
+        return new LogTrail(marks);
+    }
+}
