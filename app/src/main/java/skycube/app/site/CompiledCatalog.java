@@ -21,9 +21,9 @@ import skycube.wire.FleetSite;
 import skycube.wire.Layout;
 import skycube.wire.SignedEntry;
 import skycube.wire.TopologyRefusedException;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 import skycube.wire.vote.LogMark;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
 
 /**
  * The log's catalog, shown only once its SQL is compiled and the cube keeps its views. That happens on a thread of its

@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.wire.vote.ControlMessages;
+import skycube.wire.ControlMessages;
+import skycube.wire.VoteReply;
 import skycube.wire.vote.LogMark;
 import skycube.wire.vote.LogTrail;
-import skycube.wire.vote.VoteReply;
 
 /**
  * The marks of the one history of a site's log that this hub's totals come from. A new chain may come from another history,

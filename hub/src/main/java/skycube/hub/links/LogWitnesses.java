@@ -20,14 +20,14 @@ import skycube.cube.Now;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
+import skycube.wire.Committees;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
-import skycube.wire.vote.Committees;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
+import skycube.wire.Votes;
 import skycube.wire.vote.LogMark;
 import skycube.wire.vote.LogTrail;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
-import skycube.wire.vote.Votes;
 
 /**
  * Has other sites record each log before a final rests on it. A site that goes back to a snapshot cannot tell, and a hub that

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import skycube.cube.Now;
 import skycube.wire.Message;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 
 /** Carries requests to the sites as voters, through the other hub if need be, and collects their replies. */
 public final class VoterLinks {

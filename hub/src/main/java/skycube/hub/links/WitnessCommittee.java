@@ -8,10 +8,10 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import skycube.cube.Now;
+import skycube.wire.VoteReply;
 import skycube.wire.vote.LogMark;
 import skycube.wire.vote.LogTrail;
 import skycube.wire.vote.Quorum;
-import skycube.wire.vote.VoteReply;
 
 /** What a hub knows of the witnesses of one site's log: how far each has recorded the history that the hub follows. */
 final class WitnessCommittee {

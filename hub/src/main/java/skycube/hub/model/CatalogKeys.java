@@ -1,9 +1,9 @@
 package skycube.hub.model;
 
 import skycube.wire.Catalog;
+import skycube.wire.Motion;
 import skycube.wire.Proof;
 import skycube.wire.SignedEntry;
-import skycube.wire.vote.Motion;
 
 /** Signs catalog entries and motions with a key that no site has, and checks the proofs of either hub. Safe for any thread. */
 public interface CatalogKeys {

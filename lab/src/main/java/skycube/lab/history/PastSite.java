@@ -41,9 +41,9 @@ import skycube.wire.Catalog;
 import skycube.wire.FrameCodec;
 import skycube.wire.LinkBudget;
 import skycube.wire.SignedEntry;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 import skycube.wire.vote.LogMark;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
 
 /** A site's leader that runs through the past without Raft. At the end all three nodes get its files. */
 final class PastSite implements ControlLog {

@@ -45,11 +45,11 @@ import skycube.wire.LinkBudget;
 import skycube.wire.LogHistory;
 import skycube.wire.Report;
 import skycube.wire.SignedEntry;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
+import skycube.wire.Votes;
 import skycube.wire.vote.LogMark;
 import skycube.wire.vote.LogTrail;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
-import skycube.wire.vote.Votes;
 
 /** The uplinks of some of a topology's sites, each on its own thread as in a real leader, with what they can share. */
 public final class LightSites implements AutoCloseable {

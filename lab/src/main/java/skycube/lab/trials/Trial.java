@@ -24,9 +24,9 @@ import skycube.site.uplink.Uplink;
 import skycube.sql.Plan;
 import skycube.wire.Catalog;
 import skycube.wire.SignedEntry;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 import skycube.wire.vote.LogMark;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
 
 /** Runs one {@link Setup} until all its windows are final. */
 final class Trial implements Seams {

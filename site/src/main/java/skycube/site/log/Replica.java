@@ -25,9 +25,9 @@ import skycube.site.log.state.SiteSettings;
 import skycube.site.log.store.Checkpoint;
 import skycube.site.log.store.CheckpointFile;
 import skycube.wire.Catalog;
+import skycube.wire.ControlMessages;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
-import skycube.wire.vote.ControlMessages;
 import skycube.wire.vote.LogMark;
 
 /** This node's copy of the replicated state. Entries are applied under its lock; the summaries need none. */

@@ -52,12 +52,12 @@ import skycube.site.log.store.SegmentFolder;
 import skycube.site.log.store.SegmentRepairer;
 import skycube.site.log.store.SegmentStore;
 import skycube.wire.Catalog;
+import skycube.wire.ControlMessages;
 import skycube.wire.LogHistory;
 import skycube.wire.SignedEntry;
-import skycube.wire.vote.ControlMessages;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 import skycube.wire.vote.LogMark;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
 
 /** One node's part in its site's log, on Apache Ratis. {@code docs/site-log.md} tells how it works and fails. */
 public final class ReplicatedLog implements SiteLog {

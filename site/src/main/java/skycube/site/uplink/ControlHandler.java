@@ -11,8 +11,8 @@ import skycube.wire.Catalog;
 import skycube.wire.Message;
 import skycube.wire.Session;
 import skycube.wire.SignedEntry;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 
 /**
  * The uplink's control plane: it has the site's log store the hubs' catalog and vote on their requests. Nothing here waits

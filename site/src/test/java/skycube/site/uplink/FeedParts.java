@@ -16,9 +16,9 @@ import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.LogHistory;
 import skycube.wire.SignedEntry;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 import skycube.wire.vote.LogMark;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
 
 /** The parts of an uplink that a {@link FrameScheduler} uses. */
 final class FeedParts {

@@ -10,8 +10,8 @@ import skycube.site.log.state.Command;
 import skycube.site.log.state.LogState;
 import skycube.site.log.state.MemoryRecords;
 import skycube.site.log.state.Terms;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 
 /** One history of a site's committed log. */
 public final class SimulatedLog {

@@ -38,9 +38,9 @@ import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.SignedEntry;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 import skycube.wire.vote.LogMark;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
 
 /** One node of a site: the real replicated state, cube and uplink, wired as the site process wires them. */
 public final class SimulatedNode implements ControlLog {

@@ -21,8 +21,8 @@ import skycube.wire.Catalog;
 import skycube.wire.Layout;
 import skycube.wire.LogHistory;
 import skycube.wire.SignedEntry;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 
 /**
  * A site's three nodes, with Raft reduced to what it promises: one committed log, which only a leader in touch with

@@ -31,9 +31,9 @@ import skycube.wire.FrameCodec;
 import skycube.wire.Layout;
 import skycube.wire.LinkBudget;
 import skycube.wire.SignedEntry;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 import skycube.wire.vote.LogMark;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
 
 /** A site for long runs: one {@link StoredNode} that always leads, and the real {@link Uplink}. Its records expire. */
 public final class StoredSite implements ControlLog {

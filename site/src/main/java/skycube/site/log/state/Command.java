@@ -4,7 +4,7 @@ import java.util.List;
 import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
 import skycube.wire.SignedEntry;
-import skycube.wire.vote.VoteRequest;
+import skycube.wire.VoteRequest;
 
 /** What a log entry can ask for. */
 public sealed interface Command {

@@ -10,8 +10,8 @@ import skycube.site.LeaseRequest;
 import skycube.site.SiteLog;
 import skycube.site.SiteLog.Sender;
 import skycube.site.SiteLog.Submission;
+import skycube.wire.ControlMessages;
 import skycube.wire.SignedEntry;
-import skycube.wire.vote.ControlMessages;
 
 /**
  * Commands as bytes, inside log entries that have their own version and checksum.

@@ -10,10 +10,10 @@ import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Disk;
 import skycube.wire.LogHistory;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 import skycube.wire.vote.LogMark;
 import skycube.wire.vote.LogTrail;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
 
 /**
  * The running digest of a site's log, and its value at each seal whose records are kept. It tells two histories apart that

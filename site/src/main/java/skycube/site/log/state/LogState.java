@@ -25,10 +25,10 @@ import skycube.wire.FormatVersions;
 import skycube.wire.LogHistory;
 import skycube.wire.SettingHistory;
 import skycube.wire.SignedEntry;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
+import skycube.wire.Votes;
 import skycube.wire.vote.LogMark;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
-import skycube.wire.vote.Votes;
 
 /**
  * The replicated state: the same commands in the same order give the same positions, receipts and archive on every

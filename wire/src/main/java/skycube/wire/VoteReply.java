@@ -1,7 +1,9 @@
-package skycube.wire.vote;
+package skycube.wire;
 
 import java.util.Optional;
 import java.util.SortedMap;
+import skycube.wire.vote.Claims;
+import skycube.wire.vote.LogTrail;
 
 /** A voter's reply to the {@link VoteRequest} with the same id. */
 public sealed interface VoteReply {

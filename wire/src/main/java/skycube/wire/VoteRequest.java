@@ -1,7 +1,9 @@
-package skycube.wire.vote;
+package skycube.wire;
 
 import java.util.List;
 import java.util.SortedMap;
+import skycube.wire.vote.Claims;
+import skycube.wire.vote.LogTrail;
 
 /** What a hub asks of a voter. A request may be lost or repeated. The reply leaves only once the site's log has it. */
 public sealed interface VoteRequest {

@@ -1,4 +1,4 @@
-package skycube.wire.vote;
+package skycube.wire;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +7,9 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import skycube.cube.CorruptException;
 import skycube.cube.Span;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.LogTrail;
+import skycube.wire.vote.Proto;
 
 /** The part of {@link ControlMessages} that is about {@link LogTrail}s. */
 final class TrailFormat {

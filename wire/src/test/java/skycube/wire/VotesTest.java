@@ -1,4 +1,4 @@
-package skycube.wire.vote;
+package skycube.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,12 +13,13 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Span;
-import skycube.wire.Fleet;
-import skycube.wire.FleetSite;
-import skycube.wire.Layout;
-import skycube.wire.LogHistory;
-import skycube.wire.vote.VoteReply.Verdict;
-import skycube.wire.vote.VoteReply.Vote;
+import skycube.wire.VoteReply.Verdict;
+import skycube.wire.VoteReply.Vote;
+import skycube.wire.vote.Ballot;
+import skycube.wire.vote.Claims;
+import skycube.wire.vote.LogMark;
+import skycube.wire.vote.LogTrail;
+import skycube.wire.vote.Quorum;
 
 /** Every request passes through its bytes, and the voter through its own after each, as if it had been restarted. */
 class VotesTest {

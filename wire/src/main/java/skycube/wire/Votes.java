@@ -1,14 +1,13 @@
-package skycube.wire.vote;
+package skycube.wire;
 
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
-import skycube.wire.Catalog;
-import skycube.wire.Fleet;
-import skycube.wire.FleetSite;
-import skycube.wire.vote.VoteReply.Verdict;
+import skycube.wire.VoteReply.Verdict;
+import skycube.wire.vote.Claims;
+import skycube.wire.vote.LogTrail;
 
 /**
  * One voter's rules, and all that it has stored. The same requests in the same order give the same replies, so every node

@@ -1,4 +1,4 @@
-package skycube.wire.vote;
+package skycube.wire;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -9,9 +9,11 @@ import java.util.function.Consumer;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
-import skycube.wire.Fleet;
-import skycube.wire.Proof;
-import skycube.wire.vote.VoteReply.Verdict;
+import skycube.wire.VoteReply.Verdict;
+import skycube.wire.vote.Ballot;
+import skycube.wire.vote.Claims;
+import skycube.wire.vote.LogTrail;
+import skycube.wire.vote.Proto;
 
 /** Turns the control plane's records into the bytes of {@code control.proto} and back. Any flaw is a {@link CorruptException}. */
 public final class ControlMessages {

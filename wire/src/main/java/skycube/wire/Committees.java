@@ -1,11 +1,10 @@
-package skycube.wire.vote;
+package skycube.wire;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import skycube.wire.FleetSite;
 
 /**
  * Says which voters witness a site's log: the site itself and the voters that follow it by name, {@value #SIZE} in all. So a

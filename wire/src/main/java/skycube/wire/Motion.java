@@ -1,9 +1,8 @@
-package skycube.wire.vote;
+package skycube.wire;
 
 import java.util.Optional;
 import skycube.cube.ByteWriter;
-import skycube.wire.Fleet;
-import skycube.wire.Proof;
+import skycube.wire.vote.Ballot;
 
 /**
  * One phase of an attempt to change the fleet. A hub signs it, and voters hand it back as they got it. So a stolen site key
