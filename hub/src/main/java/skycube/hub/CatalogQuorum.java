@@ -1,4 +1,6 @@
 package skycube.hub;
+import skycube.hub.links.SiteReceiver;
+import skycube.wire.FleetSite;
 
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +23,8 @@ import skycube.wire.Session;
  * <p>A deletion is acknowledged once the other hub or one site in service has stored it. So a hub learns of every such
  * deletion by asking the other hub, or else all sites in service. Once a hub may have lost its disk, one site can have the
  * only copy of an earlier deletion or query. So every site is asked then, and until all have replied the hubs' word is not enough.
- * A site that is written off is not asked, so what only it has by then is given up.
+ * A site that is written off is not asked, so what only it has by then is given up. A retired one is asked for as long as it
+ * votes, and it votes until a hub has had its catalog.
  *
  * <pre>
  * 'c'     the time of the newest loss of a hub's disk since which every site has replied
@@ -73,7 +76,7 @@ final class CatalogQuorum {
     /** Whether that query is on a second machine, from which it would not be given up. */
     boolean isStoredElsewhere(Definition query) {
         return peer().filter(session -> session.peerHasStored(query)).isPresent()
-                || links.catalogs().sitesThatStored(query).anyMatch(site -> !isPassedOver(site));
+                || links.catalogs().sitesThatStored(query).anyMatch(this::keepsNewEntries);
     }
 
     /**
@@ -92,7 +95,7 @@ final class CatalogQuorum {
             return links.catalogs().isStoredElsewhere(tombstone);
         }
         return peer().filter(session -> session.peerHasStored(tombstone)).isPresent()
-                || links.catalogs().sitesThatStored(tombstone).anyMatch(sitesInService()::contains);
+                || links.catalogs().sitesThatStored(tombstone).anyMatch(site -> sitesToAsk().contains(site) && !links.sites().hasRetired(site, polledAt.get()));
     }
 
     /**
@@ -116,18 +119,26 @@ final class CatalogQuorum {
     /** Whether a site that has yet to reply can have the only copy of a change that a hub made after that time. */
     boolean mayHaveLostChangeAfter(long time) {
         long loss = links.membership().diskLosses().atEitherHub();
-        return loss != madeUpLoss && time < loss && !sitesInService().isEmpty();
+        return loss != madeUpLoss && time < loss && !sitesToAsk().isEmpty();
     }
 
-    /** With no site in service, those that are written off are all that a hub has to go by. */
+    /** With no site to ask, those that have left are all that a hub has to go by. */
     private boolean isPassedOver(String site) {
-        return links.sites().isWrittenOff(site, polledAt.get())
-                && !sitesInService().isEmpty();
+        return hasLeft(site) && !links.sites().isVoter(site) && !sitesToAsk().isEmpty();
+    }
+
+    /** A retired site may have handed over its catalog already. */
+    private boolean keepsNewEntries(String site) {
+        return !hasLeft(site) || sitesToAsk().isEmpty();
+    }
+
+    private boolean hasLeft(String site) {
+        return links.sites().isWrittenOff(site, polledAt.get()) || links.sites().hasRetired(site, polledAt.get());
     }
 
     private boolean haveAllSitesReplied(long request) {
         boolean haveAll = true;
-        for (String site : sitesInService()) {
+        for (String site : sitesToAsk()) {
             haveAll &= hasReplied(links.connections().sessionOf(site), request);
         }
         return haveAll;
@@ -148,9 +159,12 @@ final class CatalogQuorum {
         return Optional.ofNullable(links.peer().session());
     }
 
-    private List<String> sitesInService() {
-        return links.sites().inService(polledAt.get()).stream()
-                .map(line -> line.site().name())
+    private List<String> sitesToAsk() {
+        long time = links.sites().latestTime(polledAt.get());
+        return links.sites().active().stream()
+                .map(SiteReceiver::site)
+                .filter(site -> site.isInServiceAt(time) || (site.until() <= time && links.sites().isVoter(site.name())))
+                .map(FleetSite::name)
                 .toList();
     }
 }

@@ -29,13 +29,13 @@ final class AnswerText {
                         answer.get("rows").valueStream())));
         long more = answer.get("row_count").asLong() - answer.get("rows").size();
         if (more > 0) {
-            lines.add("… and " + more + " more rows; --limit sets how many are shown");
+            lines.add("… and " + more + " more rows; --limit, --offset, --sort and --search choose which are shown");
         }
         if (answer.hasNonNull("unlisted")) {
             lines.add(Terminal.safe(answer.get("unlisted")
                     .propertyStream()
                     .map(bound -> bound.getKey() + " " + range(bound.getValue()))
-                    .collect(Collectors.joining(", ", "Any row that is not listed has ", ""))));
+                    .collect(Collectors.joining(", ", "There may be rows beyond all of these, each with ", ""))));
         }
         if (!answer.path("rollups").isEmpty()) {
             var columns = answer.get("rollups")
@@ -58,30 +58,39 @@ final class AnswerText {
         long complete = sites.valueStream()
                 .filter(site -> site.get("complete").asBoolean())
                 .count();
-        return "%s to %s: %s; sites: %d covered, %d complete"
+        var missing = answer.path("missing").valueStream().map(JsonNode::asText).collect(Collectors.toSet());
+        long current = sites.propertyStream()
+                .filter(site -> !missing.contains(site.getKey()))
+                .count();
+        return "%s to %s: %s; sites: %s covered, %d complete"
                         .formatted(
                                 Terminal.time(answer.at("/window/start")),
                                 Terminal.time(answer.at("/window/end")),
                                 state,
-                                sites.size(),
+                                missing.isEmpty() ? current : current + " of " + (current + missing.size()),
                                 complete)
                 + names("; MISSING: ", answer.path("missing"))
                 + names("; written off: ", answer.path("written_off"))
-                + dataLosses(sites);
+                + marks(sites);
     }
 
-    /** Whether a site was written off, or has lost data, so that even a final answer may lack saved records. */
+    /** Whether a site was written off, has lost data or had silent producers, so that even a final answer may lack records. */
     static boolean mayLackRecords(JsonNode answer) {
         return !answer.path("written_off").isEmpty()
-                || !dataLosses(answer.get("sites")).isEmpty();
+                || !marks(answer.get("sites")).isEmpty();
     }
 
-    private static String dataLosses(JsonNode sites) {
+    private static String marks(JsonNode sites) {
+        return sitesWith("data_loss", "; LOST DATA: ", sites)
+                + sitesWith("silent_producers", "; SILENT PRODUCERS at ", sites);
+    }
+
+    private static String sitesWith(String mark, String label, JsonNode sites) {
         String names = sites.propertyStream()
-                .filter(site -> site.getValue().has("data_loss"))
+                .filter(site -> site.getValue().has(mark))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.joining(", "));
-        return names.isEmpty() ? "" : "; LOST DATA: " + names;
+        return names.isEmpty() ? "" : label + names;
     }
 
     private static String names(String label, JsonNode names) {

@@ -17,6 +17,7 @@ import skycube.app.Halt;
 import skycube.app.Node;
 import skycube.app.SpillCollector;
 import skycube.app.answers.AnswerPages;
+import skycube.app.answers.PageRequest;
 import skycube.app.http.Problem;
 import skycube.app.http.Routes;
 import skycube.app.http.Routes.Access;
@@ -29,6 +30,7 @@ import skycube.app.topology.Topology;
 import skycube.cube.Place;
 import skycube.cube.Schema;
 import skycube.cube.Spill;
+import skycube.duckdb.DuckDbPool;
 import skycube.site.NodeDisk;
 import skycube.site.Retention;
 import skycube.site.SiteLog;
@@ -70,6 +72,7 @@ final class SiteNode {
     private final ReplicatedLog log;
     private final CompiledCatalog catalog;
     private final Uplink uplink;
+    private final ServicePeriodCheck service;
     private final Intake intake;
     private final AnswerPages pages;
     /** Until the uplink exists, nothing may expire. */
@@ -81,6 +84,7 @@ final class SiteNode {
         var disk = new NodeDisk(node.data().path());
         Spill spill = SpillCollector.start(node.data().path(), disk::bytesForSpill);
         cube = new SiteCube(cubeParts());
+        cube.evaluateWith(new DuckDbScalars(new DuckDbPool(DuckDbPool.Limits.of(1))));
         progress = new Progress(cube);
         log = ReplicatedLog.open(logConfig());
         cube.rollUpBy(() -> log.settings().rollUp());
@@ -92,7 +96,7 @@ final class SiteNode {
         uplink = new Uplink(uplinkParts);
         hubsNeedFrom = () -> uplink.needs().from();
         cube.retainTotalsWhile(uplink::knowsAllQueries);
-        var service = new ServicePeriodCheck(schema, this::member, log::append);
+        service = new ServicePeriodCheck(schema, this::member, log::sealedBefore, log::append);
         intake = new Intake(schema, log::time, service::append, HEAP_BYTES / 4);
         pages = AnswerPages.start(schema, HEAP_BYTES / 8, folder("cursors"));
         loop.start(uplink);
@@ -113,17 +117,21 @@ final class SiteNode {
     }
 
     Routes routes() {
-        var records = new RecordsApi(node.site().name(), intake, this::role, log::expect);
+        var records = new RecordsApi(this::member, intake, log.attempts(), this::role, log::expect);
         var barrier = new ReadBarrier(log, progress);
         var export = new ExportApi(node.site().name(), schema, log.records(), barrier);
         var sql = new SqlApi(schema, this::member, log::fleetNews, cube, barrier, pages);
+        var leases = new LeasesApi(node.site().name(), log, service, barrier);
         return new Routes()
                 .health(this::health)
                 .metrics(node, new SiteMetrics(log, cube, intake, loop, uplink)::report)
                 .add("POST", "/v1/records", Access.INGEST, records::save)
                 .add("POST", "/v1/logs", Access.INGEST, new OtlpApi(records)::save)
+                .add("PUT", "/v1/leases/{name}", Access.INGEST, leases::renew)
+                .add("DELETE", "/v1/leases/{name}", Access.INGEST_OR_OPERATOR, leases::end)
+                .add("GET", "/v1/leases", Access.OPERATOR, leases::list)
                 .add("GET", "/v1/records", Access.OPERATOR, export::export, "from", "to")
-                .add("POST", "/v1/sql", Access.OPERATOR, sql::answer, "limit", "cursor")
+                .add("POST", "/v1/sql", Access.OPERATOR, sql::answer, PageRequest.parametersAnd("cursor"))
                 .add("GET", "/v1/rejected", Access.OPERATOR, records::listRejected);
     }
 
@@ -193,6 +201,7 @@ final class SiteNode {
                                 new Retention(
                                         retention.recordsMillis(), retention.minutesMillis(), retention.hoursMillis()),
                                 node.site().latenessMillis())
+                        .withProducerWait(node.site().producerWaitMillis())
                         .with(node.topology().rollUp(node.isFromFirstRelease())),
                 () -> hubsNeedFrom.getAsLong(),
                 cube::rolledUpBefore,

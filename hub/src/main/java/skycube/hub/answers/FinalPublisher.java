@@ -92,7 +92,7 @@ final class FinalPublisher {
      * again when they may. The writer syncs the last part, and calls {@link #show}.
      */
     boolean mayStore(PendingAnswer pending, Evaluation.Roll roll, Now now) {
-        boolean mayStore = isCurrent(pending, roll.fleetVersion()) && isClaimed(needOf(roll, pending), now);
+        boolean mayStore = isCurrent(pending, roll.fleetVersion()) && isClaimed(needOf(roll, pending));
         if (!mayStore) {
             offer(pending, roll, List.of(), now);
         }
@@ -101,7 +101,7 @@ final class FinalPublisher {
 
     /** Stores and shows the answers whose claims are granted. */
     void poll(Now now) {
-        for (Offer offer : waiting.take(need -> isClaimed(need, now))) {
+        for (Offer offer : waiting.take(this::isClaimed)) {
             PendingAnswer pending = offer.pending();
             if (pending.isOpen() && !offer.encoded().isEmpty() && isCurrent(pending, offer.fleetVersion())) {
                 finals.put(pending.window(), offer.encoded());
@@ -146,8 +146,10 @@ final class FinalPublisher {
         return fleetVersion == fleet.version() && !isBlocked(pending);
     }
 
-    private boolean isClaimed(Need need, Now now) {
-        return claims.claim(need.sites(), need.windowEnd());
+/** The witnesses rule out a second history of a site's log. They are asked at the same time as the voters. */
+    private boolean isClaimed(Need need) {
+        boolean isWitnessed = links.witnesses().cover(need.sites(), need.windowEnd());
+        return claims.claim(need.sites(), need.windowEnd()) && isWitnessed;
     }
 
     /** Whether the hubs differ on the history of one of the window's sites. */

@@ -16,8 +16,8 @@ import skycube.wire.Fleet;
 import skycube.wire.vote.Claims;
 import skycube.wire.vote.Frontier;
 import skycube.wire.vote.Quorum;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 
 /**
  * Has a quorum of the voters record how far this hub's finals may reach. Each claim includes all earlier ones, so a lost one

@@ -12,8 +12,8 @@ import skycube.hub.model.HubParts;
 import skycube.wire.Fleet;
 import skycube.wire.vote.Ballot;
 import skycube.wire.vote.Claims;
-import skycube.wire.vote.Motion;
-import skycube.wire.vote.VoteReply;
+import skycube.wire.Motion;
+import skycube.wire.VoteReply;
 
 /**
  * Has the sites vote on what the hubs have agreed. It also ends a vote that either hub has left unfinished, since no final can

@@ -1,8 +1,8 @@
 package skycube.hub.fleet;
 import skycube.hub.model.HubParts;
 import java.util.random.RandomGenerator;
-import skycube.wire.vote.VoteRequest;
-import skycube.wire.vote.VoteReply;
+import skycube.wire.VoteRequest;
+import skycube.wire.VoteReply;
 import skycube.wire.vote.Claims;
 
 import java.util.HashSet;

@@ -9,7 +9,7 @@ import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
 import skycube.wire.Message.Consent;
-import skycube.wire.vote.HubMessages;
+import skycube.wire.HubMessages;
 
 /**
  * The versions that may yet succeed the present one, as either hub has proposed them. Each may have been decided unknown to this

@@ -15,9 +15,9 @@ import skycube.hub.model.CatalogKeys;
 import skycube.wire.Fleet;
 import skycube.wire.vote.Ballot;
 import skycube.wire.vote.Claims;
-import skycube.wire.vote.Motion;
-import skycube.wire.vote.VoteReply;
-import skycube.wire.vote.VoteRequest;
+import skycube.wire.Motion;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 
 /**
  * One ballot of Paxos on the successor of one version of the fleet. Its first phase fences that version, so that the voters

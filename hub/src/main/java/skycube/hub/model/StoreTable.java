@@ -38,6 +38,7 @@ public enum StoreTable {
     LAST_HEARD('H'),
     PEER_LOGS('o'),
     PEER_POSITIONS('O'),
+    FOLLOWED_LOGS('w'),
     DISK_LOSSES('L'),
     LAST_IN_TOUCH('A'),
     LONG_ABSENCE('a'),

@@ -1,4 +1,5 @@
-package skycube.wire.vote;
+package skycube.wire;
+import skycube.wire.vote.Proto;
 
 import skycube.wire.Message.Consent;
 import skycube.wire.Message.HubState;
