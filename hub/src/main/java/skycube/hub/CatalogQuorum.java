@@ -1,6 +1,4 @@
 package skycube.hub;
-import skycube.hub.links.SiteReceiver;
-import skycube.wire.FleetSite;
 
 import java.util.List;
 import java.util.Optional;
@@ -11,10 +9,12 @@ import skycube.cube.ByteWriter;
 import skycube.cube.Now;
 import skycube.hub.links.DiskLosses;
 import skycube.hub.links.Links;
+import skycube.hub.links.SiteReceiver;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Catalog;
 import skycube.wire.Definition;
+import skycube.wire.FleetSite;
 import skycube.wire.Session;
 
 /**
@@ -95,7 +95,10 @@ final class CatalogQuorum {
             return links.catalogs().isStoredElsewhere(tombstone);
         }
         return peer().filter(session -> session.peerHasStored(tombstone)).isPresent()
-                || links.catalogs().sitesThatStored(tombstone).anyMatch(site -> sitesToAsk().contains(site) && !links.sites().hasRetired(site, polledAt.get()));
+                || links.catalogs()
+                        .sitesThatStored(tombstone)
+                        .anyMatch(site ->
+                                sitesToAsk().contains(site) && !links.sites().hasRetired(site, polledAt.get()));
     }
 
     /**
@@ -163,7 +166,8 @@ final class CatalogQuorum {
         long time = links.sites().latestTime(polledAt.get());
         return links.sites().active().stream()
                 .map(SiteReceiver::site)
-                .filter(site -> site.isInServiceAt(time) || (site.until() <= time && links.sites().isVoter(site.name())))
+                .filter(site -> site.isInServiceAt(time)
+                        || (site.until() <= time && links.sites().isVoter(site.name())))
                 .map(FleetSite::name)
                 .toList();
     }

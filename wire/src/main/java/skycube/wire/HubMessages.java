@@ -1,8 +1,8 @@
 package skycube.wire;
-import skycube.wire.vote.Proto;
 
 import skycube.wire.Message.Consent;
 import skycube.wire.Message.HubState;
+import skycube.wire.vote.Proto;
 
 /** Turns what the hubs tell each other about votes into the bytes of {@code control.proto} and back. */
 public final class HubMessages {

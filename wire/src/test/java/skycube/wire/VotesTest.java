@@ -17,6 +17,7 @@ import skycube.wire.VoteReply.Verdict;
 import skycube.wire.VoteReply.Vote;
 import skycube.wire.vote.Ballot;
 import skycube.wire.vote.Claims;
+import skycube.wire.vote.Frontier;
 import skycube.wire.vote.LogMark;
 import skycube.wire.vote.LogTrail;
 import skycube.wire.vote.Quorum;

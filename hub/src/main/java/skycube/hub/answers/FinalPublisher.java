@@ -146,7 +146,7 @@ final class FinalPublisher {
         return fleetVersion == fleet.version() && !isBlocked(pending);
     }
 
-/** The witnesses rule out a second history of a site's log. They are asked at the same time as the voters. */
+    /** The witnesses rule out a second history of a site's log. They are asked at the same time as the voters. */
     private boolean isClaimed(Need need) {
         boolean isWitnessed = links.witnesses().cover(need.sites(), need.windowEnd());
         return claims.claim(need.sites(), need.windowEnd()) && isWitnessed;

@@ -53,7 +53,10 @@ final class SiteNeeds {
     /** Tells the sites that have yet to begin, or are out of service and in no window that is not final. Use it at once. */
     Predicate<FleetSite> retiredSites(long time) {
         BitSet waitedFor = sharedPlans.unfinishedWindows().waitedFor();
-        return site -> time < site.since() || (!site.isInServiceAt(time) && !links.sites().isVoter(site.name()) && !waitedFor.get(numbers.of(site.name())));
+        return site -> time < site.since()
+                || (!site.isInServiceAt(time)
+                        && !links.sites().isVoter(site.name())
+                        && !waitedFor.get(numbers.of(site.name())));
     }
 
     /** Looks at each query and window once, and returns what they need of any site. Use it at once. */

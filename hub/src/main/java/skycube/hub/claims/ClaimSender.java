@@ -13,11 +13,11 @@ import skycube.cube.Now;
 import skycube.hub.links.VoterLinks;
 import skycube.hub.model.HubParts;
 import skycube.wire.Fleet;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
 import skycube.wire.vote.Claims;
 import skycube.wire.vote.Frontier;
 import skycube.wire.vote.Quorum;
-import skycube.wire.VoteReply;
-import skycube.wire.VoteRequest;
 
 /**
  * Has a quorum of the voters record how far this hub's finals may reach. Each claim includes all earlier ones, so a lost one

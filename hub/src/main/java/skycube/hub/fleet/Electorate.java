@@ -31,14 +31,16 @@ record Electorate(List<String> voters, Set<String> overridden, Set<String> ignor
 
     /** Whether those voters decide without an override. */
     boolean isQuorum(Collection<String> sites) {
-        return hasAllNeeded(sites) && sites.stream().filter(site -> !ignored.contains(site)).count() >= Quorum.of(voters.size());
+        return hasAllNeeded(sites)
+                && sites.stream().filter(site -> !ignored.contains(site)).count() >= Quorum.of(voters.size());
     }
 
     /** An override needs one voter that stays, if any does. A hub that loses its disk finds the decision there. */
     boolean decides(Collection<String> sites) {
         long staying = sites.stream().filter(site -> !overridden.contains(site)).count();
         return isQuorum(sites)
-                || (!overridden.isEmpty() && hasAllNeeded(sites)
+                || (!overridden.isEmpty()
+                        && hasAllNeeded(sites)
                         && staying + overridden.size() >= Quorum.of(voters.size())
                         && (staying > 0 || overridden.size() == voters.size()));
     }

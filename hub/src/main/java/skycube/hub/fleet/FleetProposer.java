@@ -1,6 +1,7 @@
 package skycube.hub.fleet;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,10 +11,10 @@ import skycube.hub.fleet.OpenProposals.State;
 import skycube.hub.links.Links;
 import skycube.hub.model.HubParts;
 import skycube.wire.Fleet;
-import skycube.wire.vote.Ballot;
-import skycube.wire.vote.Claims;
 import skycube.wire.Motion;
 import skycube.wire.VoteReply;
+import skycube.wire.vote.Ballot;
+import skycube.wire.vote.Claims;
 
 /**
  * Has the sites vote on what the hubs have agreed. It also ends a vote that either hub has left unfinished, since no final can
@@ -33,7 +34,7 @@ final class FleetProposer {
     private final Links links;
     private final OpenProposals open;
     private final HubConsent consent;
-private final CarriedClaims claims;
+    private final CarriedClaims claims;
     private final MissedChangeCheck check;
     private Purpose purpose = new Purpose(0, State.NONE, List.of());
     private @Nullable VoteAttempt attempt;
@@ -48,12 +49,15 @@ private final CarriedClaims claims;
             HubParts parts,
             ActiveFleet active,
             Links links,
-            OpenProposals open, HubConsent consent, CarriedClaims claims,
+            OpenProposals open,
+            HubConsent consent,
+            CarriedClaims claims,
             MissedChangeCheck check) {
         this.parts = parts;
         this.active = active;
         this.links = links;
-        this.open = open; this.consent = consent;
+        this.open = open;
+        this.consent = consent;
         this.claims = claims;
         this.check = check;
     }
@@ -62,7 +66,11 @@ private final CarriedClaims claims;
     boolean isUnderWay(Now now) {
         followPurpose(now);
         boolean isOtherHubsTurn = links.peer().isUp() && now.since(purposeSince) < TAKE_OVER_MILLIS;
-        return !open.isEmpty() && (isOtherHubsTurn || (isAble(now) && !(consent.isAwaitedForOverride() && !links.peer().isUp())));
+        return !open.isEmpty()
+                && (isOtherHubsTurn
+                        || (isAble(now)
+                                && !(consent.isAwaitedForOverride()
+                                        && !links.peer().isUp())));
     }
 
     /** Whether enough voters are in reach for this hub to have that version decided. */
@@ -92,13 +100,19 @@ private final CarriedClaims claims;
             long round = open.nextRoundAbove(fence.map(Ballot::round).orElse(0L));
             var ballot = new Ballot(round, parts.random().nextLong());
             fence = Optional.of(ballot);
-consent.onNewBallot();
-attempt = new VoteAttempt(active.digest(), ballot, electorate(), links.voters(), parts.keys(), now);
+            consent.onNewBallot();
+            attempt = new VoteAttempt(active.digest(), ballot, electorate(), links.voters(), parts.keys(), now);
         }
-        if (attempt != null && open.consent().filter(given -> given.round() >= requireNonNull(attempt).ballot().round()).isPresent()) {
+        if (attempt != null
+                && open.consent()
+                        .filter(given -> given.round()
+                                >= requireNonNull(attempt).ballot().round())
+                        .isPresent()) {
             attempt = null; // The other hub has used a higher ballot since it first consented.
         }
-        return attempt == null ? Optional.empty() : attempt.poll(byVoter -> choose(byVoter, now), consent::allowsOverride, now);
+        return attempt == null
+                ? Optional.empty()
+                : attempt.poll(byVoter -> choose(byVoter, now), consent::allowsOverride, now);
     }
 
     private void followPurpose(Now now) {
@@ -129,7 +143,8 @@ attempt = new VoteAttempt(active.digest(), ballot, electorate(), links.voters(),
     private boolean isAble(Now now) {
         boolean mayVote = open.state() == State.AGREED
                 ? check.sitesAwaitedUnder(open.newest(), now).isEmpty()
-                : check.sitesAwaitedUnder(active.get(), now).isEmpty() && !active.get().voters().isEmpty();
+                : check.sitesAwaitedUnder(active.get(), now).isEmpty()
+                        && !active.get().voters().isEmpty();
         return mayVote && isInReach(electorate(), now);
     }
 
@@ -143,7 +158,7 @@ attempt = new VoteAttempt(active.digest(), ballot, electorate(), links.voters(),
         List<Fleet> versions = open.versions();
         return switch (open.state()) {
             case AGREED -> Electorate.proposing(active.get(), open.newest(), check.isSure());
- case ASKED -> Electorate.finishing(active.get(), versions.subList(0, versions.size() - 1), check.isSure());
+            case ASKED -> Electorate.finishing(active.get(), versions.subList(0, versions.size() - 1), check.isSure());
             case NONE, CONSENTED -> Electorate.finishing(active.get(), versions, check.isSure());
         };
     }

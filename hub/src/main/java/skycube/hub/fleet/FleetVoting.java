@@ -101,7 +101,7 @@ public final class FleetVoting {
         links.membership().takeFleetMessages().forEach(message -> onMessage(message, now));
         links.voters().takeVotes().forEach(vote -> {
             claims.onVote(vote.site(), vote.reply());
-check.onVote(vote.site(), vote.reply());
+            check.onVote(vote.site(), vote.reply());
             proposer.onVote(vote.site(), vote.reply(), now);
         });
     }

@@ -21,7 +21,11 @@ import skycube.wire.Session;
  */
 final class HubConsent {
     /** How far the other hub is in renewing its consent for this hub's present ballot. */
-    private enum Renewal { UNASKED, ASKED, GIVEN }
+    private enum Renewal {
+        UNASKED,
+        ASKED,
+        GIVEN
+    }
 
     private final String self;
     private final ActiveFleet active;
@@ -30,7 +34,7 @@ final class HubConsent {
     private final OpenProposals open;
     private final CarriedClaims claims;
     private Renewal renewal = Renewal.UNASKED;
-private @Nullable Session sentOn;
+    private @Nullable Session sentOn;
     private @Nullable Proposal received;
     private Optional<String> rejection = Optional.empty();
 
@@ -79,7 +83,9 @@ private @Nullable Session sentOn;
             links.membership().diskLosses().onOtherHubRemoved(links.sites().latestTime(now));
         }
         open.add(next, isNeededFor(next) ? State.ASKED : State.AGREED);
-        sentOn = null; renewal = Renewal.UNASKED; rejection = Optional.empty();
+        sentOn = null;
+        renewal = Renewal.UNASKED;
+        rejection = Optional.empty();
         guardOpenAnswers();
     }
 
@@ -111,7 +117,7 @@ private @Nullable Session sentOn;
     void onConsent(Consent consent) {
         if (isAbout(consent.proposed())) {
             renewal = isAwaitedForOverride() ? Renewal.GIVEN : Renewal.UNASKED;
-open.onConsent(consent);
+            open.onConsent(consent);
         }
     }
 

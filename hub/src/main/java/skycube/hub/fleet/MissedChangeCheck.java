@@ -1,20 +1,20 @@
 package skycube.hub.fleet;
-import skycube.hub.model.HubParts;
-import java.util.random.RandomGenerator;
-import skycube.wire.VoteRequest;
-import skycube.wire.VoteReply;
-import skycube.wire.vote.Claims;
 
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import skycube.cube.Now;
 import skycube.hub.links.Links;
+import skycube.hub.model.HubParts;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
+import skycube.wire.VoteReply;
+import skycube.wire.VoteRequest;
+import skycube.wire.vote.Claims;
 
 /**
  * Decides whether this hub can have missed an override. A quorum of the sites cannot rule that out, since those may be the very
@@ -32,8 +32,8 @@ final class MissedChangeCheck {
 
     private static final long ASK_MILLIS = 700;
 
-private final Store store;
-private final RandomGenerator random;
+    private final Store store;
+    private final RandomGenerator random;
     private final Links links;
     private final Fleet file;
     private final Set<String> sitesHeard = new HashSet<>();
@@ -46,7 +46,9 @@ private final RandomGenerator random;
     private boolean knowsRegions;
     private boolean isSecondHand;
 
-    MissedChangeCheck(HubParts parts, Links links, Fleet stored) { store = parts.store(); random = parts.random();
+    MissedChangeCheck(HubParts parts, Links links, Fleet stored) {
+        store = parts.store();
+        random = parts.random();
         this.links = links;
         file = parts.draft();
         knowsRegions = store.isKnownCurrent() && !stored.isDraft();
@@ -88,7 +90,8 @@ private final RandomGenerator random;
         if (isSure()) {
             return;
         }
-        boolean hasHeardSites = hasHeardEverySite(active.get(), now); knowsRegions |= hasHeardSites || links.catalogs().hasPeersCatalog();
+        boolean hasHeardSites = hasHeardEverySite(active.get(), now);
+        knowsRegions |= hasHeardSites || links.catalogs().hasPeersCatalog();
         if (isSecondHand && (isVouchedForByPeer || (areVotersUnfenced(active, now) && hasHeardSites))) {
             isSecondHand = false;
             store.write(List.of(new Store.Delete(KEY)));
@@ -113,11 +116,15 @@ private final RandomGenerator random;
             unfenced.clear();
         }
         Set<String> voters = Set.copyOf(active.get().voters());
-        List<String> awaited = sitesToHear(active.get(), now).filter(site -> voters.contains(site) && !unfenced.contains(site)).toList();
+        List<String> awaited = sitesToHear(active.get(), now)
+                .filter(site -> voters.contains(site) && !unfenced.contains(site))
+                .toList();
         if (now.since(askedAt) >= ASK_MILLIS) {
             askedAt = now.elapsed();
             var claim = new VoteRequest.Claim(claimId, fleetDigest, Claims.NONE);
-            awaited.stream().filter(site -> links.voters().isInReach(site, now)).forEach(site -> links.voters().send(site, claim, now));
+            awaited.stream()
+                    .filter(site -> links.voters().isInReach(site, now))
+                    .forEach(site -> links.voters().send(site, claim, now));
         }
         return awaited.isEmpty();
     }

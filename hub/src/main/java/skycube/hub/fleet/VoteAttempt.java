@@ -1,5 +1,4 @@
 package skycube.hub.fleet;
-import java.util.function.BooleanSupplier;
 
 import java.util.Comparator;
 import java.util.List;
@@ -8,16 +7,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import skycube.cube.Now;
 import skycube.hub.links.VoterLinks;
 import skycube.hub.model.CatalogKeys;
 import skycube.wire.Fleet;
-import skycube.wire.vote.Ballot;
-import skycube.wire.vote.Claims;
 import skycube.wire.Motion;
 import skycube.wire.VoteReply;
 import skycube.wire.VoteRequest;
+import skycube.wire.vote.Ballot;
+import skycube.wire.vote.Claims;
 
 /**
  * One ballot of Paxos on the successor of one version of the fleet. Its first phase fences that version, so that the voters
@@ -78,7 +78,8 @@ final class VoteAttempt {
      * @param mayOverride is asked once the voters that stay are fenced, if those are no quorum
      */
     Optional<Fleet> poll(Function<Map<String, Claims>, Fleet> choice, BooleanSupplier mayOverride, Now now) {
-        if (chosen.isEmpty() && (electorate.isQuorum(fenced.keySet()) || (needsOverride(now) && mayOverride.getAsBoolean()))) {
+        if (chosen.isEmpty()
+                && (electorate.isQuorum(fenced.keySet()) || (needsOverride(now) && mayOverride.getAsBoolean()))) {
             chosen = acceptedEarlier.flatMap(Motion::next).or(() -> Optional.of(choice.apply(fenced)));
             request = new VoteRequest.Accept(
                     request.id() + 1, keys.sign(Motion.unsigned(fence.fleetDigest(), ballot(), chosen)));
@@ -88,11 +89,13 @@ final class VoteAttempt {
             sentAt = now.elapsed();
             awaited(now).forEach(voter -> links.send(voter, request, now));
         }
-        return chosen.filter(_ -> electorate.isQuorum(accepting) || (electorate.decides(accepting) && mayOverride.getAsBoolean()));
+        return chosen.filter(
+                _ -> electorate.isQuorum(accepting) || (electorate.decides(accepting) && mayOverride.getAsBoolean()));
     }
 
-private boolean needsOverride(Now now) {
-        return electorate.decides(fenced.keySet()) && (now.since(beganAt) >= OVERRIDE_MILLIS || awaited(now).isEmpty());
+    private boolean needsOverride(Now now) {
+        return electorate.decides(fenced.keySet())
+                && (now.since(beganAt) >= OVERRIDE_MILLIS || awaited(now).isEmpty());
     }
 
     private List<String> awaited(Now now) {

@@ -1,5 +1,4 @@
 package skycube.hub.links;
-import java.util.Set;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -102,7 +102,8 @@ public final class LogWitnesses {
     void onFleet(Fleet fleet) {
         fleetDigest = fleet.digest();
         Set<String> voting = Set.copyOf(fleet.voters());
-var committees = new Committees(fleet.sites().stream().filter(member -> voting.contains(member.name()))
+        var committees = new Committees(fleet.sites().stream()
+                .filter(member -> voting.contains(member.name()))
                 .toList());
         for (FleetSite member : fleet.sites()) {
             long lossEpoch = Votes.lossEpochOf(member);

@@ -1,5 +1,4 @@
 package skycube.hub.links;
-import java.util.Set;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -35,7 +35,7 @@ public final class SiteRoster {
 
     private Fleet fleet;
     private Set<String> voters = Set.of();
-private boolean hasCaughtUp;
+    private boolean hasCaughtUp;
 
     SiteRoster(HubParts parts, WindowStore windowStore, Now start) {
         this.windowStore = windowStore;
@@ -46,7 +46,7 @@ private boolean hasCaughtUp;
     /** @param newReceiver makes the receiver of a site that no earlier version had */
     void onFleet(Fleet next, Function<FleetSite, SiteReceiver> newReceiver, Now now) {
         fleet = next;
-voters = Set.copyOf(next.voters());
+        voters = Set.copyOf(next.voters());
         dropped.putAll(all);
         all.clear();
         for (FleetSite site : next.sites()) {
@@ -150,7 +150,9 @@ voters = Set.copyOf(next.voters());
     }
 
     public boolean hasRetired(String site, Now now) {
-        return all.get(site) instanceof SiteReceiver receiver && receiver.site().until() != Long.MAX_VALUE && receiver.site().until() <= latestTime(now);
+        return all.get(site) instanceof SiteReceiver receiver
+                && receiver.site().until() != Long.MAX_VALUE
+                && receiver.site().until() <= latestTime(now);
     }
 
     public boolean hasLeftBy(String site, Span window) {

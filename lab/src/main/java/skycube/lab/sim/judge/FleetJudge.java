@@ -226,7 +226,10 @@ public final class FleetJudge {
         return (known == null || isOnNoDisk(known))
                 && sites.stream()
                         .anyMatch(site -> (haveBothLostDisks && hasWithdrawnRecords(site, window))
-                                || (window.end() <= site.finalsLostUpTo(window, Long.MAX_VALUE)
+                                || (window.end()
+                                                <= site.writeOff()
+                                                        .map(FleetSite.WriteOff::lostUpTo)
+                                                        .orElse(Long.MIN_VALUE)
                                         && mayHaveBeenFinalUnseen(site, sites, window)));
     }
 
