@@ -5,7 +5,6 @@ import java.util.Optional;
 import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.links.LinkState;
-import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
 
 /**
@@ -91,22 +90,16 @@ final class WindowExpiry {
     }
 
     /**
-     * The other hub has supplied a final answer after all. It takes the place of a verdict only if it has all the window's
-     * records, since it may otherwise be a later query's, and differ from one that was shown.
+     * The other hub has supplied a final answer after all. It takes the place of a verdict, since no hub makes a second final of a
+     * claimed window while a query that may have shown the first is still there.
      */
     void onCopied(SharedPlan sharedPlan, Span window) {
-        for (Query query : sharedPlan.queries()) {
-            if (query.hasGivenUp(window)
-                    && sharedPlan
-                            .finalAnswer(window, finals)
-                            .filter(WindowExpiry::hasAllRecords)
-                            .isPresent()) {
-                finals.deleteGivenUp(
+        sharedPlan.queries().stream()
+                .filter(query -> query.hasGivenUp(window))
+                .forEach(query -> finals.deleteGivenUp(
                         sharedPlan.plan().fingerprint(),
                         window,
-                        query.definition().id());
-            }
-        }
+                        query.definition().id()));
     }
 
     /** A one-time question is given the open answer instead. A final one could be copied, and pass for the one that was lost. */
@@ -115,10 +108,6 @@ final class WindowExpiry {
                 .anyMatch(query -> !query.definition().isLookBack()
                         && query.windows().has(question.window())
                         && !query.hasGivenUp(question.window()));
-    }
-
-    private static boolean hasAllRecords(Answer answer) {
-        return answer.writtenOff().isEmpty() && answer.sites().stream().noneMatch(Answer.Coverage::dataLoss);
     }
 
     /** When the last of that plan's queries with a window that ends before that time lets its first window expire. */

@@ -118,6 +118,11 @@ final class FleetChanges {
                 .reduce((_, last) -> last);
     }
 
+    /** Whether an edit of the topology has been voted on, and no other node is known to go by the outcome yet. */
+    boolean isSpreadingEdit() {
+        return open.isEmpty() && changes.stream().anyMatch(change -> !change.isCommand && change.mayHold);
+    }
+
     void poll(Now now) {
         if (!active.get().isDraft() && active.hasSelf()) {
             updateVoters(now);

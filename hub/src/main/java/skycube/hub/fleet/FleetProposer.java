@@ -101,7 +101,8 @@ final class FleetProposer {
             var ballot = new Ballot(round, parts.random().nextLong());
             fence = Optional.of(ballot);
             consent.onNewBallot();
-            attempt = new VoteAttempt(active.digest(), ballot, electorate(), links.voters(), parts.keys(), now);
+            attempt = new VoteAttempt(
+                    active.digest(), ballot, electorate(), claims::areKnownTo, links.voters(), parts.keys(), now);
         }
         if (attempt != null
                 && open.consent()

@@ -62,9 +62,9 @@ public final class FleetVoting {
         return !open.isEmpty();
     }
 
-    /** Whether that doubt can be expected to end within seconds. */
+    /** Whether a change is under way that can be expected to end within seconds. */
     public boolean isDeciding(Now now) {
-        return proposer.isUnderWay(now);
+        return proposer.isUnderWay(now) || changes.isSpreadingEdit();
     }
 
     /** A sentence for an operator, while a lack of votes keeps windows from becoming final. */

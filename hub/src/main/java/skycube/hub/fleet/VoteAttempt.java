@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import skycube.cube.Now;
 import skycube.hub.links.VoterLinks;
 import skycube.hub.model.CatalogKeys;
@@ -25,12 +26,13 @@ import skycube.wire.vote.Claims;
  */
 final class VoteAttempt {
     private static final long RESEND_MILLIS = 700;
-    /** A voter's own word is worth this wait before it is overridden, since it spares windows from being given up. */
-    private static final long OVERRIDE_MILLIS = 2_000;
+    /** A voter's own claims are worth this wait, since assuming the worst of them can cost windows their finals. */
+    private static final long PATIENCE_MILLIS = 2_000;
 
     private final VoterLinks links;
     private final CatalogKeys keys;
     private final Electorate electorate;
+    private final Predicate<Map<String, Claims>> knowAllClaims;
     private final Motion fence;
     private final long beganAt;
     /** By voter, the claims that it held when it granted the fence. */
@@ -42,9 +44,18 @@ final class VoteAttempt {
     private VoteRequest request;
     private long sentAt = Now.LONG_AGO;
 
-    VoteAttempt(long fleetDigest, Ballot ballot, Electorate electorate, VoterLinks links, CatalogKeys keys, Now now) {
+    /** @param knowAllClaims whether the voters that hold those claims are enough to know of every claim */
+    VoteAttempt(
+            long fleetDigest,
+            Ballot ballot,
+            Electorate electorate,
+            Predicate<Map<String, Claims>> knowAllClaims,
+            VoterLinks links,
+            CatalogKeys keys,
+            Now now) {
         this.links = links;
         this.keys = keys;
+        this.knowAllClaims = knowAllClaims;
         this.electorate = electorate;
         fence = keys.sign(Motion.unsigned(fleetDigest, ballot, Optional.empty()));
         request = new VoteRequest.Fence(ballot.nonce(), fence);
@@ -78,8 +89,7 @@ final class VoteAttempt {
      * @param mayOverride is asked once the voters that stay are fenced, if those are no quorum
      */
     Optional<Fleet> poll(Function<Map<String, Claims>, Fleet> choice, BooleanSupplier mayOverride, Now now) {
-        if (chosen.isEmpty()
-                && (electorate.isQuorum(fenced.keySet()) || (needsOverride(now) && mayOverride.getAsBoolean()))) {
+        if (chosen.isEmpty() && hasHeardEnough(now) && isDecidedBy(fenced.keySet(), mayOverride)) {
             chosen = acceptedEarlier.flatMap(Motion::next).or(() -> Optional.of(choice.apply(fenced)));
             request = new VoteRequest.Accept(
                     request.id() + 1, keys.sign(Motion.unsigned(fence.fleetDigest(), ballot(), chosen)));
@@ -89,13 +99,15 @@ final class VoteAttempt {
             sentAt = now.elapsed();
             awaited(now).forEach(voter -> links.send(voter, request, now));
         }
-        return chosen.filter(
-                _ -> electorate.isQuorum(accepting) || (electorate.decides(accepting) && mayOverride.getAsBoolean()));
+        return chosen.filter(_ -> isDecidedBy(accepting, mayOverride));
     }
 
-    private boolean needsOverride(Now now) {
-        return electorate.decides(fenced.keySet())
-                && (now.since(beganAt) >= OVERRIDE_MILLIS || awaited(now).isEmpty());
+    private boolean hasHeardEnough(Now now) {
+        return now.since(beganAt) >= PATIENCE_MILLIS || awaited(now).isEmpty() || knowAllClaims.test(fenced);
+    }
+
+    private boolean isDecidedBy(Set<String> sites, BooleanSupplier mayOverride) {
+        return electorate.isQuorum(sites) || (electorate.decides(sites) && mayOverride.getAsBoolean());
     }
 
     private List<String> awaited(Now now) {

@@ -17,7 +17,6 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Bottleneck;
 import skycube.lab.sim.world.Disk;
-import skycube.testing.KnownBug;
 
 /** East makes a final with s1 while west is away. East's disk and s1 are then lost, and s1 is written off. */
 @Execution(CONCURRENT)
@@ -111,7 +110,6 @@ class AbsentHubTest {
     }
 
     @Test
-    @KnownBug(value = "a site's and a hub's return during a short stop leave no trace", failsWith = "the final")
     void norIfBothCameAndWentWithinAMinute() {
         hubs.machine(EAST).kill();
         hubs.separate("s1", "east", "west");
@@ -170,6 +168,26 @@ class AbsentHubTest {
         loseBothBehindThePartition();
 
         assertHiddenWindowIsGoneAfterWriteOff();
+    }
+
+    @Test
+    void aHubThatIsHiddenWithAMinorityMakesNoFinalAndSoLosesNone() {
+        hideEastWithS1();
+        hubs.separate("east", "s2");
+        hubs.runUntil(90);
+        assertThat(hubs.answer(EAST, "s1", 50).exact()).isTrue();
+        assertThat(hubs.answer(EAST, "s1", 50).isFinal()).isFalse();
+
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, new Disk());
+        hubs.reconnect(EAST);
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        hubs.run(30);
+
+        for (int hub : List.of(EAST, WEST)) {
+            assertThat(hubs.answer(hub, "s1", 50).isFinal()).isTrue();
+            assertThat(hubs.answer(hub, "s1", 50).writtenOff()).containsExactly("s1");
+        }
     }
 
     @Test
@@ -244,10 +262,11 @@ class AbsentHubTest {
         assertThat(hubs.read(WEST, "all", 30)).isInstanceOf(Lookup.Expired.class);
     }
 
+    /** East keeps its quorum, since s2 reaches both hubs. */
     private void hideEastWithS1() {
         hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
         hubs.separate("west", "east", "s1");
-        hubs.separate("east", "s0", "s2");
+        hubs.separate("east", "s0");
     }
 
     private void loseBothBehindThePartition() {

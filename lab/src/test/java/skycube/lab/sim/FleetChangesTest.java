@@ -264,7 +264,7 @@ class FleetChangesTest {
     }
 
     @Test
-    void aProposerInDoubtHoldsItsFinalsAlsoAcrossARestart() {
+    void aProposerWhoseOtherHubDiesHasTheSitesEndTheDoubtAlsoAfterARestart() {
         hubs.world().network().addTap((from, _, message, _) -> {
             if (from.equals("east")
                     && Messages.decode(message) instanceof Message.Proposal
@@ -277,8 +277,12 @@ class FleetChangesTest {
         restart(EAST, file -> file);
         runUntil(70);
 
-        assertThat(answer(EAST, "all", 35).isFinal()).isTrue();
-        assertThat(answer(EAST, "all", 40).isFinal()).isFalse();
+        assertThat(sitesOfFinal(EAST, 40)).containsExactly("s0", "s1", "s2");
+
+        hubs.machine(WEST).start();
+        runUntil(120);
+        assertThat(sitesOfFinal(WEST, 40)).containsExactly("s0", "s1", "s2");
+        assertThat(status(WEST, "s1").member().writeOff()).isEmpty();
     }
 
     @Test
@@ -295,10 +299,7 @@ class FleetChangesTest {
         writeOff(EAST, "s2", 40);
 
         assertThat(status(EAST, "s1").member().writeOff()).isPresent();
-        assertThat(first.getNow(null))
-                .isInstanceOfSatisfying(
-                        ChangeOutcome.Unsettled.class,
-                        outcome -> assertThat(outcome.reason()).contains("It may still take effect"));
+        assertThat(first).isCompletedWithValue(new ChangeOutcome.Made());
     }
 
     @Test

@@ -25,7 +25,6 @@ import skycube.hub.model.Follower;
 import skycube.hub.model.Lookup;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.lab.sim.world.SimulatedSite;
@@ -34,6 +33,7 @@ import skycube.wire.Fleet;
 import skycube.wire.Layout;
 import skycube.wire.Message;
 import skycube.wire.Messages;
+import skycube.wire.VoteRequest;
 
 /** How a hub starts, confirms changes of the fleet, and is removed from it. */
 @Execution(CONCURRENT)
@@ -42,11 +42,12 @@ class HubMembershipTest {
     private static final Layout.Site ADDED = new Layout.Site(new Place("n0", "r0"), "east", at(90), Long.MAX_VALUE);
 
     private final List<String> refusals = new ArrayList<>();
+    private final LostMotions motions = new LostMotions();
     private TwoHubs hubs;
 
     @BeforeEach
     void startCluster() {
-        hubs = new TwoHubs(Seams.UNTOUCHED);
+        hubs = new TwoHubs(motions);
         hubs.world().hubs().forEach(hub -> hub.onRefusal(refusal -> refusals.add(refusal.getMessage())));
         hubs.put(EAST, "all", COUNT);
         runUntil(20);
@@ -128,7 +129,7 @@ class HubMembershipTest {
         var outcome = hubs.hub(EAST)
                 .writeOff("s1", at(60), hubs.machine(EAST).machine().now());
         hubs.run(1);
-        assertThat(hubs.hub(EAST).fleet().version()).isEqualTo(2);
+        assertThat(hubs.hub(EAST).fleet().version()).isEqualTo(1);
         assertThat(outcome).isNotDone();
 
         holdBackFromSites(false);
@@ -138,13 +139,19 @@ class HubMembershipTest {
     }
 
     @Test
-    void aWriteOffIsConfirmedWhileNoSiteIsWithinReach() {
+    void aWriteOffChangesNothingWhileNoSiteIsWithinReach() {
         List.of("s0", "s1", "s2").forEach(site -> {
             cut("east", site);
             cut("west", site);
         });
+        hubs.run(20);
 
-        assertThat(writeOff(EAST, "s1", 60)).isInstanceOf(ChangeOutcome.Made.class);
+        assertThat(writeOff(EAST, "s1", 60))
+                .isInstanceOfSatisfying(
+                        ChangeOutcome.Unsettled.class,
+                        outcome -> assertThat(outcome.reason()).contains("nothing has changed", "2 of the 3 sites"));
+        hubs.reconnect(EAST);
+        assertThat(hubs.hub(EAST).fleet().version()).isEqualTo(1);
     }
 
     @Test
@@ -191,6 +198,7 @@ class HubMembershipTest {
         putMinutes();
         restart(EAST, file -> Topologies.with(file, ADDED));
         runUntil(40);
+        motions.lose(VoteRequest.Fence.class);
         hubs.world().network().addTap((_, _, message, _) -> {
             if (Messages.decode(message) instanceof Message.Proposal
                     && hubs.machine(WEST).machine().isUp()) {
@@ -245,21 +253,18 @@ class HubMembershipTest {
     }
 
     @Test
-    void noSiteIsAddedWhileAnotherMayStillReportToARemovedHub() {
+    void aRemovedHubToWhichASiteStillReportsMakesNoFinalThatAnAddedSiteWouldChange() {
+        hubs.put(EAST, "new", COUNT + " WHERE site IN ('s1', 'n0')");
         hideWestWithSiteOne();
         removeWest();
 
         restart(EAST, file -> Topologies.with(file, ADDED));
-        runUntil(70);
-        assertThat(hubs.hub(EAST).fleet().site("n0")).isEmpty();
-        assertThat(hubs.hub(EAST).status(hubs.machine(EAST).machine().now()).warnings())
-                .singleElement()
-                .asString()
-                .contains("its edit waits for the sites [s1]");
+        runUntil(120);
+        assertThat(answer(EAST, "new", 95).missing()).contains("n0");
+        assertThat(answer(WEST, "new", 95).isFinal()).isFalse();
 
         mend("east", "s1");
-        runUntil(85);
-        assertThat(hubs.hub(EAST).fleet().site("n0")).isPresent();
+        runUntil(135);
         assertThat(hubs.machine(WEST).serving()).isEmpty();
     }
 
@@ -311,10 +316,7 @@ class HubMembershipTest {
         assertThat(answer(WEST, "new", 95).isFinal()).isFalse();
     }
 
-    /**
-     * West must make its final, because for all it can tell east and two sites are dead. East must remove west and write the
-     * site off, because it gets the very same bytes as when those two are dead. So the finals differ.
-     */
+    /** East gets the very same bytes as when the two are dead, and must go on. So it is west that has to make no final. */
     @Test
     void theRemainingHubCannotTellAHiddenHubAndSiteFromLostOnes() {
         List<String> whenLost = giveUpWestAndSiteOne(true);
@@ -324,7 +326,7 @@ class HubMembershipTest {
         assertThat(whenHidden).isNotEmpty().isEqualTo(whenLost);
         assertThat(answer(EAST, "one", 60).isFinal()).isTrue();
         assertThat(answer(EAST, "one", 60).writtenOff()).containsExactly("s1");
-        assertThat(answer(WEST, "one", 60).isFinal()).isTrue();
+        assertThat(answer(WEST, "one", 60).isFinal()).isFalse();
         assertThat(sitesOf(answer(WEST, "one", 60))).containsExactly("s1");
     }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Place;
 import skycube.lab.sim.world.Seams;
 import skycube.testing.KnownBug;
 import skycube.wire.Layout;
@@ -44,7 +45,8 @@ class HubRemovalTest {
     }
 
     @Test
-    void anEditWaitsForAHiddenSiteThatHasJustRetired() {
+    void aHubThatIsHiddenWithARetiredSiteMakesNoFinalThatAnEditWouldChange() {
+        hubs.put(EAST, "late", "SELECT count(*) AS n FROM requests WHERE site IN ('s1', 'n0')");
         edit(file -> Topologies.withUntil(file, "s1", at(40)));
         hubs.runUntil(60);
         hubs.separate("west", "east", "s0", "s2");
@@ -54,17 +56,34 @@ class HubRemovalTest {
         hubs.run(30);
         assertThat(hubs.hub(EAST).fleet().hubNames()).containsExactly("east");
 
-        edit(file -> Topologies.withUntil(file, "s2", at(600)));
-        assertThat(hubs.status(EAST).warnings()).singleElement().asString().contains("waits for the sites [s1]");
+        edit(file -> Topologies.with(file, new Layout.Site(new Place("n0", "r0"), "east", at(130), Long.MAX_VALUE)));
+        hubs.runUntil(170);
 
-        hubs.join("east", "s1");
-        hubs.run(20);
-        assertThat(hubs.hub(EAST).fleet().site("s2").orElseThrow().until()).isEqualTo(at(600));
+        assertThat(hubs.answer(EAST, "late", 140).missing()).containsExactly("n0");
+        assertThat(hubs.answer(WEST, "late", 140).isFinal()).isFalse();
     }
 
     @Test
-    @KnownBug(value = "a hidden hub and site cannot be told from lost ones", failsWith = "the hubs' finals")
     void finalsAreTheSameIfAHiddenSiteIsWrittenOff() {
+        giveUpHiddenWestAndS1(hubs);
+
+        assertThat(hubs.answer(EAST, "s1", 50).isFinal()).isTrue();
+        assertThat(hubs.answer(WEST, "s1", 50).isFinal()).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "an override cannot tell a hidden hub and site from lost ones", failsWith = "the hubs' finals")
+    void alsoIfThatSiteIsOneOfTwo() {
+        var small = new TwoHubs(Seams.UNTOUCHED, 2);
+        giveUpHiddenWestAndS1(small);
+
+        assertThat(small.answer(EAST, "s1", 100).isFinal()).isTrue();
+        assertThat(small.answer(WEST, "s1", 100).isFinal())
+                .as("the hubs' finals")
+                .isFalse();
+    }
+
+    private static void giveUpHiddenWestAndS1(TwoHubs hubs) {
         hubs.put(EAST, "s1", "SELECT count(*) AS n FROM requests WHERE site = 's1'");
         hubs.runUntil(25);
         hubs.separate("west", "east", "s0", "s2");
@@ -72,13 +91,8 @@ class HubRemovalTest {
         hubs.run(10);
         hubs.askToRemoveOtherAt(EAST);
         hubs.run(30);
-
         hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(40), now));
-        hubs.run(20);
-
-        assertThat(hubs.answer(WEST, "s1", 50).sites())
-                .as("the hubs' finals")
-                .isEqualTo(hubs.answer(EAST, "s1", 50).sites());
+        hubs.runUntil(130);
     }
 
     private void edit(UnaryOperator<Layout> edit) {

@@ -20,6 +20,9 @@ import skycube.hub.model.Store;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
+import skycube.lab.sim.world.SimulatedLog;
+import skycube.lab.sim.world.SimulatedNode;
+import skycube.lab.sim.world.SimulatedSite;
 
 /** A final must be kept for as long as it is promised, since it cannot be made again once one of its sites is written off. */
 @Execution(CONCURRENT)
@@ -96,9 +99,14 @@ class KeptFinalsTest {
         Answer first = putAndAwaitFinal("q", COUNT + " WHERE site <> 's2'");
         writeOffS1();
         leapTo(3 * HOUR);
-
+        // The edit needs the vote of s2. The hubs refuse an emptied site's reports, so the other query goes on waiting.
+        SimulatedSite s2 = hubs.world().sites().get(2);
+        hubs.producer(2).onLogReplaced();
+        s2.replaceLog(new SimulatedLog());
+        s2.nodes().forEach(SimulatedNode::start);
         hubs.keepFinalsFor(Duration.ofHours(6));
 
+        assertThat(hubs.answer(EAST, "waiting", WINDOW_SECONDS).isFinal()).isFalse();
         assertBothHubsStillGive(first);
     }
 

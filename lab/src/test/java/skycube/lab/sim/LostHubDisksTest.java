@@ -20,7 +20,6 @@ import skycube.hub.model.Lookup;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.SimulatedHub;
-import skycube.testing.KnownBug;
 import skycube.wire.Layout;
 
 /** What becomes of the finals that only the hubs have, when their disks are lost. */
@@ -194,7 +193,6 @@ class LostHubDisksTest {
     }
 
     @Test
-    @KnownBug(value = "a final that lacks a site does not replace a 410", failsWith = "the hubs' replies")
     void aHubTakesTheFinalThatARemovedHubBringsBack() {
         hubs.runUntil(50);
         hubs.stopSite(1);

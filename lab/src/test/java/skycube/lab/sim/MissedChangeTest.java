@@ -20,8 +20,8 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
+import skycube.sql.Row;
 import skycube.testing.KnownBug;
-import skycube.wire.Fleet;
 import skycube.wire.Layout;
 
 /** West loses its disk, and then hears only the site s1, which was cut off while the fleet changed. */
@@ -96,7 +96,7 @@ class MissedChangeTest {
     }
 
     @Test
-    void anEditOfTheSitesWaitsUntilOneInServiceCanStoreIt() {
+    void anEditOfTheSitesWaitsUntilAQuorumCanVoteOnIt() {
         var idle = new Layout.Site(new Place("n0", "r0"), "east", at(9_000), Long.MAX_VALUE);
         hubs.world().addSite(idle, Topologies.with(hubs.world().layout(), idle));
         hubs.machine(EAST).kill();
@@ -114,24 +114,26 @@ class MissedChangeTest {
 
         hubs.join("west", "s0");
         hubs.run(20);
+        assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(2);
+
+        hubs.join("west", "s1");
+        hubs.run(20);
         assertThat(hubs.hub(WEST).fleet().version()).isEqualTo(3);
     }
 
     @Test
-    void itMakesNoOtherFinalAfterAWriteOffThatNoSiteHasStored() {
+    void itMakesNoOtherFinalAfterAWriteOffThatNoSiteCouldVoteOn() {
         cutOffAllSites();
         hubs.runUntil(50);
         ChangeOutcome outcome = hubs.call(EAST, (hub, now) -> hub.writeOff("s1", at(30), now));
-        assertThat(outcome).isInstanceOf(ChangeOutcome.Made.class);
-        hubs.run(10);
-        assertThat(hubs.status(EAST).whyFinalsWait()).get().asString().contains("any site");
+        assertThat(outcome).isInstanceOf(ChangeOutcome.Unsettled.class);
 
         assertFinalsAgreeAfterWestHasMissedTheChange("s1");
-        assertThat(hubs.answer(EAST, "s1", 240).writtenOff()).containsExactly("s1");
+        assertThat(hubs.answer(EAST, "s1", 240).writtenOff()).isEmpty();
     }
 
     @Test
-    void itMakesNoOtherFinalAfterANewRegionThatNoSiteHasStored() {
+    void itMakesNoOtherFinalAfterANewRegionThatNoSiteCouldVoteOn() {
         changeRegionWithoutSites();
 
         assertFinalsAgreeAfterWestHasMissedTheChange("regions");
@@ -142,32 +144,30 @@ class MissedChangeTest {
     }
 
     @Test
-    void aChangeThatNobodyMissedHoldsFromItsOwnTimeOnceASiteIsBack() {
-        changeRegionWithoutSites();
-        Fleet agreed = hubs.hub(EAST).fleet();
+    void theOnlySitesNewRegionHoldsFromItsOwnTimeOnceThatSiteIsBack() {
+        TwoHubs single = moveOnlySiteWhileItIsAway();
 
-        hubs.join("west", "s0", "s1", "s2");
-        hubs.run(30);
+        single.join("west", "s0");
+        single.run(30);
 
-        assertThat(hubs.hub(EAST).fleet()).isEqualTo(agreed);
-        assertThat(hubs.answer(EAST, "regions", 70).isFinal()).isTrue();
+        assertIsFinalInNewRegion(single, EAST);
+        assertIsFinalInNewRegion(single, WEST);
     }
 
-    @Test
-    void theWaitForTheOtherHubsConfirmationOutlastsARestartAndEndsWithItsRemoval() {
-        changeRegionWithoutSites();
-        hubs.machine(WEST).kill();
-        hubs.machine(EAST).kill();
-        hubs.machine(EAST).start();
-        hubs.join("east", "s0", "s1", "s2");
-        hubs.run(30);
-        assertThat(hubs.answer(EAST, "regions", 70).isFinal()).isFalse();
-        assertThat(hubs.status(EAST).whyFinalsWait()).get().asString().contains("remove it");
+    @ParameterizedTest
+    @ValueSource(ints = {EAST, WEST})
+    void eitherHubAloneHasItDecidedAlsoAfterARestart(int hub) {
+        TwoHubs single = moveOnlySiteWhileItIsAway();
+        single.machine(EAST).kill();
+        single.machine(WEST).kill();
+        single.machine(hub).start();
+        single.run(20);
+        assertThat(single.status(hub).whyFinalsWait()).get().asString().contains("a change of the fleet", "[s0]");
 
-        hubs.askToRemoveOtherAt(EAST);
-        hubs.run(30);
+        single.join("s0", "east", "west");
+        single.run(40);
 
-        assertThat(hubs.answer(EAST, "regions", 70).isFinal()).isTrue();
+        assertIsFinalInNewRegion(single, hub);
     }
 
     @Test
@@ -213,6 +213,27 @@ class MissedChangeTest {
         assertThat(answer.isFinal()).as("the mark").isTrue();
     }
 
+    private static TwoHubs moveOnlySiteWhileItIsAway() {
+        var single = new TwoHubs(Seams.UNTOUCHED, 1);
+        single.put(EAST, "old", "SELECT count(*) FILTER (WHERE region = 'r0') AS n FROM requests");
+        single.runUntil(25);
+        single.separate("s0", "east", "west");
+        single.machine(EAST).kill();
+        single.machine(EAST)
+                .setFile(Topologies.withOtherRegion(single.machine(EAST).file(), "s0"));
+        single.machine(EAST).start();
+        single.runUntil(80);
+        return single;
+    }
+
+    private static void assertIsFinalInNewRegion(TwoHubs single, int hub) {
+        Answer answer = single.answer(hub, "old", 60);
+        assertThat(answer.isFinal()).isTrue();
+        assertThat(answer.rows().page(0, 1).getFirst().values()).containsExactly(new Row.Exact(0L));
+        assertThat(single.answer(hub, "old", 20).rows().page(0, 1).getFirst().values())
+                .doesNotContain(new Row.Exact(0L));
+    }
+
     private void cutOffAllSites() {
         hubs.separate("east", "s0", "s1", "s2");
         hubs.separate("west", "s0", "s1", "s2");
@@ -224,7 +245,7 @@ class MissedChangeTest {
         hubs.machine(EAST).setFile(Topologies.withOtherRegion(hubs.machine(EAST).file(), "s1"));
         hubs.machine(EAST).start();
         hubs.runUntil(60);
-        assertThat(hubs.hub(WEST).fleet().regionChanges()).isEqualTo(1);
+        assertThat(hubs.hub(WEST).fleet().regionChanges()).isZero();
     }
 
     private void emptyWestBesideAllSites() {

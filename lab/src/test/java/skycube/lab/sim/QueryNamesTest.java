@@ -18,7 +18,6 @@ import skycube.hub.model.QueryRequest;
 import skycube.hub.model.Registration;
 import skycube.lab.sim.world.Disk;
 import skycube.lab.sim.world.Seams;
-import skycube.testing.KnownBug;
 
 /** A request that is repeated touches no query but the one that it was meant for. */
 class QueryNamesTest {
@@ -226,7 +225,6 @@ class QueryNamesTest {
     }
 
     @Test
-    @KnownBug(value = "a hub does not wait for a site that has retired", failsWith = "the queries")
     void aRetiredSiteDoesNotBringBackAQueryThatWasCalledUnknown() {
         hubs.machine(EAST).kill();
         hubs.machine(EAST).setFile(Topologies.withUntil(hubs.machine(EAST).file(), "s0", TwoHubs.at(70)));
@@ -237,9 +235,14 @@ class QueryNamesTest {
         hubs.run(20);
         hubs.put(EAST, "q", FIRST);
         loseEastsDiskAndS0();
-        assertThat(delete(WEST, "q")).isEqualTo(UNKNOWN);
+        assertThat(delete(WEST, "q"))
+                .as("the reply before the site has handed over")
+                .isEqualTo(UNCONFIRMED);
 
         hubs.join("s0", "east", "west");
+        hubs.run(30);
+        assertThat(hubs.hub(WEST).fleet().voters()).containsExactly("s1", "s2");
+        assertThat(delete(WEST, "q")).isEqualTo(DELETED);
         hubs.run(30);
 
         assertThat(hubs.hub(WEST).queries()).as("the queries").isEmpty();

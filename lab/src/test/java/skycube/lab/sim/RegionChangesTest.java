@@ -17,7 +17,6 @@ import skycube.hub.model.Answer;
 import skycube.hub.model.Lookup;
 import skycube.hub.model.QueryRequest;
 import skycube.lab.sim.world.Disk;
-import skycube.lab.sim.world.Seams;
 import skycube.lab.sim.world.SimulatedHub;
 import skycube.lab.sim.world.SimulatedNode;
 import skycube.sql.Row;
@@ -25,6 +24,7 @@ import skycube.wire.FleetSite;
 import skycube.wire.Layout;
 import skycube.wire.Message;
 import skycube.wire.Messages;
+import skycube.wire.VoteRequest;
 
 /** The site s1 goes from the region r0, which it shares with s0, to r1, where s2 is. */
 @Execution(CONCURRENT)
@@ -37,7 +37,8 @@ class RegionChangesTest {
                     + " FROM requests WHERE site = 's1' GROUP BY region";
     private static final String IN_R1 = "SELECT site, count(*) AS n FROM requests WHERE region = 'r1' GROUP BY site";
 
-    private final TwoHubs hubs = new TwoHubs(Seams.UNTOUCHED);
+    private final LostMotions motions = new LostMotions();
+    private final TwoHubs hubs = new TwoHubs(motions);
     private final Layout founded = hubs.world().layout();
     private final Layout moved = Topologies.withOtherRegion(founded, "s1");
 
@@ -158,6 +159,8 @@ class RegionChangesTest {
         hubs.run(30);
         assertThat(changes()).isEmpty();
         long returnedAt = now();
+        motions.loseNone();
+        hubs.run(10);
         hubs.machine(WEST).start();
         hubs.run(80);
 
@@ -202,6 +205,7 @@ class RegionChangesTest {
 
     @Test
     void aHubThatIsInDoubtDoesNotTellASiteThatItHasTheWholeCatalog() {
+        motions.lose(VoteRequest.Fence.class);
         var isProposed = new AtomicBoolean();
         var hasWholeCatalog = new AtomicBoolean(true);
         hubs.world().network().addTap((from, to, bytes, _) -> {
@@ -216,6 +220,8 @@ class RegionChangesTest {
         hubs.run(30);
         assertThat(hasWholeCatalog).isFalse();
 
+        motions.loseNone();
+
         hubs.machine(WEST).start();
         hubs.run(30);
         assertThat(hasWholeCatalog).isTrue();
@@ -223,6 +229,7 @@ class RegionChangesTest {
 
     @Test
     void aHubThatDoesNotKnowTheOutcomeNamesTheSitesThatDependOnItAsMissing() {
+        motions.lose(VoteRequest.Fence.class);
         put("by-region", "SELECT region, count(*) AS n FROM requests GROUP BY region", OptionalLong.empty());
         var from = new AtomicLong();
         hubs.world().network().addTap((_, _, message, _) -> {
@@ -252,7 +259,7 @@ class RegionChangesTest {
         hubs.machine(WEST).start();
         hubs.run(80);
 
-        assertThat(changes()).as("the proposal came too late").isEmpty();
+        assertThat(changes()).as("the proposal came too late").allMatch(change -> change.from() > from.get() + 10_000);
         assertFinals("r0", from.get() - 10_000, from.get() + 10_000);
     }
 

@@ -1,0 +1,178 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.COUNT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.lab.sim.world.Disk;
+import skycube.lab.sim.world.Seams;
+import skycube.wire.Message;
+import skycube.wire.Messages;
+import skycube.wire.VoteRequest;
+
+/** A hub has a quorum of the sites record a claim before it makes a window final. */
+@Execution(CONCURRENT)
+class FinalClaimsTest {
+    private static final String OF_S0 = COUNT + " WHERE site = 's0'";
+
+    private final LostMotions motions = new LostMotions();
+
+    @Test
+    void withoutAQuorumAnAnswerIsExactAndCompleteButNotFinal() {
+        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        hubs.put(EAST, "s0", OF_S0);
+        hubs.separate("s1", "east", "west");
+        hubs.separate("s2", "east", "west");
+        hubs.runUntil(60);
+
+        Answer open = hubs.answer(EAST, "s0", 30);
+        assertThat(open.exact()).isTrue();
+        assertThat(open.sites()).singleElement().matches(Answer.Coverage::complete);
+        assertThat(open.isFinal()).isFalse();
+        assertThat(hubs.status(EAST).whyFinalsWait()).get().asString().contains("2 of the 3 sites", "[s1, s2]");
+
+        hubs.join("s2", "west");
+        hubs.run(20);
+
+        assertThat(hubs.answer(EAST, "s0", 30).isFinal())
+                .as("with a vote that the other hub relays")
+                .isTrue();
+        assertThat(hubs.answer(EAST, "s0", 30).rows().page(0, 9))
+                .isEqualTo(open.rows().page(0, 9));
+        assertThat(hubs.status(EAST).whyFinalsWait()).isEmpty();
+    }
+
+    @Test
+    void aClaimThatGetsNoReplyHoldsTheExactAnswerBackForTwoSecondsAtMost() {
+        var hubs = new TwoHubs(motions);
+        hubs.put(EAST, "all", COUNT);
+        hubs.runUntil(30);
+        motions.lose(VoteRequest.Claim.class);
+        var claimedAt = new ArrayList<Long>();
+        hubs.world().network().addTap((from, _, bytes, now) -> {
+            if (from.equals("east")
+                    && Messages.decode(bytes) instanceof Message.ToVoter(VoteRequest.Claim claim)
+                    && claim.claims().latestEnd() == at(40)) {
+                claimedAt.add(now);
+            }
+        });
+        var completeAt = new ArrayList<Long>();
+        hubs.follow(EAST, "all", OptionalLong.of(at(35)), answer -> {
+            if (answer.window().end() == at(40) && answer.sites().stream().allMatch(Answer.Coverage::complete)) {
+                completeAt.add(hubs.world().timeline().now());
+            }
+        });
+
+        hubs.runUntil(55);
+
+        assertThat(completeAt.getFirst() - claimedAt.getFirst()).isBetween(1_000L, 2_000L);
+        assertThat(hubs.answer(EAST, "all", 35).isFinal()).isFalse();
+    }
+
+    @Test
+    void whileClaimsAreGrantedNoReaderSeesACompleteAnswerThatIsNotFinal() {
+        TwoHubs hubs = TwoHubs.countingAll();
+        List<Answer> shown = hubs.follow(EAST, "all", OptionalLong.of(at(20)));
+
+        hubs.runUntil(90);
+
+        assertThat(shown)
+                .filteredOn(answer ->
+                        answer.sites().size() == 3 && answer.sites().stream().allMatch(Answer.Coverage::complete))
+                .hasSizeGreaterThan(10)
+                .allMatch(Answer::isFinal);
+    }
+
+    @Test
+    void aHundredQueriesNeedNoMoreBytesOfClaimsThanOne() {
+        assertThat(bytesOfClaimsInAMinute(100)).isPositive().isLessThanOrEqualTo(bytesOfClaimsInAMinute(1) * 11 / 10);
+    }
+
+    @Test
+    void oneOfTwoSitesIsEnoughForItsOwnWindows() {
+        var hubs = new TwoHubs(Seams.UNTOUCHED, 2);
+        hubs.put(EAST, "s0", OF_S0);
+        hubs.stopSite(1);
+        hubs.machine(WEST).kill();
+
+        hubs.runUntil(60);
+
+        assertThat(hubs.answer(EAST, "s0", 40).isFinal()).isTrue();
+    }
+
+    @Test
+    void aSecondProcessOfAHubLeavesItsClaimsAtTheSites() {
+        TwoHubs hubs = TwoHubs.countingAll();
+        hubs.runUntil(25);
+        Disk own = hubs.machine(EAST).copyOfDisk();
+        hubs.separate("west", "east", "s1");
+        hubs.restartOn(EAST, hubs.machine(EAST).copyOfDisk());
+        hubs.runUntil(60);
+        assertThat(hubs.answer(EAST, "all", 40).isFinal()).isTrue();
+
+        hubs.stopSite(1);
+        hubs.restartOn(EAST, own);
+        hubs.reconnect(WEST);
+        hubs.call(WEST, (hub, now) -> hub.writeOff("s1", at(30), now));
+        hubs.run(20);
+
+        assertThat(hubs.read(WEST, "all", 40)).isInstanceOf(Lookup.Expired.class);
+        assertThat(hubs.answer(WEST, "all", 70).isFinal())
+                .as("a window that nobody has claimed")
+                .isTrue();
+    }
+
+    @Test
+    void bothHubsCanBeEmptiedInTurnAsSoonAsEachIsHealthy() {
+        TwoHubs hubs = TwoHubs.countingAll();
+        for (int query = 0; query < 20; query++) {
+            hubs.put(EAST, "q" + query, "SELECT count(*) + " + query + " AS n FROM requests");
+        }
+        hubs.runUntil(240);
+        hubs.stopSite(1);
+        hubs.world().network().setRate("east", "west", 10_000);
+
+        for (int hub : List.of(WEST, EAST)) {
+            hubs.restartOn(hub, new Disk());
+            hubs.runWhile(() -> hubs.machine(hub)
+                    .serving()
+                    .filter(it -> it.healthWaitsFor().isEmpty())
+                    .isEmpty());
+            assertThat(hubs.hub(hub).healthWaitsFor()).isEmpty();
+        }
+        hubs.run(30);
+
+        for (int query = 0; query < 20; query++) {
+            assertThat(hubs.answer(EAST, "q" + query, 40).isFinal())
+                    .as("q" + query)
+                    .isTrue();
+        }
+    }
+
+    private static long bytesOfClaimsInAMinute(int queries) {
+        var hubs = new TwoHubs(Seams.UNTOUCHED);
+        for (int query = 0; query < queries; query++) {
+            hubs.put(EAST, "q" + query, "SELECT count(*) + " + query + " AS n FROM requests");
+        }
+        hubs.runUntil(100);
+        var bytes = new AtomicLong();
+        hubs.world().network().addTap((_, to, message, _) -> {
+            if (to.equals("s0") && Messages.decode(message) instanceof Message.ToVoter(VoteRequest.Claim _)) {
+                bytes.addAndGet(message.length);
+            }
+        });
+        hubs.run(60);
+        return bytes.get();
+    }
+}

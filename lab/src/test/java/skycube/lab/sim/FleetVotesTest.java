@@ -1,0 +1,176 @@
+package skycube.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+import static skycube.lab.sim.TwoHubs.COUNT;
+import static skycube.lab.sim.TwoHubs.EAST;
+import static skycube.lab.sim.TwoHubs.WEST;
+import static skycube.lab.sim.TwoHubs.at;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skycube.hub.fleet.ChangeOutcome;
+import skycube.hub.model.Answer;
+import skycube.hub.model.Lookup;
+import skycube.lab.sim.world.Disk;
+import skycube.wire.Message;
+import skycube.wire.Messages;
+import skycube.wire.VoteRequest;
+
+/** The sites decide on each change of the fleet, and the hubs override those that are written off. */
+@Execution(CONCURRENT)
+class FleetVotesTest {
+    private final LostMotions motions = new LostMotions();
+
+    @ParameterizedTest(name = "the sites have accepted it: {0}")
+    @ValueSource(booleans = {false, true})
+    void theOtherHubFinishesTheVoteOfOneThatDies(boolean isAccepted) {
+        TwoHubs hubs = cluster(3);
+        hubs.stopSite(1);
+        Class<?> last = isAccepted ? VoteRequest.Accept.class : VoteRequest.Fence.class;
+        hubs.world().network().addTap((from, _, bytes, _) -> {
+            if (from.equals("east")
+                    && Messages.decode(bytes) instanceof Message.ToVoter(var request)
+                    && last.isInstance(request)) {
+                List.of("s0", "s2", "west")
+                        .forEach(other -> hubs.world().network().cut(other, "east"));
+            }
+        });
+        var _ = hubs.hub(EAST)
+                .writeOff("s1", at(30), hubs.machine(EAST).machine().now());
+        hubs.run(3);
+        hubs.machine(EAST).kill();
+
+        hubs.runUntil(80);
+
+        assertIsFinalWithout(hubs.answer(WEST, "all", 60), "s1");
+    }
+
+    @Test
+    void twoOfThreeSitesAreWrittenOffByOverrides() {
+        TwoHubs hubs = cluster(3);
+        hubs.stopSite(1);
+        hubs.stopSite(2);
+        hubs.run(20);
+
+        assertThat(writeOff(hubs, "s1")).isInstanceOf(ChangeOutcome.Made.class);
+        assertThat(writeOff(hubs, "s2")).isInstanceOf(ChangeOutcome.Made.class);
+        hubs.run(20);
+
+        assertIsFinalWithout(hubs.answer(WEST, "all", 35), "s1", "s2");
+    }
+
+    @Test
+    void anEmptiedHubThatHearsOnlyAQuorumOfOverriddenSitesMakesNoFinal() {
+        TwoHubs hubs = cluster(3);
+        hubs.put(EAST, "rest", COUNT + " WHERE site <> 's0'");
+        hubs.separate("s1", "east", "west");
+        hubs.separate("s2", "east", "west");
+        hubs.run(20);
+        writeOff(hubs, "s1");
+        assertThat(writeOff(hubs, "s2")).isInstanceOf(ChangeOutcome.Made.class);
+
+        hubs.separate("west", "east", "s0");
+        hubs.restartOn(WEST, new Disk());
+        hubs.join("west", "s1", "s2");
+        hubs.runUntil(140);
+
+        assertIsFinalWithout(hubs.answer(EAST, "rest", 100), "s1", "s2");
+        assertThat(hubs.answer(WEST, "rest", 100).exact()).isTrue();
+        assertThat(hubs.answer(WEST, "rest", 100).isFinal()).isFalse();
+    }
+
+    @Test
+    void aHubAndOneOfTwoSitesThatAreLostTogetherAreGivenUpTogether() {
+        TwoHubs hubs = cluster(2);
+        hubs.put(EAST, "s1", COUNT + " WHERE site = 's1'");
+        hubs.runUntil(45);
+        hubs.stopSite(1);
+        hubs.machine(WEST).kill();
+        hubs.machine(EAST).setLostHub(Optional.of("west"));
+        hubs.askToRemoveOtherAt(EAST);
+        hubs.runUntil(80);
+        assertThat(hubs.status(EAST).warnings()).singleElement().asString().contains("[s1] are out of reach");
+
+        assertThat(writeOff(hubs, "s1")).isInstanceOf(ChangeOutcome.Made.class);
+        hubs.runUntil(120);
+
+        assertThat(hubs.hub(EAST).fleet().hubNames()).containsExactly("east");
+        assertIsFinalWithout(hubs.answer(EAST, "all", 60), "s1");
+        assertThat(hubs.read(EAST, "s1", 60))
+                .as("a window that only s1 can have recorded")
+                .isInstanceOf(Lookup.Expired.class);
+        assertIsFinalWithout(hubs.answer(EAST, "s1", 100), "s1");
+    }
+
+    @Test
+    void theOnlySitesWriteOffSparesWhatALostDiskMayHaveShown() {
+        TwoHubs hubs = cluster(1);
+        hubs.machine(WEST).kill();
+        hubs.runUntil(60);
+        assertThat(hubs.answer(EAST, "all", 40).isFinal()).isTrue();
+        hubs.stopSite(0);
+        hubs.restartOn(EAST, new Disk());
+        hubs.machine(WEST).start();
+        hubs.runUntil(90);
+
+        assertThat(writeOff(hubs, "s0")).isInstanceOf(ChangeOutcome.Made.class);
+        hubs.run(20);
+
+        assertThat(hubs.read(WEST, "all", 40)).isInstanceOf(Lookup.Expired.class);
+        assertIsFinalWithout(hubs.answer(WEST, "all", 70), "s0");
+    }
+
+    @Test
+    void anOverrideWaitsForTheOtherHubToConsentAgainOnceTheSitesAreFenced() {
+        TwoHubs hubs = cluster(2);
+        hubs.separate("s1", "east", "west");
+        hubs.run(20);
+        motions.lose(VoteRequest.Fence.class);
+        assertThat(writeOff(hubs, "s1")).isInstanceOf(ChangeOutcome.Unsettled.class);
+        hubs.machine(WEST).kill();
+        motions.loseNone();
+        hubs.run(20);
+        assertThat(hubs.hub(EAST).fleet().version()).isEqualTo(1);
+        assertThat(hubs.status(EAST).whyFinalsWait()).get().asString().contains("the other hub");
+
+        hubs.machine(WEST).start();
+        hubs.run(30);
+
+        assertIsFinalWithout(hubs.answer(WEST, "all", 35), "s1");
+    }
+
+    @Test
+    void aRetiredSiteVotesUntilItHasHandedOver() {
+        TwoHubs hubs = cluster(3);
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).setFile(Topologies.withUntil(hubs.machine(EAST).file(), "s1", at(60)));
+        hubs.machine(EAST).start();
+        hubs.runUntil(55);
+        assertThat(hubs.hub(WEST).fleet().voters()).containsExactly("s0", "s1", "s2");
+
+        hubs.runUntil(75);
+
+        assertThat(hubs.hub(WEST).fleet().voters()).containsExactly("s0", "s2");
+    }
+
+    private TwoHubs cluster(int sites) {
+        var hubs = new TwoHubs(motions, sites);
+        hubs.put(EAST, "all", COUNT);
+        hubs.runUntil(25);
+        return hubs;
+    }
+
+    private static ChangeOutcome writeOff(TwoHubs hubs, String site) {
+        return hubs.call(EAST, (hub, now) -> hub.writeOff(site, at(30), now));
+    }
+
+    private static void assertIsFinalWithout(Answer answer, String... sites) {
+        assertThat(answer.isFinal()).isTrue();
+        assertThat(answer.writtenOff()).containsExactly(sites);
+    }
+}
