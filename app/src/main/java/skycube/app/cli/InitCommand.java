@@ -14,8 +14,8 @@ import skycube.app.security.Provisioning;
 import skycube.app.security.Secrets;
 import skycube.app.topology.Topology;
 import skycube.cube.Column;
+import skycube.cube.RollUpDimensions;
 import skycube.cube.Schema;
-import skycube.site.RollUpDimensions;
 
 @Command(name = "init", description = "Fill the secrets folder with certificates and tokens. What is there is kept.")
 public final class InitCommand implements Subcommand, Runnable {

@@ -2,8 +2,8 @@ package skycube.app.topology;
 
 import java.util.Map;
 import java.util.Set;
+import skycube.cube.RollUpDimensions;
 import skycube.cube.Schema;
-import skycube.site.RollUpDimensions;
 
 /** The {@code rollup: true} and {@code rollup: false} of a topology's dimensions, by the dimension's name. */
 public record RollUpMarks(Map<String, Boolean> byName) {

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import skycube.app.Failure;
+import skycube.cube.RollUpDimensions;
 import skycube.cube.Schema;
-import skycube.site.RollUpDimensions;
 import skycube.wire.Layout;
 
 /** The cluster, as its topology file describes it. {@code docs/topology.md} lists the keys. */

@@ -8,11 +8,11 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skycube.cube.Column.Field;
+import skycube.cube.RollUpDimensions;
 import skycube.cube.Span;
 import skycube.cube.aggregate.Derivation;
 import skycube.site.Horizon;
 import skycube.site.Records;
-import skycube.site.RollUpDimensions;
 import skycube.site.RollUpSource;
 
 /**

@@ -12,10 +12,10 @@ import skycube.cube.Digest;
 import skycube.cube.Filter;
 import skycube.cube.Fold;
 import skycube.cube.Place;
+import skycube.cube.RollUpDimensions;
 import skycube.cube.Schema;
 import skycube.cube.View;
 import skycube.cube.View.Measure;
-import skycube.site.RollUpDimensions;
 
 /**
  * What one file of the roll-up holds: a view by some of the schema's dimensions. The choice can change over a site's

@@ -4,13 +4,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import skycube.cube.RollUpDimensions;
 import skycube.cube.Span;
 import skycube.cube.View;
 import skycube.cube.aggregate.Derivation;
 import skycube.cube.aggregate.TimeBinding;
 import skycube.site.Horizon;
 import skycube.site.Records;
-import skycube.site.RollUpDimensions;
 
 /**
  * What outlives the records: one view by the {@link RollUpDimensions}, in minutes and hours, from which any coarser view without

@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import skycube.cube.Filter;
+import skycube.cube.RollUpDimensions;
 import skycube.cube.Schema;
 import skycube.cube.Span;
 import skycube.cube.View;
-import skycube.site.RollUpDimensions;
 import skycube.site.views.ThreeCubes.Node;
 
 class RollUpDimensionsTest {

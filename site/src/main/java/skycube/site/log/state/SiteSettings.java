@@ -14,8 +14,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
+import skycube.cube.RollUpDimensions;
 import skycube.site.Retention;
-import skycube.site.RollUpDimensions;
 
 /**
  * Values of the settings that a site's three nodes must agree on: all of them, or only those that are to change. Most are

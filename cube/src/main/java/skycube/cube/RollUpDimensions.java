@@ -1,9 +1,8 @@
-package skycube.site;
+package skycube.cube;
 
 import java.util.List;
 import java.util.function.Predicate;
 import skycube.cube.Column.Field;
-import skycube.cube.Schema;
 
 /**
  * Which dimensions the long-term roll-up keeps. The values of the others end with their records. Each set has a bit for
