@@ -135,12 +135,11 @@ class ChangedArgumentsTest extends ShippingFixture {
     void aWrongFormatIsRefusedAndCostsNoLine() throws Exception {
         Files.writeString(
                 log, "::1 - - [05/Jan/2027:10:00:00 +0000] \"GET / HTTP/1.1\" 200 5 \"-\" \"curl\" a.example 0.001\n");
-        assertThatThrownBy(this::ship).hasMessageContaining("no new line fits --format");
+        assertThat(ship()).singleElement().asString().contains("not a JSON object");
         format = new NginxFormat("$msec $host $uri $status $bytes_sent $request_time", Map.of());
-        assertThatThrownBy(this::ship).hasMessageContaining("no new line fits --format");
-
+        assertThat(ship()).singleElement().asString().contains("stops fitting --log-format at $msec");
         format = new NginxFormat(NginxFormat.DEFAULT, Map.of());
-        ship();
+        assertThat(ship()).isEmpty();
 
         assertThat(site.records()).hasSize(1);
     }
@@ -151,17 +150,18 @@ class ChangedArgumentsTest extends ShippingFixture {
         Path other = Files.writeString(home.resolve("api.log"), "[05/Jan/2027:10:00:00 +0000] GET / HTTP/1.1\n");
         arguments = List.of(log, other);
 
-        assertThatThrownBy(this::ship).hasMessageContaining("api.log: no new line fits --format");
-        assertThat(site.saved).isEmpty();
+        assertThat(ship()).singleElement().asString().contains("api.log do not count");
+        assertEachSavedOnce();
+        assertThat(keptLines()).isEqualTo(Files.readAllLines(other));
     }
 
     @Test
-    void oneGarbledLineAfterARestartWaitsForTheNextButANewLayoutIsRefused() throws Exception {
+    void oneGarbledLineAfterARestartIsKeptButANewLayoutIsRefused() throws Exception {
         String unfit = "[05/Jan/2027:10:00:00 +0000] GET / HTTP/1.1\n";
         write(log, 1);
         ship();
         Files.writeString(log, unfit, APPEND);
-        ship();
+        assertThat(ship()).isEmpty();
         assertThat(site.saved).hasSize(1);
         write(log, 1);
         ship();
@@ -169,7 +169,8 @@ class ChangedArgumentsTest extends ShippingFixture {
 
         Files.writeString(log, unfit.repeat(LineFormat.CONVINCING_LINES), APPEND);
 
-        assertThatThrownBy(this::ship).hasMessageContaining("no new line fits --format");
+        assertThat(ship()).singleElement().asString().contains("do not count");
+        assertThat(keptLines()).hasSize(1 + LineFormat.CONVINCING_LINES);
     }
 
     @Test

@@ -9,13 +9,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.files.Compression;
 import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.follow.LogFollower;
 import skycube.shipper.format.Lines;
 import skycube.shipper.state.ShipperCheckpoint;
-import skycube.testing.KnownBug;
 
 /** The server itself compresses the log, one piece at each flush, as nginx does with {@code access_log … gzip}. */
 class CompressedLogTest extends ShippingFixture {
@@ -45,13 +48,13 @@ class CompressedLogTest extends ShippingFixture {
             follower.begin(false);
             for (int look = 0; look < 3; look++) {
                 flush(1_000, Compression.XZ);
-                assertThat(follower.read(LogFollower.Mode.FOLLOW).records()).isNotEmpty();
+                assertThat(follower.read(LogFollower.Mode.FOLLOW).reading().parts())
+                        .isNotEmpty();
             }
         }
     }
 
     @Test
-    @KnownBug(value = "a compressed log is read from its start whenever it has grown", failsWith = "only the new text")
     void aLookReadsOnlyWhatALongLogHasGained() throws Exception {
         flush(8 << 20, Compression.GZIP);
         ship();
@@ -59,19 +62,60 @@ class CompressedLogTest extends ShippingFixture {
         try (var follower = followerFromState()) {
             follower.begin(false);
             flush(1_000, Compression.GZIP);
-            assertThat(follower.read(LogFollower.Mode.FOLLOW).records()).isNotEmpty();
+            assertThat(follower.read(LogFollower.Mode.FOLLOW).reading().parts()).isNotEmpty();
             // Only a look that reads the old text again, while other logs wait, can stumble over this.
             byte[] bytes = Files.readAllBytes(log);
             Arrays.fill(bytes, bytes.length / 2, bytes.length / 2 + 100, (byte) -1);
             Files.write(log, bytes);
             flush(1_000, Compression.GZIP);
 
-            assertThatCode(() -> assertThat(
-                                    follower.read(LogFollower.Mode.FOLLOW).records())
+            assertThatCode(() -> assertThat(follower.read(LogFollower.Mode.FOLLOW)
+                                    .reading()
+                                    .parts())
                             .isNotEmpty())
                     .as("reading only the new text")
                     .doesNotThrowAnyException();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cut short", "zeros", "cut short and zeros", "cut short twice"})
+    void theLinesAfterATornWriteAreSavedAndNoLineIsMadeUp(String tear) throws Exception {
+        flush(3_000, Compression.GZIP);
+        ship();
+        int soundLines = written.size();
+        Path buffer = home.resolve("torn");
+        for (int times = tear.endsWith("twice") ? 2 : 1; times > 0; times--) {
+            Files.deleteIfExists(buffer);
+            write(buffer, 500);
+            byte[] member = FileTools.compress(Files.readAllBytes(buffer), Compression.GZIP);
+            byte[] start = Arrays.copyOf(member, tear.startsWith("cut") ? member.length / 2 : 0);
+            Files.write(log, Arrays.copyOf(start, tear.endsWith("zeros") ? member.length : start.length), APPEND);
+            assertThat(ship()).singleElement().asString().contains("is damaged");
+        }
+        List<String> torn = List.copyOf(written.subList(soundLines, written.size()));
+        flush(3_000, Compression.GZIP);
+
+        assertThat(logOf(() -> assertThat(ship()).isEmpty())).contains("has a torn write");
+
+        flush(3_000, Compression.GZIP);
+        ship();
+        written.removeIf(line -> torn.contains(line) && !site.saved.contains(line));
+        assertThat(site.saved).isEqualTo(written);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLogThatRotationCompressesAgainIsReadOn(Compression outer) throws Exception {
+        flush(200_000, Compression.GZIP);
+        ship();
+        flush(3_000, Compression.GZIP);
+        FileTools.compress(Files.move(log, rotated(1)), outer);
+        flush(3_000, Compression.GZIP);
+
+        assertThat(ship()).isEmpty();
+
+        assertEachSavedOnce();
     }
 
     private LogFollower followerFromState() throws IOException {

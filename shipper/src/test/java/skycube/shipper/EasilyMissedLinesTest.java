@@ -109,7 +109,7 @@ class EasilyMissedLinesTest extends TimedLogFixture {
         write(log, lines);
         String whole = Files.readString(log);
         Files.writeString(log, whole.strip());
-        ship();
+        whileFollowing(() -> awaitClaimOf(1));
         assertThat(site.records()).hasSize(lines - 1);
         Files.move(log, rotated(1));
         if (isCompressed) {

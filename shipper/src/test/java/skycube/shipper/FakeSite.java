@@ -2,28 +2,51 @@ package skycube.shipper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.Zstd;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.Courier;
+import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.delivery.SiteMarks;
+import skycube.shipper.format.Json;
+import skycube.shipper.format.LineFormat;
 
-/** Keeps the contract's rule of sequences, and can end the shipper just before or just after it saves a batch. */
+/** Keeps the contract's rules of sequences, receipts and leases, and can end the shipper just before or just after it saves a batch. */
 final class FakeSite implements Courier.Destination {
     static final class Crash extends RuntimeException {}
 
-    final List<String> saved = new ArrayList<>();
+    final List<String> saved = Collections.synchronizedList(new ArrayList<>());
     BooleanSupplier crashes = () -> false;
     /** Requests about marks have their own, so that they do not shift what a seed draws for batches and files. */
     BooleanSupplier crashesAtMarks = () -> false;
 
+    Predicate<String> rejects = line -> line.contains("skycube_unfit") || line.equals("{}");
+    /** A site of release 0.1.0 names only the first hundred rejected lines. */
+    boolean namesAllRejected = true;
+    /** Why the site is out of service, if it is. */
+    volatile String outOfService = "";
+
+    long untilMillis = Long.MAX_VALUE;
+
+    final List<String> rejected = new ArrayList<>();
+    /** The time of each lease that is held. */
+    final Map<String, Long> leases = new ConcurrentHashMap<>();
+    /** It runs whenever a request has changed a lease. */
+    Runnable onLease = () -> {};
+
+    private final Map<String, Courier.Reply> receipts = new HashMap<>();
+    private final Map<String, Long> givenBackAt = new HashMap<>();
     private final String name;
     private final Set<String> marks = new HashSet<>();
     private final Map<String, Batch> newestByProducer = new HashMap<>();
@@ -50,14 +73,70 @@ final class FakeSite implements Courier.Destination {
         }
         Batch newest = newestByProducer.get(batch.producer());
         if (newest == null || batch.sequence() > newest.sequence()) {
+            if (!outOfService.isEmpty()) {
+                return new Courier.Reply(
+                        503,
+                        "{\"out_of_service\": \"%s\", \"detail\": \"this site is out of service\"}"
+                                .formatted(outOfService),
+                        0);
+            }
             newestByProducer.put(batch.producer(), batch);
-            saved.addAll(
-                    new String(Zstd.decompress(batch.body()), UTF_8).lines().toList());
+            receipts.put(batch.producer(), save(new String(Zstd.decompress(batch.body()), UTF_8).split("\n")));
         } else if (batch.sequence() < newest.sequence() || !Arrays.equals(batch.body(), newest.body())) {
             return new Courier.Reply(409, "{}", 0);
         }
+        if (batch.sentThroughMillis().isPresent()) {
+            changeLease(new LeaseChange(batch.producer(), batch.sequence(), batch.sentThroughMillis()));
+        }
         maybeCrash(crashes);
-        return new Courier.Reply(200, "{\"rejected_count\": 0}", 0);
+        return receipts.get(batch.producer());
+    }
+
+    @Override
+    public Courier.Reply changeLease(LeaseChange change) {
+        if (change.sentThroughMillis().isEmpty()) {
+            leases.remove(change.producer());
+            givenBackAt.put(change.producer(), change.sequence());
+        } else if (change.sequence() > givenBackAt.getOrDefault(change.producer(), -1L)) {
+            leases.merge(change.producer(), change.sentThroughMillis().getAsLong(), Math::max);
+        }
+        onLease.run();
+        return new Courier.Reply(200, "{}", 0);
+    }
+
+    private Courier.Reply save(String[] lines) {
+        ObjectNode receipt = Json.object();
+        var listed = receipt.putArray("rejected");
+        var ranges = receipt.putArray("rejected_lines");
+        int before = saved.size();
+        int uncounted = 0;
+        for (int number = 1; number <= lines.length; number++) {
+            String line = lines[number - 1];
+            if (!line.isBlank() && rejects.test(line)) {
+                rejected.add(line);
+                ranges.addArray().add(number).add(number);
+                if (listed.size() < 100) {
+                    listed.addObject().put("line", number).put("error", "agent: missing");
+                }
+            } else if (!line.isBlank()) {
+                saved.add(line);
+                uncounted += untilMillis < Long.MAX_VALUE
+                                && LineFormat.JSON
+                                                .millisOfLine(line.getBytes(UTF_8))
+                                                .orElseThrow()
+                                        >= untilMillis
+                        ? 1
+                        : 0;
+            }
+        }
+        receipt.put("rejected_count", ranges.size())
+                .put("uncounted", uncounted)
+                .putObject("in_service")
+                .put("until", untilMillis);
+        if (!namesAllRejected) {
+            receipt.remove("rejected_lines");
+        }
+        return new Courier.Reply(saved.size() > before ? 200 : 400, receipt.toString(), 0);
     }
 
     /** The saved lines without headers and blank lines, which a real site does not save. */

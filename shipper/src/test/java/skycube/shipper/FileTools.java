@@ -1,14 +1,19 @@
 package skycube.shipper;
 
+import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.tukaani.xz.LZMA2Options;
+import org.tukaani.xz.XZInputStream;
 import org.tukaani.xz.XZOutputStream;
 import skycube.cube.Disk;
 import skycube.shipper.files.Compression;
@@ -49,13 +54,21 @@ final class FileTools {
     static void copyFolder(Path from, Path to) throws IOException {
         Files.createDirectory(to);
         for (Path file : Disk.list(from)) {
-            Files.copy(file, to.resolve(file.getFileName()));
+            if (Files.isDirectory(file)) {
+                copyFolder(file, to.resolve(file.getFileName()));
+            } else {
+                Files.copy(file, to.resolve(file.getFileName()));
+            }
         }
     }
 
     static void deleteFolder(Path folder) throws IOException {
         for (Path file : Disk.list(folder)) {
-            Files.delete(file);
+            if (Files.isDirectory(file)) {
+                deleteFolder(file);
+            } else {
+                Files.delete(file);
+            }
         }
         Files.delete(folder);
     }
@@ -66,5 +79,14 @@ final class FileTools {
         copyFolder(folder, copy);
         deleteFolder(folder);
         Files.move(copy, folder);
+    }
+
+    static InputStream decompress(InputStream in, Compression format) throws IOException {
+        return switch (format) {
+            case GZIP -> new GZIPInputStream(in);
+            case ZSTD -> new ZstdInputStream(in);
+            case XZ -> new XZInputStream(in);
+            case BZIP2 -> new BZip2CompressorInputStream(in, true);
+        };
     }
 }

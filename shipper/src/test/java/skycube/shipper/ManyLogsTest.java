@@ -19,15 +19,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.delivery.Batch;
 import skycube.shipper.delivery.Courier;
+import skycube.shipper.delivery.LeaseChange;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.refusal.WhenUnsure;
-import skycube.testing.KnownBug;
 
 /** A real site takes about 40 ms for each round of requests, and no line is sent until those about marks are over. */
 class ManyLogsTest extends ShippingFixture {
     private int rounds;
     private int requestsTogether;
-    private int requestsBeforeAnyLine;
+    private int roundsWithoutLease;
     private int mostThatFitTheWay = Integer.MAX_VALUE;
     private IntPredicate isRefused = _ -> false;
 
@@ -41,15 +41,22 @@ class ManyLogsTest extends ShippingFixture {
         }
         nodes = List.of(new Courier.Destination() {
             @Override
+            public Courier.Reply changeLease(LeaseChange change) {
+                return site.changeLease(change);
+            }
+
+            @Override
             public Courier.Reply post(Batch batch) {
                 rounds++;
+                roundsWithoutLease += site.leases.isEmpty() ? 1 : 0;
                 return site.post(batch);
             }
 
             @Override
             public List<Courier.Reply> postTogether(List<Batch> requests) {
-                requestsBeforeAnyLine += site.records().isEmpty() ? requests.size() : 0;
+
                 rounds++;
+                roundsWithoutLease += site.leases.isEmpty() ? 1 : 0;
                 if (requests.size() > mostThatFitTheWay) {
                     return Collections.nCopies(requests.size(), Courier.Reply.none("timed out"));
                 }
@@ -79,12 +86,11 @@ class ManyLogsTest extends ShippingFixture {
     }
 
     @Test
-    @KnownBug(value = "no line is sent until the site has been asked about every log", failsWith = "before any line")
-    void aLogsLinesDoNotWaitForTheRequestsAboutAllOtherLogs() throws Exception {
+    void theLeaseHoldsTheFinalsWhileTheSiteIsAskedAboutAllLogs() throws Exception {
         ship();
 
         assertEachSavedOnce();
-        assertThat(requestsBeforeAnyLine).as("requests before any line").isLessThan(arguments.size());
+        assertThat(roundsWithoutLease).isZero();
     }
 
     @Test

@@ -11,18 +11,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skycube.cube.Disk;
 import skycube.shipper.refusal.WhenUnsure;
-import skycube.shipper.state.Backlog;
 import skycube.shipper.state.ShipperCheckpoint;
 
 /** Logs turn while a request to the site hangs, and the shipper is killed before the site is back. */
@@ -33,15 +32,11 @@ class OutageTest extends ShippingFixture {
         COPY_AND_KEEP_ONE
     }
 
-    private interface Outage {
-        void run() throws Exception;
-    }
-
     private int turns;
 
     @BeforeEach
     void readAheadQuickly() {
-        readAhead = new Shipper.ReadAhead(Duration.ofMillis(5), Long.MAX_VALUE);
+        limits = readingAhead(Long.MAX_VALUE);
     }
 
     @ParameterizedTest
@@ -109,7 +104,7 @@ class OutageTest extends ShippingFixture {
 
     @Test
     void withoutRoomForABacklogTheFilesOfALinkAreStillNoted() throws Exception {
-        readAhead = new Shipper.ReadAhead(Duration.ofMillis(5), 0);
+        limits = readingAhead(0);
         turn(Rotation.LINK);
         write(log, 100);
         killAfter(() -> {
@@ -121,6 +116,28 @@ class OutageTest extends ShippingFixture {
             }
         });
         assertThat(state.resolve("backlog")).doesNotExist();
+
+        ship();
+
+        assertEachSavedOnce();
+    }
+
+    @Test
+    void withoutRoomForABacklogNoDeletedFileIsGivenUp() throws Exception {
+        limits = readingAhead(0);
+        Path next = home.resolve("next");
+        nodes = List.of(batch -> {
+            for (; turns < 300; turns++) {
+                assertThatCode(() -> {
+                            write(next, 5);
+                            Path file = Files.move(next, log, ATOMIC_MOVE);
+                            await(() -> isOpen(file));
+                        })
+                        .doesNotThrowAnyException();
+            }
+            return site.post(batch);
+        });
+        write(log, 5);
 
         ship();
 
@@ -163,7 +180,7 @@ class OutageTest extends ShippingFixture {
         assertThatThrownBy(this::ship).hasMessageContaining("is damaged at byte 0");
     }
 
-    private void killAfter(Outage outage) {
+    private void killAfter(Steps outage) {
         nodes = List.of(_ -> {
             assertThatCode(outage::run).doesNotThrowAnyException();
             throw new FakeSite.Crash();
@@ -199,18 +216,23 @@ class OutageTest extends ShippingFixture {
     }
 
     private boolean isInBacklog(String line) throws IOException {
-        return new Backlog(state, stored().backlog(), 0)
-                .holds(records -> new String(records.jsonLines(), UTF_8).contains(line));
+        return stored().backlog().holds(part -> new String(part.lines(), UTF_8).contains(line));
     }
 
     private ShipperCheckpoint stored() throws IOException {
         return ShipperCheckpoint.load(state).orElseThrow();
     }
 
-    private static void await(Callable<Boolean> condition) throws Exception {
-        for (int tries = 0; !condition.call(); tries++) {
-            assertThat(tries).as("waits for the shipper to look at its logs").isLessThan(6_000);
-            Thread.sleep(10);
+    private static boolean isOpen(Path file) throws IOException {
+        for (Path descriptor : Disk.list(Path.of("/proc/self/fd"))) {
+            try {
+                if (Files.isSameFile(descriptor, file)) {
+                    return true;
+                }
+            } catch (NoSuchFileException _) {
+                // That descriptor has been closed since.
+            }
         }
+        return false;
     }
 }

@@ -163,7 +163,7 @@ final class RandomLogs {
         if (format.isEmpty()) {
             return bytes;
         }
-        try (var text = format.get().decompress(Files.newInputStream(file))) {
+        try (var text = FileTools.decompress(Files.newInputStream(file), format.get())) {
             return text.readAllBytes();
         }
     }

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.Disk;
+import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.format.LineFormat;
@@ -41,6 +43,7 @@ class RandomOperationsTest {
     private RandomLogs logs;
     private Path state;
     private int site;
+    private boolean mayHaveWrongFormat;
     private int serial;
     /** In some seeds the shipper looks after nearly every step, and in others it is away for many rotations. */
     private double chanceToLook;
@@ -65,6 +68,10 @@ class RandomOperationsTest {
             maybeShip();
         }
         sites.forEach(each -> each.crashes = () -> false);
+        if (mayHaveWrongFormat) {
+            mayHaveWrongFormat = false;
+            kill();
+        }
         ship();
         ship(); // The first may have been refused for its site.
         kill();
@@ -77,6 +84,14 @@ class RandomOperationsTest {
         assertThat(logs.written.stream().filter(line -> !saved.contains(line) && !logs.destroyed.contains(line)))
                 .as("lost")
                 .isEmpty();
+    }
+
+    /** The lines of such starts pass through the state's rejected lines. The last start has the right format again. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void soIsEachThoughSomeStartsHaveAWrongFormat(long seed) throws IOException {
+        mayHaveWrongFormat = true;
+        everyLineThatCanStillBeReadIsSavedOnce(seed);
     }
 
     private void operate() throws IOException {
@@ -143,9 +158,16 @@ class RandomOperationsTest {
 
     private Shipper start(Path stateFolder) throws IOException {
         LineFormat format = random.nextBoolean() ? LineFormat.JSON : new NginxFormat(NginxFormat.DEFAULT, Map.of());
+        if (mayHaveWrongFormat && random.nextBoolean()) {
+            format = new NginxFormat("{" + NginxFormat.DEFAULT, Map.of());
+        }
         boolean fromEnd = !saved().isEmpty() && random.nextBoolean();
         var options = new FollowOptions(arguments(), stateFolder, "cluster", format, fromEnd, WhenUnsure.REFUSE);
-        return new Shipper(options, new Courier(List.of(sites.get(site)), _ -> {}), ShippingFixture.NO_READ_AHEAD);
+        var courier = new Courier(List.of(sites.get(site)), _ -> {});
+        return new Shipper(
+                options,
+                new SendOptions(List.of(), _ -> courier, false, OldLines.SEND, false),
+                ShippingFixture.NO_READ_AHEAD);
     }
 
     /** Names each log in one or two ways, and sometimes every other file too. */

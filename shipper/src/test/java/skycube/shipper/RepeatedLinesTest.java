@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.files.Compression;
+import skycube.shipper.format.ParsedLine;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.refusal.WhenUnsure;
 
@@ -108,7 +109,7 @@ class RepeatedLinesTest extends ShippingFixture {
         append("bb", 1);
         format = lines -> {
             unlisted.toFile().renameTo(rotated(1).toFile());
-            return lines;
+            return new ParsedLine.Request(lines);
         };
 
         ship();

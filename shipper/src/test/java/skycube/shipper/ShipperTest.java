@@ -22,9 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skycube.shipper.FakeSite.Crash;
+import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.follow.FollowOptions;
-import skycube.shipper.format.LineFormat;
+import skycube.shipper.format.ParsedLine;
 import skycube.shipper.refusal.Refusal;
 import skycube.shipper.refusal.WhenUnsure;
 
@@ -200,8 +201,10 @@ class ShipperTest {
     }
 
     private Shipper start(boolean fromEnd) throws IOException {
-        var options = new FollowOptions(List.of(log), state, "cluster", LineFormat.JSON, fromEnd, WhenUnsure.REFUSE);
-        return new Shipper(options, new Courier(List.of(site), _ -> {}), ShippingFixture.NO_READ_AHEAD);
+        var options =
+                new FollowOptions(List.of(log), state, "cluster", ParsedLine.Request::new, fromEnd, WhenUnsure.REFUSE);
+        var sending = new SendOptions(List.of(), _ -> new Courier(List.of(site), _ -> {}), false, OldLines.SEND, false);
+        return new Shipper(options, sending, ShippingFixture.NO_READ_AHEAD);
     }
 
     private void shipOnce() throws IOException, InterruptedException {

@@ -1,18 +1,26 @@
 package skycube.shipper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import skycube.cube.Disk;
+import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.format.LineFormat;
@@ -21,7 +29,7 @@ import skycube.shipper.refusal.WhenUnsure;
 /** A log, a state and a site, with the arguments of the next start as fields that a test may change. */
 abstract class ShippingFixture {
     /** Keeps a test's course from depending on how fast the machine is. */
-    static final Shipper.ReadAhead NO_READ_AHEAD = new Shipper.ReadAhead(Duration.ofDays(1), 0);
+    static final Limits NO_READ_AHEAD = new Limits(Duration.ofDays(1), Duration.ofMillis(5), 0, Long.MAX_VALUE);
 
     final List<String> written = new ArrayList<>();
     final FakeSite site = new FakeSite("fra");
@@ -35,7 +43,14 @@ abstract class ShippingFixture {
     List<Courier.Destination> nodes = List.of(site);
     String cluster = "cluster";
     LineFormat format = LineFormat.JSON;
-    Shipper.ReadAhead readAhead = NO_READ_AHEAD;
+    Limits limits = NO_READ_AHEAD;
+    List<URI> addresses = List.of(URI.create("http://fra"));
+    /** The nodes at other addresses than the present ones. */
+    List<Courier.Destination> formerNodes = List.of();
+
+    OldLines oldLines = OldLines.SEND;
+    boolean takesLease = true;
+    boolean resendsRejected;
     boolean fromEnd;
     WhenUnsure whenUnsure = WhenUnsure.REFUSE;
 
@@ -50,12 +65,19 @@ abstract class ShippingFixture {
 
     Shipper start() throws IOException {
         var options = new FollowOptions(arguments, state, cluster, format, fromEnd, whenUnsure);
-        return new Shipper(options, new Courier(nodes, _ -> {}), readAhead);
+        var sending = new SendOptions(
+                addresses,
+                some -> new Courier(some.equals(addresses) ? nodes : formerNodes, _ -> {}),
+                takesLease,
+                oldLines,
+                resendsRejected);
+        return new Shipper(options, sending, limits);
     }
 
-    void ship() throws IOException, InterruptedException {
+    /** Returns what the shipper is not done with. */
+    List<String> ship() throws IOException, InterruptedException {
         try (Shipper shipper = start()) {
-            shipper.run(true);
+            return shipper.run(true);
         }
     }
 
@@ -98,5 +120,67 @@ abstract class ShippingFixture {
             text.append(written.getLast()).append('\n');
         }
         Files.writeString(file, text, CREATE, APPEND);
+    }
+
+    static Limits readingAhead(long maxBacklogBytes) {
+        return new Limits(Duration.ofMillis(5), Duration.ofMillis(5), maxBacklogBytes, Long.MAX_VALUE);
+    }
+
+    /** The lines that an operator finds in the state, and that can be sent again. */
+    List<String> keptLines() throws IOException {
+        return keptLines("[-\\d]+\\.tsv");
+    }
+
+    List<String> keptLines(String fileNames) throws IOException {
+        var lines = new ArrayList<String>();
+        Path folder = state.resolve("rejected");
+        for (Path file : Files.exists(folder) ? Disk.list(folder) : List.<Path>of()) {
+            if (file.getFileName().toString().matches(fileNames)) {
+                Files.readAllLines(file).forEach(row -> lines.add(row.split("\t", 4)[3]));
+            }
+        }
+        return lines;
+    }
+
+    /** Returns what the shipper logs meanwhile. */
+    static String logOf(Steps action) throws Exception {
+        var logged = new ByteArrayOutputStream();
+        PrintStream usual = System.err;
+        System.setErr(new PrintStream(logged, true, UTF_8));
+        try {
+            action.run();
+        } finally {
+            System.setErr(usual);
+        }
+        return logged.toString(UTF_8);
+    }
+
+    /** Runs a shipper that follows its logs while the steps run, and then stops it. */
+    void whileFollowing(Steps steps) throws Exception {
+        try (Shipper shipper = start()) {
+            var running = new FutureTask<>(() -> shipper.run(false));
+            Thread.startVirtualThread(running);
+            try {
+                steps.run();
+            } finally {
+                shipper.stop();
+                running.get();
+            }
+        }
+    }
+
+    void awaitClaimOf(long millis) throws Exception {
+        await(() -> site.leases.values().stream().anyMatch(claim -> claim >= millis));
+    }
+
+    static void await(Callable<Boolean> condition) throws Exception {
+        for (int tries = 0; !condition.call(); tries++) {
+            assertThat(tries).as("waits for the shipper").isLessThan(6_000);
+            Thread.sleep(10);
+        }
+    }
+
+    interface Steps {
+        void run() throws Exception;
     }
 }

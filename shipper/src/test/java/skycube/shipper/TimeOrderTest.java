@@ -15,7 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.files.Compression;
-import skycube.shipper.follow.Records;
+import skycube.shipper.follow.LogLines;
+import skycube.shipper.follow.Reading;
 import skycube.shipper.format.Lines;
 import skycube.shipper.state.Backlog;
 
@@ -75,12 +76,12 @@ class TimeOrderTest extends ShippingFixture {
 
     @Test
     void aBatchFromTheBacklogTakesOnlyWholeLooks() throws Exception {
-        var backlog = new Backlog(state, Backlog.Range.EMPTY, Long.MAX_VALUE);
-        var ofOneLog = new Records(new byte[Lines.BATCH_BYTES / 5], List.of(), false);
-        backlog.append(Collections.nCopies(4, ofOneLog));
-        backlog.append(Collections.nCopies(4, ofOneLog));
+        var backlog = new Backlog(state, Backlog.Range.EMPTY);
+        var ofOneLog = new LogLines("log", new byte[Lines.BATCH_BYTES / 5], LogLines.Origin.LOG);
+        backlog.append(new Reading(Collections.nCopies(4, ofOneLog), 0));
+        backlog.append(new Reading(Collections.nCopies(4, ofOneLog), 0));
 
-        assertThat(backlog.take()).hasSize(4);
+        assertThat(backlog.take().parts()).hasSize(4);
     }
 
     private void serve(Path file, int second, int count) throws IOException {

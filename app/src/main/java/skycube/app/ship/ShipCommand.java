@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,10 @@ import skycube.app.Failure;
 import skycube.app.Subcommand;
 import skycube.app.security.Secrets;
 import skycube.app.security.Tls;
+import skycube.shipper.Limits;
+import skycube.shipper.SendOptions;
 import skycube.shipper.Shipper;
+import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.delivery.SiteClient;
 import skycube.shipper.follow.FollowOptions;
@@ -100,6 +104,27 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
             description = "For lines that may be saved already: refuse (the default), send or skip.")
     private WhenUnsure whenUnsure = WhenUnsure.REFUSE;
 
+    // "send" counts a new log's past, but in the present window, whose totals are then too high. Choose it for a
+    // one-time load.
+    // Nothing was measured; journal/shipper-keeps-every-line.md has the reasons.
+    @Option(
+            names = "--old-lines",
+            paramLabel = "WHAT",
+            description = "For a new log's lines that are over an hour old: refuse (the default), skip or send.")
+    private OldLines oldLines = OldLines.REFUSE;
+
+    // Saves lines that the site would now take, as after its schema or its clock was mended. It is off because most
+    // such lines would
+    // only be rejected again. journal/shipper-keeps-every-line.md has the reasons.
+    @Option(names = "--resend-rejected", description = "Send the lines in --state's folder rejected again.")
+    private boolean resendRejected;
+
+    // Keeps a stopped shipper from delaying the site's finals. It is off because the lines of such a stop are then
+    // booked late, into
+    // other windows. Turn it on for a log that no final depends on. journal/shipper-lease.md has the totals either way.
+    @Option(names = "--no-lease", description = "Do not make the site's finals wait for this shipper.")
+    private boolean noLease;
+
     @Override
     public Integer call() throws InterruptedException {
         try {
@@ -115,15 +140,23 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
         LineFormat lineFormat = lineFormat();
         String token = Secrets.read(tokenFile);
         Collections.shuffle(nodes); // so that shippers spread over them
-        var courier = new Courier(
-                SiteClient.connect(nodes, token, authority == null ? null : Tls.forClients(authority)), Thread::sleep);
+        SSLContext tls = authority == null ? null : Tls.forClients(authority);
+        var sending = new SendOptions(
+                nodes,
+                some -> new Courier(SiteClient.connect(some, token, tls), Thread::sleep),
+                !noLease,
+                oldLines,
+                resendRejected);
         DataFolder folder = DataFolder.lock(state, "shipper");
         var options = new FollowOptions(files, folder.path(), token, lineFormat, fromEnd, whenUnsure);
         var ended = new CountDownLatch(1);
-        try (var shipper = new Shipper(options, courier, Shipper.ReadAhead.USUAL)) {
+        try (var shipper = new Shipper(options, sending, Limits.USUAL)) {
             files.stream().filter(Files::notExists).forEach(file -> LOG.warn("{} does not exist yet", file));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(shipper, ended)));
-            shipper.run(once);
+            List<String> problems = shipper.run(once);
+            if (!problems.isEmpty()) {
+                throw new Failure(String.join("\n", problems));
+            }
             return 0;
         } catch (IOException e) {
             throw new Failure(Failure.BROKEN, "cannot go on shipping: " + e);

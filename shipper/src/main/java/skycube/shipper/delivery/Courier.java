@@ -3,13 +3,12 @@ package skycube.shipper.delivery;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skycube.shipper.format.Json;
 import skycube.shipper.refusal.Refusal;
 
-/** Sends one batch, to node after node, until the site has judged it. It never gives up on trouble that can pass. */
+/** Sends one request, to node after node, until the site has judged it. It never gives up on trouble that can pass. */
 public final class Courier {
     private static final Logger LOG = LoggerFactory.getLogger(Courier.class);
     private static final long FIRST_PAUSE_MILLIS = 100;
@@ -26,6 +25,11 @@ public final class Courier {
             return List.of();
         }
 
+        /** Tries once. A site that knows no leases says 404. */
+        default Reply changeLease(LeaseChange change) throws InterruptedException {
+            return new Reply(404, "", 0);
+        }
+
         /** Another node has judged the batch. Ends what is under way, and forgets how long that took. */
         default void abandon() {}
     }
@@ -40,7 +44,7 @@ public final class Courier {
             return new Reply(0, why, 0);
         }
 
-        JsonNode json() {
+        public JsonNode json() {
             try {
                 return Json.MAPPER.readTree(body);
             } catch (JsonProcessingException _) {
@@ -48,7 +52,7 @@ public final class Courier {
             }
         }
 
-        String detail() {
+        public String detail() {
             return status == 0 ? body : status + ": " + json().path("detail").asText("no detail");
         }
 
@@ -57,13 +61,14 @@ public final class Courier {
             return (status == 200 || status == 400) && json().has("rejected_count");
         }
 
-        boolean mayPass() {
-            return status == 0 || status == 408 || status == 429 || status >= 500;
+        public boolean mayPass() {
+            return status == 0 || status == 408 || status == 429 || (status >= 500 && !isOutOfService());
+        }
+
+        boolean isOutOfService() {
+            return status == 503 && json().has("out_of_service");
         }
     }
-
-    /** A node turned the batch away, unread, because it belongs to this site and the batch does not. */
-    public record OtherSite(String name, boolean wasFirstAttempt) {}
 
     /** The site has another batch with this number from this producer, or a later one. */
     static final class SequenceConflict extends Refusal {
@@ -76,11 +81,15 @@ public final class Courier {
         }
     }
 
+    private interface Request {
+        Reply sendTo(Destination node) throws InterruptedException;
+    }
+
+    private record Answer(Reply reply, int failures) {}
+
     private final List<Destination> nodes;
     private final Sleeper sleeper;
     private int node;
-    private long rejectedLines;
-    private long uncountedLines;
 
     /** It keeps to a node for as long as that one answers, beginning with the first. */
     public Courier(List<Destination> nodes, Sleeper sleeper) {
@@ -88,33 +97,40 @@ public final class Courier {
         this.sleeper = sleeper;
     }
 
-    /**
-     * Returns nothing once the batch's site has judged it.
-     *
-     * @throws Refusal if the site refuses for a reason that only an operator can mend
-     */
-    public Optional<OtherSite> deliver(Batch batch) throws InterruptedException {
-        Reply reply = nodes.get(node).post(batch);
-        int failures = 0;
-        while (reply.mayPass()) {
-            failures++;
-            if (Integer.bitCount(failures) == 1) {
-                LOG.warn(
-                        "Batch {} has failed {} times, and will be sent again: {}",
-                        batch.sequence(),
-                        failures,
-                        reply.detail());
-            }
-            sleeper.sleep(pauseAfter(reply, failures));
-            node = (node + 1) % nodes.size();
-            reply = nodes.get(node).post(batch);
-        }
+    /** @throws Refusal if the site refuses for a reason that only an operator can mend */
+    public Verdict deliver(Batch batch) throws InterruptedException {
+        Answer answer = send("Batch " + batch.sequence(), to -> to.post(batch), Integer.MAX_VALUE);
         nodes.stream().filter(other -> other != nodes.get(node)).forEach(Destination::abandon);
+        Reply reply = answer.reply();
         if (reply.status() == 421 && reply.json().has("site")) {
-            return Optional.of(new OtherSite(reply.json().path("site").asText(), failures == 0));
+            return new Verdict.OtherSite(reply.json().path("site").asText(), answer.failures() == 0);
         }
-        conclude(reply);
-        return Optional.empty();
+        if (reply.isOutOfService()) {
+            return new Verdict.OutOfService(
+                    reply.json().path("detail").asText(),
+                    !reply.json().path("out_of_service").asText().equals("not_yet"));
+        }
+        if (reply.status() == 409) {
+            throw new SequenceConflict();
+        }
+        if (!reply.hasReceipt()) {
+            throw new Refusal(Refusal.By.SITE, "the site refused a batch with " + reply.detail());
+        }
+        return new Verdict.Receipt(reply.json(), reply.status() == 200);
+    }
+
+    /** @param isInsistent whether to go on until a node answers, and not only until each has been tried */
+    public Reply changeLease(LeaseChange change, boolean isInsistent) throws InterruptedException {
+        return send(
+                        "A request about the lease",
+                        to -> to.changeLease(change),
+                        isInsistent ? Integer.MAX_VALUE : nodes.size())
+                .reply();
+    }
+
+    /** One try, after whose failure the next request goes to another node. */
+    public Reply tryChangeLease(LeaseChange change) throws InterruptedException {
+        return send("", to -> to.changeLease(change), 1).reply();
     }
 
     /** One try at the node that answered last, for requests that may be repeated in any order. */
@@ -134,32 +150,20 @@ public final class Courier {
         return Math.max(ours, heed ? Math.min(MAX_ASKED_MILLIS, reply.retryAfterMillis()) : 0);
     }
 
-    private void conclude(Reply reply) {
-        JsonNode receipt = reply.json();
-        if (reply.status() == 409) {
-            throw new SequenceConflict();
-        }
-        if (!reply.hasReceipt()) {
-            throw new Refusal(Refusal.By.SITE, "the site refused a batch with " + reply.detail());
-        }
-        warnOfLinesNotCounted(receipt);
-    }
-
-    /** Each total is logged whenever it passes a power of two. */
-    private void warnOfLinesNotCounted(JsonNode receipt) {
-        long rejectedBefore = rejectedLines;
-        rejectedLines += receipt.path("rejected_count").asLong();
-        if (Long.highestOneBit(rejectedLines) > rejectedBefore) {
-            String error = receipt.path("rejected").path(0).path("error").asText();
-            LOG.warn("The site has rejected {} lines so far, lately for this: {}", rejectedLines, error);
-        }
-        long uncountedBefore = uncountedLines;
-        uncountedLines += receipt.path("uncounted").asLong();
-        if (Long.highestOneBit(uncountedLines) > uncountedBefore) {
-            LOG.warn(
-                    "The site has saved {} lines so far that no standing query counts, since they were booked before"
-                            + " its `since` or after its `until`. If it is retired, ship to another site.",
-                    uncountedLines);
+    private Answer send(String what, Request request, int mostTries) throws InterruptedException {
+        for (int tries = 1; ; tries++) {
+            Reply reply = request.sendTo(nodes.get(node));
+            if (!reply.mayPass()) {
+                return new Answer(reply, tries - 1);
+            }
+            node = (node + 1) % nodes.size();
+            if (tries == mostTries) {
+                return new Answer(reply, tries);
+            }
+            if (Integer.bitCount(tries) == 1) {
+                LOG.warn("{} has failed {} times, and will be sent again: {}", what, tries, reply.detail());
+            }
+            sleeper.sleep(pauseAfter(reply, tries));
         }
     }
 }

@@ -7,6 +7,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -27,6 +28,9 @@ public final class SiteClient implements Courier.Destination {
 
     /** A slower request is taken to be broken. It may share its way with three others. */
     private static final int MIN_BYTES_PER_MILLI = 1;
+
+    /** A site takes an earlier time for one in seconds, and refuses it. */
+    private static final long EARLIEST_MILLIS = 1_000_000_000_000L;
 
     private record Answered(Courier.Reply reply, long tookMillis) {
         /** A late 503 comes from a node that was paused or had no quorum, and says nothing of the way. */
@@ -93,7 +97,18 @@ public final class SiteClient implements Courier.Destination {
 
     @Override
     public List<Courier.Reply> postTogether(List<Batch> requests) throws InterruptedException {
-        List<Attempt> attempts = requests.stream().map(this::send).toList();
+        return awaitAll(requests.stream().map(this::send).toList());
+    }
+
+    @Override
+    public Courier.Reply changeLease(LeaseChange change) throws InterruptedException {
+        var request = HttpRequest.newBuilder(url.resolve("/v1/leases/" + change.producer()))
+                .method(change.sentThroughMillis().isPresent() ? "PUT" : "DELETE", HttpRequest.BodyPublishers.noBody());
+        return awaitAll(List.of(send(request, change.sequence(), change.sentThroughMillis())))
+                .getFirst();
+    }
+
+    private List<Courier.Reply> awaitAll(List<Attempt> attempts) throws InterruptedException {
         try {
             CompletableFuture.allOf(attempts.stream().map(Attempt::outcome).toArray(CompletableFuture[]::new))
                     .get(usualTimeoutMillis, TimeUnit.MILLISECONDS);
@@ -136,13 +151,18 @@ public final class SiteClient implements Courier.Destination {
 
     private Attempt send(Batch batch) {
         var request = HttpRequest.newBuilder(url)
-                .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/x-ndjson")
                 .header("Content-Encoding", "zstd")
                 .header("Skycube-Producer", batch.producer())
-                .header("Skycube-Sequence", Long.toString(batch.sequence()))
                 .header("Skycube-Site", batch.site())
                 .POST(HttpRequest.BodyPublishers.ofByteArray(batch.body()));
+        return send(request, batch.sequence(), batch.sentThroughMillis());
+    }
+
+    private Attempt send(HttpRequest.Builder request, long sequence, OptionalLong sentThroughMillis) {
+        request.header("Authorization", "Bearer " + token).header("Skycube-Sequence", Long.toString(sequence));
+        sentThroughMillis.ifPresent(
+                millis -> request.header("Skycube-Sent-Through", Long.toString(Math.max(millis, EARLIEST_MILLIS))));
         long startNanos = System.nanoTime();
         var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
         return new Attempt(

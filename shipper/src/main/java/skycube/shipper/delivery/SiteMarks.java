@@ -37,12 +37,11 @@ public final class SiteMarks {
     }
 
     /** Sets the marks at that site, or returns the other site that answered. */
-    public Optional<Courier.OtherSite> set(List<Long> marks, String site) throws InterruptedException {
+    public Optional<Verdict> set(List<Long> marks, String site) throws InterruptedException {
         var left = new LinkedHashSet<>(marks);
         while (!left.isEmpty()) {
-            Optional<Courier.OtherSite> other = courier.deliver(request(left.removeFirst(), 1, site));
-            if (other.isPresent()) {
-                return other;
+            if (courier.deliver(request(left.removeFirst(), 1, site)) instanceof Verdict.OtherSite other) {
+                return Optional.of(other);
             }
             tryTogether(left, 1, site).forEach((mark, reply) -> {
                 if (reply.hasReceipt()) {
@@ -61,7 +60,7 @@ public final class SiteMarks {
         for (int round = 0; round < ROUNDS_OF_ASKING && !left.isEmpty(); round++) {
             long first = left.removeFirst();
             try {
-                while (courier.deliver(request(first, 0, site)).orElse(null) instanceof Courier.OtherSite other) {
+                while (courier.deliver(request(first, 0, site)) instanceof Verdict.OtherSite other) {
                     site = other.name();
                 }
                 isKnown.put(first, false);

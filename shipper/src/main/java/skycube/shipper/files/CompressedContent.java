@@ -1,35 +1,35 @@
 package skycube.shipper.files;
 
-import java.io.BufferedInputStream;
+import com.github.luben.zstd.ZstdInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.jspecify.annotations.Nullable;
+import org.tukaani.xz.XZInputStream;
 
 /**
- * The text of a compressed file that does not change. Reading forwards is cheap, and reading backwards starts over. A
- * file that is cut short or damaged ends where it can no longer be decompressed.
+ * The text of a compressed file. Reading forwards is cheap. Reading backwards starts over, or in a gzip file at an earlier
+ * {@linkplain GzipMembers member}. A file that is cut short or damaged ends where it can no longer be decompressed.
  */
 public final class CompressedContent implements Content {
     private static final int BUFFER_BYTES = 64 << 10;
+    private static final int MAX_FOUND_LINES = 4_096;
 
     /** The place asked for is far ahead. The reader has come closer to it, so the caller should ask again later. */
     public static final class NotReached extends IOException {}
 
-    interface Source {
-        InputStream open() throws IOException;
-    }
-
     private final Compression compression;
-    private final Source source;
+    private final Content source;
+    private final GzipMembers.Index members = new GzipMembers.Index();
     private final long stepBytes;
     /** A comparison that was interrupted by {@link NotReached} is repeated, and must not make the reader start over. */
-    private final Map<SampledLine, SampledLine.Found> found = new HashMap<>();
+    private final LinkedHashMap<SampledLine, SampledLine.Found> found = new LinkedHashMap<>(16, 0.75f, true);
 
     private @Nullable Long key;
     private @Nullable InputStream text;
@@ -40,7 +40,7 @@ public final class CompressedContent implements Content {
     private byte[] recent = {};
 
     /** @param stepBytes how much text a read passes over before it throws {@link NotReached} */
-    CompressedContent(Compression compression, Source source, long stepBytes) {
+    CompressedContent(Compression compression, Content source, long stepBytes) {
         this.stepBytes = stepBytes;
         this.compression = compression;
         this.source = source;
@@ -48,13 +48,33 @@ public final class CompressedContent implements Content {
 
     /** Why decompressing stopped before the proper end of the file, if it did. */
     Optional<String> damage() {
-        return Optional.ofNullable(damage);
+        return Optional.ofNullable(damage)
+                .or(() -> source instanceof CompressedContent outer ? outer.damage() : Optional.empty());
+    }
+
+    /** The places that could not be decompressed, and after which reading went on. */
+    List<String> tears() {
+        return members.tears();
+    }
+
+    /** Keeps what is known of the file although bytes were added to it, or returns false if this format must start over. */
+    boolean tryGrow() throws IOException {
+        if (compression != Compression.GZIP || source instanceof CompressedContent) {
+            return false;
+        }
+        close();
+        found.values().removeIf(result -> result != SampledLine.Found.SAME);
+        key = null;
+        damage = null;
+        return true;
     }
 
     @Override
     public byte[] read(long offset, int length) throws IOException {
-        if (offset < position - recent.length) {
+        long start = members.startFor(offset);
+        if (offset < position - recent.length || start > position) {
             close();
+            position = start;
         }
         if (offset > position) {
             skipTo(offset);
@@ -73,6 +93,9 @@ public final class CompressedContent implements Content {
         if (result == null) {
             result = Content.super.find(line);
             found.put(line, result);
+            if (found.size() > MAX_FOUND_LINES) {
+                found.pollFirstEntry();
+            }
         }
         return result;
     }
@@ -90,6 +113,7 @@ public final class CompressedContent implements Content {
         if (text != null) {
             text.close();
         }
+        source.close();
         text = null;
         position = 0;
         recent = new byte[0];
@@ -117,10 +141,19 @@ public final class CompressedContent implements Content {
         }
     }
 
+    private InputStream open() throws IOException {
+        return switch (compression) {
+            case GZIP -> new GzipMembers(source, members, position);
+            case ZSTD -> new ZstdInputStream(new ContentStream(source));
+            case XZ -> new XZInputStream(new ContentStream(source));
+            case BZIP2 -> new BZip2CompressorInputStream(new ContentStream(source), true);
+        };
+    }
+
     private int next(byte[] buffer, int length) throws IOException {
         try {
             if (text == null) {
-                text = compression.decompress(new BufferedInputStream(source.open(), BUFFER_BYTES));
+                text = open();
             }
             return text.read(buffer, 0, length);
         } catch (IOException e) {

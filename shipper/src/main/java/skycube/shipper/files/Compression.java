@@ -1,15 +1,9 @@
 package skycube.shipper.files;
 
-import com.github.luben.zstd.ZstdInputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
-import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
-import org.tukaani.xz.XZInputStream;
 
 /** The formats in which rotated logs are kept. A file's first bytes tell its format, whatever its name is. */
 public enum Compression {
@@ -32,15 +26,6 @@ public enum Compression {
         return Arrays.stream(values())
                 .filter(format -> format.magicInHex.matcher(hex).lookingAt())
                 .findFirst();
-    }
-
-    public InputStream decompress(InputStream in) throws IOException {
-        return switch (this) {
-            case GZIP -> new GZIPInputStream(in, 64 << 10);
-            case ZSTD -> new ZstdInputStream(in);
-            case XZ -> new XZInputStream(in);
-            case BZIP2 -> new BZip2CompressorInputStream(in, true);
-        };
     }
 
     /** How much text to pass over at a time. New lines wait meanwhile, so the slow formats get less. */

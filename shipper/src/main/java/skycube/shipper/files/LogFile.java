@@ -2,28 +2,29 @@ package skycube.shipper.files;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.Closeable;
-import java.io.FilterInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import skycube.cube.Disk;
 
 /** One open file of a log, which stays readable when it is renamed or deleted. */
 public final class LogFile implements Closeable {
     private static final int FINGERPRINT_BYTES = 4 << 10;
+    /** Rotation may compress a log that its server has compressed. A file could also decompress to itself. */
+    private static final int MAX_LAYERS = 4;
 
     private final FileChannel channel;
     private ListedFile listed;
     private boolean hasName = true;
     private Content content = this::readRaw;
     private long fingerprint;
+    private long fingerprintedSize;
 
     LogFile(FileChannel channel, ListedFile listed) {
         this.channel = channel;
@@ -94,20 +95,21 @@ public final class LogFile implements Closeable {
         return fingerprint;
     }
 
-    void refresh() throws IOException {
+    public void refresh() throws IOException {
         long size = channel.size();
-        byte[] head = readRaw(0, FINGERPRINT_BYTES);
-        byte[] tail = readRaw(Math.max(0, size - FINGERPRINT_BYTES), FINGERPRINT_BYTES);
-        long now = Hashing.xxh3_64()
-                .hashStream()
-                .putLong(size)
-                .putByteArray(head)
-                .putByteArray(tail)
-                .getAsLong();
-        if (now != fingerprint) {
-            fingerprint = now;
+        long now = fingerprintUpTo(size);
+        if (now == fingerprint) {
+            return;
+        }
+        boolean hasGrown = content instanceof CompressedContent compressed
+                && size > fingerprintedSize
+                && fingerprintUpTo(fingerprintedSize) == fingerprint
+                && compressed.tryGrow();
+        fingerprint = now;
+        fingerprintedSize = size;
+        if (!hasGrown) {
             content.close();
-            content = Compression.of(head).map(this::decompressed).orElse(this::readRaw);
+            content = decompressed(this::readRaw, MAX_LAYERS);
         }
     }
 
@@ -121,25 +123,44 @@ public final class LogFile implements Closeable {
         return content instanceof CompressedContent compressed ? compressed.damage() : Optional.empty();
     }
 
+    /** The places in a compressed file that could not be read, and after which it goes on. */
+    public List<String> tears() {
+        return content instanceof CompressedContent compressed ? compressed.tears() : List.of();
+    }
+
     @Override
     public void close() throws IOException {
         content.close();
         channel.close();
     }
 
-    /** Each change starts decompression over, so a reader that went in steps might never reach the end of a log that grows. */
-    private Content decompressed(Compression compression) {
-        boolean grows = isCompressedLog(); // It was one before this change already.
-        return new CompressedContent(compression, this::rawStream, grows ? Long.MAX_VALUE : compression.stepBytes());
+    private long fingerprintUpTo(long size) throws IOException {
+        int length = (int) Math.min(size, FINGERPRINT_BYTES);
+        return Hashing.xxh3_64()
+                .hashStream()
+                .putLong(size)
+                .putByteArray(readRaw(0, length))
+                .putByteArray(readRaw(size - length, length))
+                .getAsLong();
     }
 
-    private InputStream rawStream() throws IOException {
-        return new FilterInputStream(Channels.newInputStream(channel.position(0))) {
-            @Override
-            public void close() {
-                // The channel outlives each of its streams.
-            }
-        };
+    /** Only the innermost layer is read in steps. If it starts over at each change, steps might never reach the end of a log that grows. */
+    private Content decompressed(Content bytes, int layersLeft) throws IOException {
+        Optional<Compression> format = Compression.of(bytes.read(0, Compression.MAGIC_BYTES));
+        if (format.isEmpty()) {
+            return bytes;
+        }
+        var whole = new CompressedContent(format.get(), bytes, Long.MAX_VALUE);
+        if (layersLeft > 1
+                && Compression.of(whole.read(0, Compression.MAGIC_BYTES)).isPresent()) {
+            return decompressed(whole, layersLeft - 1);
+        }
+        whole.close();
+        boolean startsOver = isCompressedLog()
+                && format.get() != Compression.GZIP; // It was a compressed log before this change already.
+        return startsOver
+                ? whole
+                : new CompressedContent(format.get(), bytes, format.get().stepBytes());
     }
 
     private byte[] readRaw(long offset, int length) throws IOException {

@@ -9,19 +9,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Holds every file of the logs open, so that one that is moved away or deleted can still be read to its end. */
 public final class OpenFiles implements Closeable {
     /** A server goes on writing to a file that was moved away until it is told to reopen its log. About 30 s. */
     private static final int MAX_IDLE_LOOKS = 150;
-
-    /** A deleted file keeps its room on the disk for as long as it is open, and the server needs that room. */
-    private static final long MAX_HELD_BYTES = 4L << 30;
-
-    private static final int MAX_HELD_FILES = 256;
-    private static final Logger LOG = LoggerFactory.getLogger(OpenFiles.class);
 
     private static final Comparator<LogFile> OLDEST_FIRST = Comparator.comparing(LogFile::isLive)
             .thenComparing(file -> file.listed().modified())
@@ -59,25 +51,6 @@ public final class OpenFiles implements Closeable {
 
     public void keepOpen(LogFile file) {
         lastNeeded.put(file.listed().id(), looks);
-    }
-
-    /** Keeps these files open for a wait of any length. Of too many that have lost their names, it gives up the first. */
-    public void hold(List<LogFile> unread) throws IOException {
-        int count = 0;
-        long bytes = 0;
-        for (LogFile file : unread.reversed()) {
-            keepOpen(file);
-            if (!file.hasName()) {
-                if (++count > MAX_HELD_FILES || bytes > MAX_HELD_BYTES) {
-                    LOG.error(
-                            "The file that was {} is gone, and too many such files wait. Its unread lines are not saved",
-                            file.listed().path());
-                    release(file);
-                } else {
-                    bytes += file.size();
-                }
-            }
-        }
     }
 
     @Override

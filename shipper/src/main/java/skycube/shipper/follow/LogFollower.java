@@ -37,7 +37,7 @@ public final class LogFollower implements Closeable {
      * @param isBehind whether so much was read that more is likely to be waiting
      * @param isDone whether nothing was read, and nothing is left
      */
-    public record Look(List<Records> records, boolean isBehind, boolean isDone) {}
+    public record Look(Reading reading, boolean isBehind, boolean isDone) {}
 
     private final FollowOptions options;
     private final List<Path> logs;
@@ -50,7 +50,9 @@ public final class LogFollower implements Closeable {
     private final EmptyLogs emptyLogs;
     private final UnsentLines unsent;
     private final LogReader reader;
-    private final FormatCheck formatCheck;
+    private final OldestUnread oldestUnread;
+    private final MissingLines missingLines;
+    private final Set<Path> newLogs;
 
     public LogFollower(FollowOptions options, ProgressTable progress, Whereabouts whereabouts) throws IOException {
         this.options = options;
@@ -65,8 +67,10 @@ public final class LogFollower implements Closeable {
         locks = new LogLocks(options.cluster());
         var finder = new LogFinder(logs, whereabouts.logs(), whereabouts.places(), locks);
         files = new OpenFiles(finder, locks);
-        formatCheck = new FormatCheck(options.format(), options.whenUnsure());
-        unsent = new UnsentLines(progress, options.format(), options.whenUnsure(), formatCheck);
+        oldestUnread = new OldestUnread(progress, options.format());
+        missingLines = new MissingLines(progress);
+        newLogs = NewLogs.among(logs, earlierLogs, progress);
+        unsent = new UnsentLines(progress, options.format(), options.whenUnsure());
         var search = new FolderSearch(finder, options.state());
         var places = new RotationPlaces(search, whereabouts.places(), progress, unsent, options);
         movedFiles = new MovedFiles(search, places);
@@ -90,11 +94,31 @@ public final class LogFollower implements Closeable {
         boolean hasFoundFile = emptyLogs.update(batch.files(), nowMillis);
         hasFoundFile |= findVanished(batch, mode == Mode.ONCE);
         LinesRead lines = batch.lines();
-        formatCheck.check(lines.parts());
+        missingLines.afterLook(batch);
+        long throughMillis = hasFoundFile ? Reading.UNKNOWN : oldestUnread.among(batch.unfinished(), nowMillis);
         return new Look(
-                lines.parts().stream().map(this::toRecords).toList(),
+                new Reading(lines.parts().stream().map(this::toLogLines).toList(), throughMillis),
                 lines.size() >= Lines.BATCH_BYTES / 2,
                 batch.isCaughtUp() && !hasFoundFile && lines.parts().isEmpty());
+    }
+
+    public List<Path> logs() {
+        return logs;
+    }
+
+    /** Whether the log has surely not been followed before this start. */
+    public boolean isNew(Path log) {
+        return newLogs.contains(log);
+    }
+
+    /** From now on, a log's last record is read although it lacks its line feed. */
+    public void stopWaitingForLineFeeds() {
+        unsent.stopWaitingForLineFeeds();
+    }
+
+    /** Says which files end in bytes that may hold lines and could not be read. */
+    public List<String> unreadableEnds() {
+        return reader.unreadableEnds();
     }
 
     /** Notes where the files are, and keeps those with unread lines open, so that they can be read later. */
@@ -141,7 +165,7 @@ public final class LogFollower implements Closeable {
                 marksToAsk.addAll(FileMarks.possibleFor(file, options.format()));
             }
         }
-        NewLogs.skipRotated(NewLogs.among(logs, earlierLogs, progress), found, progress, unsent, options.format());
+        NewLogs.skipRotated(newLogs, found, progress, unsent, options.format());
         return marksToAsk;
     }
 
@@ -161,9 +185,11 @@ public final class LogFollower implements Closeable {
         return isFound;
     }
 
-    private Records toRecords(LinesRead.Part part) {
-        return new Records(
-                options.format().toJsonLines(part.lines()),
+    private LogLines toLogLines(LinesRead.Part part) {
+        return new LogLines(
+                part.log().toString(),
+                part.lines(),
+                LogLines.Origin.LOG,
                 part.text().openingHashes(),
                 marks.takeDue(part.text(), System.nanoTime()));
     }

@@ -8,8 +8,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.files.OpenFiles;
 import skycube.shipper.follow.UnsentLines.AtEnd;
@@ -22,20 +20,24 @@ import skycube.shipper.progress.ProgressTable;
 
 /** Gathers batches from all the files of the logs, and passes over those that have not changed since they were read. */
 final class LogReader {
-    private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
 
     private final OpenFiles files;
     private final ProgressTable table;
     private final UnsentLines reader;
     private final TimeOrder timeOrder;
     private final Map<LogFile, Finished> finished = new HashMap<>();
+    private final UnreadableEnds ends = new UnreadableEnds();
     private int turn;
 
     /**
-     * @param isCaughtUp whether every file was read to its end
+     * @param unfinished the files that were not read to their end, each log's in the order of their age
      * @param hasDoubt whether a file was left unread because its lines may be saved already
      */
-    record Batch(LinesRead lines, List<LogFile> files, boolean isCaughtUp, boolean hasDoubt) {}
+    record Batch(LinesRead lines, List<LogFile> files, List<LogFile> unfinished, boolean hasDoubt) {
+        boolean isCaughtUp() {
+            return unfinished.isEmpty();
+        }
+    }
 
     /** A file had nothing more to give when it looked like this. */
     private record Finished(long fingerprint, boolean wasLive, boolean hadName, FileProgress progress) {
@@ -54,7 +56,7 @@ final class LogReader {
     Batch read(boolean isForBacklog) throws IOException {
         List<LogFile> all = look();
         var lines = new LinesRead();
-        boolean isCaughtUp = true;
+        var left = new ArrayList<LogFile>();
         boolean isFull = false;
         boolean isBehind = false;
         boolean hasDoubt = false;
@@ -62,23 +64,30 @@ final class LogReader {
         Map<LogFile, Integer> shares = timeOrder.shares(unfinished, isForBacklog);
         for (LogFile file : unfinished) {
             files.keepOpen(file);
-            int left = Lines.BATCH_BYTES - lines.size();
+            int free = Lines.BATCH_BYTES - lines.size();
             // Only a read that falls short shows the end of a file, hence one byte more.
-            int room = Math.min(left, shares.getOrDefault(file, left) + 1);
+            int room = Math.min(free, shares.getOrDefault(file, free) + 1);
             // One decompressor at a time bounds both the memory and the delay of new lines.
             boolean mustWait = isFull || room <= 0 || ((isBehind || room == 1) && file.isCompressed());
             Outcome outcome = mustWait ? Pause.LATER : read(file, room, all, lines);
-            isFull |= outcome == Pause.BATCH_FULL && room == left;
+            isFull |= outcome == Pause.BATCH_FULL && room == free;
             isBehind |= outcome == Pause.LATER && !mustWait;
             hasDoubt |= outcome == Pause.IN_DOUBT;
-            isCaughtUp &= outcome instanceof AtEnd;
+            if (!(outcome instanceof AtEnd)) {
+                left.add(file);
+            }
         }
-        return new Batch(lines, all, isCaughtUp, hasDoubt);
+        return new Batch(lines, all, left, hasDoubt);
+    }
+
+    /** Says which files end in bytes that may hold lines and could not be read. */
+    List<String> unreadableEnds() {
+        return ends.problems();
     }
 
     /** Reads nothing, but keeps every file open that has more to give. */
     void holdUnread() throws IOException {
-        files.hold(unfinishedOf(look()));
+        unfinishedOf(look()).forEach(files::keepOpen);
     }
 
     private List<LogFile> unfinishedOf(List<LogFile> all) throws IOException {
@@ -95,21 +104,18 @@ final class LogReader {
         List<LogFile> all = files.look();
         finished.keySet().retainAll(new HashSet<>(all));
         reader.retainOnly(all);
+        ends.retainOnly(all);
         return all;
     }
 
     private Outcome read(LogFile file, int room, List<LogFile> all, LinesRead lines) throws IOException {
         Outcome outcome = reader.readInto(lines, room, file, all);
-        if (outcome instanceof AtEnd(FileProgress progress)) {
+        if (outcome instanceof AtEnd(FileProgress progress, boolean hasRest)) {
             finished.put(file, new Finished(file.fingerprint(), file.isLive(), file.hasName(), progress));
-            if (file.isCompressed() && file.damage().isEmpty()) {
+            if (file.isCompressed() && file.damage().isEmpty() && !hasRest) {
                 progress.finishArchive(file.fingerprint());
             }
-            file.damage()
-                    .ifPresent(why -> LOG.warn(
-                            "{} is damaged, or still being compressed. It was read up to this: {}",
-                            file.listed().path(),
-                            why));
+            ends.note(file, hasRest);
             file.content().close();
         }
         return outcome;

@@ -62,7 +62,7 @@ final class NewLogs {
     private static ProgressTable beginningsOfNamed(Set<Path> logs, List<LogFile> files, LineFormat format)
             throws IOException {
         var table = new ProgressTable();
-        var unsent = new UnsentLines(table, format, WhenUnsure.REFUSE, new FormatCheck(format, WhenUnsure.REFUSE));
+        var unsent = new UnsentLines(table, format, WhenUnsure.REFUSE);
         for (LogFile file : files) {
             if (logs.contains(file.listed().log()) && isNamed(file)) {
                 unsent.noteBeginning(file);

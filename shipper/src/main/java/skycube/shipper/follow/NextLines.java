@@ -12,43 +12,55 @@ import skycube.shipper.format.Lines;
  * The lines of a file from some offset on, as far as they fit a batch.
  *
  * @param isAll whether the file has no further line
+ * @param hasRest whether it then still has the beginning of one, which no longer copy of the file has either
  */
-record NextLines(byte[] lines, boolean isAll) {
-    /** What a site takes in one body. */
-    private static final int MAX_LINE_BYTES = 16 << 20;
+record NextLines(byte[] lines, boolean isAll, boolean hasRest) {
+    NextLines(byte[] lines, boolean isAll) {
+        this(lines, isAll, false);
+    }
 
-    /** @param all every file of the logs */
-    static NextLines read(LogFile file, long offset, int room, List<LogFile> all, LineFormat format)
+    static NextLines read(LogFile file, long offset, int room, LineFormat format) throws IOException {
+        return read(file, offset, room, List.of(), format, false);
+    }
+
+    /**
+     * @param all every file of the logs
+     * @param isLastChance whether the shipper will not wait for the line feed of a log's last line
+     */
+    static NextLines read(
+            LogFile file, long offset, int room, List<LogFile> all, LineFormat format, boolean isLastChance)
             throws IOException {
         byte[] bytes = file.content().read(offset, room);
         if (bytes.length < room) {
-            boolean takesEnd = endsWithRecord(file, bytes, format) && !hasLongerCopy(file, offset + bytes.length, all);
-            return new NextLines(takesEnd ? bytes : Lines.whole(bytes), true);
+            byte[] rest = Arrays.copyOfRange(bytes, Lines.wholeLength(bytes), bytes.length);
+            boolean hasRest = !Lines.isBlank(rest)
+                    && (isLastChance || !file.isLive())
+                    && !hasLongerCopy(file, offset + bytes.length, all);
+            return hasRest && isRecord(file, rest, format)
+                    ? new NextLines(bytes, true)
+                    : new NextLines(Lines.whole(bytes), true, hasRest);
         }
         return room == Lines.BATCH_BYTES && Lines.wholeLength(bytes) == 0
-                ? longLine(file.content().read(offset, MAX_LINE_BYTES), format)
+                ? longLine(file.content().read(offset, Lines.MAX_LINE_BYTES))
                 : new NextLines(Lines.whole(bytes), false);
     }
 
     /** A line that is longer than a batch goes alone. One that no site takes is cut, so that it cannot block the rest. */
-    private static NextLines longLine(byte[] bytes, LineFormat format) {
-        if (Lines.wholeLength(bytes) == 0 && bytes.length < MAX_LINE_BYTES) {
-            return new NextLines(new byte[0], true);
+    private static NextLines longLine(byte[] bytes) {
+        if (Lines.wholeLength(bytes) == 0 && bytes.length < Lines.MAX_LINE_BYTES) {
+            return new NextLines(new byte[0], true, true);
         }
         byte[] line = Arrays.copyOf(bytes, Lines.end(bytes, 0));
-        boolean fits = Lines.wholeLength(line) > 0 && format.toJsonLines(line).length <= MAX_LINE_BYTES;
+        boolean fits = Lines.wholeLength(line) > 0;
         return new NextLines(fits ? line : Arrays.copyOf(line, Lines.BATCH_BYTES), false);
     }
 
     /**
-     * Whether a rotated file ends with a record that lacks only its line feed. A record that one more digit could
+     * Whether the file ends with a record that lacks only its line feed. A record that one more digit could
      * continue counts only in a whole compressed file, which cannot grow.
      */
-    private static boolean endsWithRecord(LogFile file, byte[] bytes, LineFormat format) {
-        byte[] rest = Arrays.copyOfRange(bytes, Lines.wholeLength(bytes), bytes.length);
-        return rest.length > 0
-                && !file.isLive()
-                && format.isWholeRecord(rest)
+    private static boolean isRecord(LogFile file, byte[] rest, LineFormat format) {
+        return format.isWholeRecord(rest)
                 && ((file.isCompressed() && file.damage().isEmpty()) || !format.isWholeRecord(Lines.concat(rest, '0')));
     }
 

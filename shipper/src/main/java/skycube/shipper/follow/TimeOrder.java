@@ -116,7 +116,7 @@ final class TimeOrder {
 
     private long millisAt(int index, byte[] lines) {
         byte[] line = Arrays.copyOfRange(lines, Lines.start(lines, index), Lines.end(lines, index));
-        return format.timeOf(line).flatMap(LineFormat::millisOf).orElse(0L);
+        return format.millisOfLine(line).orElse(0L);
     }
 
     /** Searches by halving, and gives {@code to} if no smaller number passes. */

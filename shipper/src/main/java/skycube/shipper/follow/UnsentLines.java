@@ -34,8 +34,8 @@ final class UnsentLines {
 
     sealed interface Outcome {}
 
-    /** The file has no further whole line. */
-    record AtEnd(FileProgress progress) implements Outcome {}
+    /** The file has no further whole line. See {@link NextLines#hasRest}. */
+    record AtEnd(FileProgress progress, boolean hasRest) implements Outcome {}
 
     enum Pause implements Outcome {
         BATCH_FULL,
@@ -52,11 +52,11 @@ final class UnsentLines {
     private final FileMatcher matcher;
     private final CopiedLines copiedLines;
     private final FilePieces pieces;
-    private final FormatCheck formatCheck;
-    private final Map<LogFile, Integer> looksInDoubt = new HashMap<>();
 
-    UnsentLines(ProgressTable table, LineFormat format, WhenUnsure whenUnsure, FormatCheck formatCheck) {
-        this.formatCheck = formatCheck;
+    private final Map<LogFile, Integer> looksInDoubt = new HashMap<>();
+    private boolean isLastChance;
+
+    UnsentLines(ProgressTable table, LineFormat format, WhenUnsure whenUnsure) {
         this.table = table;
         this.format = format;
         this.whenUnsure = whenUnsure;
@@ -64,6 +64,11 @@ final class UnsentLines {
         this.matcher = new FileMatcher(table, format);
         this.copiedLines = new CopiedLines(table, format);
         this.pieces = new FilePieces(table, format);
+    }
+
+    /** From now on, a log's last record is read although it lacks its line feed. */
+    void stopWaitingForLineFeeds() {
+        isLastChance = true;
     }
 
     /** Forgets the files that have been closed. */
@@ -100,7 +105,7 @@ final class UnsentLines {
             table.markSeen(match.progress());
             if (choice.doubt().isEmpty() && !file.isLive() && isOnlyReadBefore(match)) {
                 match.progress().forgetLivePath();
-                return new AtEnd(match.progress());
+                return new AtEnd(match.progress(), false);
             }
             return readFrom(choice, batch, room, file, all);
         } catch (CompressedContent.NotReached _) {
@@ -144,7 +149,7 @@ final class UnsentLines {
     private Outcome readFrom(Choice choice, LinesRead batch, int room, LogFile file, List<LogFile> all)
             throws IOException {
         Match match = choice.match();
-        NextLines next = NextLines.read(file, match.sameUntil(), room, all, format);
+        NextLines next = NextLines.read(file, match.sameUntil(), room, all, format, isLastChance);
         byte[] lines = next.lines();
         Optional<String> doubt = choice.isSettled() || choice.doubt().isPresent()
                 ? choice.doubt()
@@ -160,7 +165,7 @@ final class UnsentLines {
             return Pause.BATCH_FULL;
         }
         if (doubt.isPresent() && lines.length == 0 && !file.hasName()) {
-            return new AtEnd(match.progress()); // It was deleted, as after compression, and has no further line.
+            return new AtEnd(match.progress(), false); // It was deleted, as after compression, and has no further line.
         }
         long searchedUntil = copied.searchedUntil();
         if (doubt.isPresent() || copy.isPresent()) {
@@ -182,15 +187,12 @@ final class UnsentLines {
             }
         }
         looksInDoubt.remove(file);
-        boolean waits = file.isLive()
-                && match.continuesText()
-                && next.isAll()
-                && formatCheck.isUndecided(file.listed().log(), lines);
-        FileProgress progress = send(match, file, waits ? new byte[0] : lines, searchedUntil, batch);
+
+        FileProgress progress = send(match, file, lines, searchedUntil, batch);
         if (progress != match.progress() || match.kind() == Kind.COMPLETE) {
             progress.readIn(file, !next.isAll());
         }
-        return next.isAll() ? new AtEnd(progress) : Pause.BATCH_FULL;
+        return next.isAll() ? new AtEnd(progress, next.hasRest()) : Pause.BATCH_FULL;
     }
 
     /** Each part of a text is searched once, and all that the file holds is searched before any of it is sent. */
@@ -229,8 +231,7 @@ final class UnsentLines {
         var unread = new Match(new FileProgress(match.progress().key(), List.of(), file.inode()), Kind.COMPLETE, 0);
         table.add(unread.progress());
         if (sends) {
-            byte[] lines = NextLines.read(file, 0, Lines.BATCH_BYTES, List.of(), format)
-                    .lines();
+            byte[] lines = NextLines.read(file, 0, Lines.BATCH_BYTES, format).lines();
             send(unread, file, lines, searchedUntil, batch);
             return Pause.BATCH_FULL;
         }
@@ -240,7 +241,7 @@ final class UnsentLines {
 
     /** @param findsEnd whether to decompress all of a compressed file, so that lines which are added later can be told */
     private void skipFrom(Match match, LogFile file, boolean findsEnd) throws IOException {
-        NextLines first = NextLines.read(file, match.sameUntil(), Lines.BATCH_BYTES, List.of(), format);
+        NextLines first = NextLines.read(file, match.sameUntil(), Lines.BATCH_BYTES, format);
         FileProgress progress = advance(match, file, first.lines());
         if (first.isAll()) {
             return;
@@ -259,7 +260,7 @@ final class UnsentLines {
 
     /** Returns whether the file has no further line. */
     private boolean skipBatch(FileProgress progress, LogFile file, long from) throws IOException {
-        NextLines next = NextLines.read(file, from, Lines.BATCH_BYTES, List.of(), format);
+        NextLines next = NextLines.read(file, from, Lines.BATCH_BYTES, format);
         if (next.lines().length > 0) {
             progress.add(from, next.lines(), format);
         }

@@ -8,9 +8,9 @@ import java.time.OffsetDateTime;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** Turns the lines of a log into the lines of JSON that a site takes. */
+/** Turns a line of a log into a record, the line of JSON that a site takes. */
 public interface LineFormat {
-    LineFormat JSON = lines -> lines;
+    LineFormat JSON = new JsonFormat();
 
     Pattern TIME = Pattern.compile("\"ts\"\\s*:([^,}]+)");
 
@@ -37,32 +37,56 @@ public interface LineFormat {
         }
     }
 
-    byte[] toJsonLines(byte[] lines);
+    /** @param text a line that is not blank, without its end or a byte order mark */
+    ParsedLine parseText(byte[] text);
 
-    /** Whether a site might save one of these lines. It saves none without a time, such as a header or a blank line. */
-    default boolean hasRecord(byte[] lines) {
-        return new String(toJsonLines(lines), ISO_8859_1).contains("\"ts\"");
+    /** Two formats with the same description read every line alike. */
+    default String description() {
+        return "";
+    }
+
+    default ParsedLine parse(byte[] line) {
+        byte[] text = Lines.textOf(line);
+        if (Lines.isBlank(text)) {
+            return new ParsedLine.NoRequest();
+        }
+        ParsedLine parsed = parseText(text);
+        return parsed instanceof ParsedLine.Misfit && new String(text, ISO_8859_1).indexOf(0) >= 0
+                ? new ParsedLine.Misfit(
+                        "the line has zero bytes, as after a power cut or in UTF-16. Logs must be UTF-8")
+                : parsed;
+    }
+
+    /** Whether a site might save the line. It saves none without a time, such as a header or a blank line. */
+    default boolean hasRecord(byte[] line) {
+        return recordOf(line).contains("\"ts\"");
     }
 
     /** The text of the line's time, if it has one. */
     default Optional<String> timeOf(byte[] line) {
-        return TIME.matcher(new String(toJsonLines(line), ISO_8859_1))
-                .results()
-                .findFirst()
-                .map(found -> found.group(1));
+        return TIME.matcher(recordOf(line)).results().findFirst().map(found -> found.group(1));
+    }
+
+    default Optional<Long> millisOfLine(byte[] line) {
+        return timeOf(line).flatMap(LineFormat::millisOf);
     }
 
     /** What equal requests have in common. */
     default String withoutTime(byte[] line) {
-        return TIME.matcher(new String(toJsonLines(line), ISO_8859_1)).replaceFirst("");
+        return TIME.matcher(recordOf(line)).replaceFirst("");
     }
 
     /** Whether the line is a whole record as it stands, with or without a line feed. */
     default boolean isWholeRecord(byte[] line) {
         try {
-            return Json.MAPPER.readTree(toJsonLines(line)).has("ts");
+            return Json.MAPPER.readTree(recordOf(line)).has("ts");
         } catch (IOException _) {
             return false;
         }
+    }
+
+    /** Has a character for each byte, and is empty if the line is no request. */
+    private String recordOf(byte[] line) {
+        return parse(line) instanceof ParsedLine.Request(byte[] json) ? new String(json, ISO_8859_1) : "";
     }
 }

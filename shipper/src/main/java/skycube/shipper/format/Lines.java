@@ -9,6 +9,11 @@ public final class Lines {
     /** The most that one batch holds. Escaping can make a line six times as long, and a site takes 16 MiB. A longer line goes alone. */
     public static final int BATCH_BYTES = 2 << 20;
 
+    /** What a site takes in one body. */
+    public static final int MAX_LINE_BYTES = 16 << 20;
+
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
     private Lines() {}
 
     /** The whole lines among the bytes. A line that fills a whole batch is cut there, so that it cannot block the rest forever. */
@@ -55,5 +60,25 @@ public final class Lines {
         byte[] longer = Arrays.copyOf(bytes, bytes.length + 1);
         longer[bytes.length] = (byte) last;
         return longer;
+    }
+
+    /** The line without its end, LF or CRLF, and without the byte order mark that may begin a file. */
+    static byte[] textOf(byte[] line) {
+        int mismatch = Arrays.mismatch(line, BYTE_ORDER_MARK);
+        int from = mismatch < 0 || mismatch == BYTE_ORDER_MARK.length ? BYTE_ORDER_MARK.length : 0;
+        int to = line.length;
+        while (to > from && (line[to - 1] == '\n' || line[to - 1] == '\r')) {
+            to--;
+        }
+        return Arrays.copyOfRange(line, from, to);
+    }
+
+    public static boolean isBlank(byte[] line) {
+        for (byte each : line) {
+            if (each != ' ' && each != '\t' && each != '\r' && each != '\n') {
+                return false;
+            }
+        }
+        return true;
     }
 }

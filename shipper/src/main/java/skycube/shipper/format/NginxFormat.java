@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
@@ -13,11 +12,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.function.Function;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import skycube.shipper.refusal.Refusal;
 
 /** Turns the lines of an nginx access log into records of the default schema. */
@@ -27,20 +22,27 @@ public final class NginxFormat implements LineFormat {
             "$remote_addr - $remote_user [$time_local] \"$request\" $status $body_bytes_sent"
                     + " \"$http_referer\" \"$http_user_agent\" $host $request_time";
 
-    /** A request line may name its target as a whole URL. */
-    private static final Pattern ORIGIN = Pattern.compile("^https?://[^/]*/?");
-
     private static final DateTimeFormatter TIME_LOCAL =
             DateTimeFormatter.ofPattern("dd/MMM/yyyy:HH:mm:ss Z", Locale.ENGLISH);
 
+    private static final String MEND_AMBIGUITY =
+            "Put the variables that can hold spaces between quotes in nginx's log_format";
+
+    /** A column of the record, the variable that it takes, and how that variable's text becomes its value. */
+    private record Column(String variable, BiFunction<String, String, Object> convert) {}
+
     private final NginxTemplate template;
-    private final Map<String, Function<MatchResult, Object>> fields = new LinkedHashMap<>();
+    private final String description;
+    private final boolean writesJson;
+    private final Map<String, Column> columns = new LinkedHashMap<>();
 
     /** @param extras more fields, each with the variable whose text it takes */
     public NginxFormat(String logFormat, Map<String, String> extras) {
         template = new NginxTemplate(logFormat);
+        writesJson = logFormat.stripLeading().startsWith("{");
+        description = logFormat + " " + extras;
         bind("ts", NginxFormat::time, "msec", "time_iso8601", "time_local");
-        bind("domain", (_, text) -> text, "host", "http_host", "server_name");
+        bind("domain", (_, text) -> RequestFields.domainOf(text), "host", "http_host", "server_name");
         bind("path", NginxFormat::path, "request_uri", "request", "uri");
         bind("status", (_, text) -> Long.parseLong(text), "status");
         bind("bytes", (_, text) -> Long.parseLong(text), "body_bytes_sent", "bytes_sent");
@@ -48,25 +50,40 @@ public final class NginxFormat implements LineFormat {
         extras.forEach((field, variable) -> bind(field, (_, text) -> text, variable.replace("$", "")));
     }
 
-    /** A line that does not fit the format is passed on as it is, so that the site counts it and keeps a sample. */
     @Override
-    public byte[] toJsonLines(byte[] lines) {
-        var json = new ByteArrayOutputStream(lines.length);
-        for (String line : new String(lines, ISO_8859_1).split("\r?\n")) {
-            json.writeBytes(template.match(line).flatMap(this::toJson).orElseGet(() -> line.getBytes(ISO_8859_1)));
-            json.write('\n');
+    public ParsedLine parseText(byte[] text) {
+        var line = new String(text, ISO_8859_1);
+        try {
+            return template.match(line).map(this::toRecord).orElseGet(() -> withoutMatch(line, text));
+        } catch (DateTimeException _) {
+            return new ParsedLine.Misfit("the line's time is no valid date");
+        } catch (BoundedText.TooManyReads _) {
+            return new ParsedLine.Misfit("the line can be split in too many ways. " + MEND_AMBIGUITY);
         }
-        return json.toByteArray();
     }
 
-    private Optional<byte[]> toJson(MatchResult line) {
-        try {
-            ObjectNode record = Json.object();
-            fields.forEach((name, value) -> record.putPOJO(name, value.apply(line)));
-            return Optional.of(record.toString().getBytes(UTF_8));
-        } catch (DateTimeException _) {
-            return Optional.empty();
+    @Override
+    public String description() {
+        return description;
+    }
+
+    /** One shipper may follow logs of records beside nginx's. If nginx writes JSON itself, though, such a line is a layout that has changed. */
+    private ParsedLine withoutMatch(String line, byte[] text) {
+        return !writesJson && JSON.parseText(text) instanceof ParsedLine.Request record
+                ? record
+                : new ParsedLine.Misfit(template.whyNot(line));
+    }
+
+    private ParsedLine toRecord(NginxTemplate.Values values) {
+        ObjectNode record = Json.object();
+        for (var column : columns.entrySet()) {
+            String variable = column.getValue().variable();
+            if (!values.isCertain(variable)) {
+                return new ParsedLine.Misfit("the line leaves in doubt where $" + variable + " is. " + MEND_AMBIGUITY);
+            }
+            record.putPOJO(column.getKey(), column.getValue().convert().apply(variable, values.of(variable)));
         }
+        return new ParsedLine.Request(record.toString().getBytes(UTF_8));
     }
 
     /** Takes the first of those variables that the format has. */
@@ -76,7 +93,7 @@ public final class NginxFormat implements LineFormat {
                 .findFirst()
                 .orElseThrow(() ->
                         new Refusal("--log-format: %s needs $%s".formatted(field, String.join(" or $", variables))));
-        fields.put(field, line -> convert.apply(variable, template.valueOf(variable, line)));
+        columns.put(field, new Column(variable, convert));
     }
 
     private static Object time(String variable, String text) {
@@ -88,12 +105,12 @@ public final class NginxFormat implements LineFormat {
         };
     }
 
-    /** Without the query, which would make nearly every path a group of its own. A garbled request has the path "-". */
     private static String path(String variable, String text) {
-        String[] words = text.split(" +", 3);
-        String target = !variable.equals("request") ? text : words.length > 1 ? words[1] : "-";
-        int query = variable.equals("uri") ? -1 : target.indexOf('?');
-        return ORIGIN.matcher(query < 0 ? target : target.substring(0, query)).replaceFirst("/");
+        return switch (variable) {
+            case "request" -> RequestFields.pathOfRequestLine(text);
+            case "request_uri" -> RequestFields.pathOfTarget(text);
+            default -> text;
+        };
     }
 
     private static long shifted(String decimal, int places) {

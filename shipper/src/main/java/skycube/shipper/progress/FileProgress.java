@@ -121,7 +121,7 @@ public final class FileProgress {
         return log.equals(file.listed().log().toString());
     }
 
-    Optional<TimeSpan> times() {
+    public Optional<TimeSpan> times() {
         return TimeSpan.of(firstMillis, lastMillis());
     }
 
@@ -145,7 +145,7 @@ public final class FileProgress {
         if (file.hasName()) {
             livePath = file.isLive() ? file.listed().path().toString() : "";
         }
-        if (file.isLive()) {
+        if (file.isLive() || file.isCompressedLog()) {
             inode = file.inode();
             createdMicros = file.listed().createdMicros();
         }
@@ -332,5 +332,22 @@ public final class FileProgress {
 
     private static boolean holdsPowerOfTwo(SampledLine line) {
         return Long.highestOneBit(line.end() - 1) >= line.offset();
+    }
+
+    /** The argument through which the text was written, or else first found. */
+    public String log() {
+        return log;
+    }
+
+    /** Whether the two were written in one file, which must then have been emptied between them. */
+    public boolean sharesFileWith(FileProgress other) {
+        return createdMicros != 0 && inode == other.inode && createdMicros == other.createdMicros;
+    }
+
+    /** Roughly, from the lengths of the sampled lines. */
+    public long estimatedLines() {
+        return end()
+                * sample.size()
+                / Math.max(1, sample.stream().mapToLong(SampledLine::length).sum());
     }
 }

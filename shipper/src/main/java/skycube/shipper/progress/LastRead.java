@@ -1,6 +1,7 @@
 package skycube.shipper.progress;
 
 import java.nio.file.Path;
+import java.util.Objects;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 
@@ -23,5 +24,10 @@ public record LastRead(Path log, Path path, long modifiedMillis, long liveAtMill
     static LastRead read(ByteReader in, long version) {
         return new LastRead(
                 Path.of(in.text()), Path.of(in.text()), in.fixed(), version > 3 ? in.fixed() : 0, in.flag());
+    }
+
+    /** Whether the file had the log's own name then, so that its server may have added to it since. */
+    public boolean wasLog() {
+        return Objects.equals(path.getFileName(), log.getFileName());
     }
 }

@@ -74,14 +74,21 @@ public final class ProgressTable {
 
     /** Whether the file's first record was read before. It looks no further, so a compressed file costs little. */
     public boolean knowsFirstRecordOf(LogFile file) throws IOException {
-        try (Content content = file.content()) {
-            for (FileProgress progress : byKey.getOrDefault(content.key(), List.of())) {
-                if (progress.sharesFirstRecordWith(content)) {
-                    return true;
-                }
-            }
-            return false;
+        try (var _ = file.content()) {
+            return withFirstRecordOf(file).isPresent();
         }
+    }
+
+    /** Of the texts that begin with the file's first record, the one that was read least far. The file's reader keeps its place. */
+    public Optional<FileProgress> withFirstRecordOf(LogFile file) throws IOException {
+        Content content = file.content();
+        var texts = new ArrayList<FileProgress>();
+        for (FileProgress text : byKey.getOrDefault(content.key(), List.of())) {
+            if (text.sharesFirstRecordWith(content)) {
+                texts.add(text);
+            }
+        }
+        return texts.stream().min(Comparator.comparingLong(FileProgress::end));
     }
 
     /** The texts that were live at this path when they were last seen under any name. */

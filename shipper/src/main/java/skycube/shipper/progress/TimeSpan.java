@@ -39,7 +39,7 @@ public record TimeSpan(long firstMillis, long lastMillis) {
 
     private static Optional<Long> firstTime(Stream<byte[]> lines, LineFormat format) {
         return lines.limit(FileProgress.MAX_HEADER_LINES)
-                .flatMap(line -> format.timeOf(line).flatMap(LineFormat::millisOf).stream())
+                .flatMap(line -> format.millisOfLine(line).stream())
                 .findFirst();
     }
 }

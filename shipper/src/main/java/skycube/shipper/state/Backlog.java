@@ -14,7 +14,8 @@ import java.util.function.Predicate;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.Disk;
-import skycube.shipper.follow.Records;
+import skycube.shipper.follow.LogLines;
+import skycube.shipper.follow.Reading;
 import skycube.shipper.format.Lines;
 import skycube.shipper.refusal.Refusal;
 
@@ -24,10 +25,10 @@ import skycube.shipper.refusal.Refusal;
  * its log to the backlog, and from there to a batch, with the one write of a checkpoint.
  *
  * <pre>
- * each entry   its length in four bytes, its CRC-32C in four, and a list of {@link Records#write}
+ * each entry   its length in four bytes, its CRC-32C in four, a zero, the time of a {@link Reading}, and its list of {@link LogLines#write}
  * </pre>
  *
- * <p>An entry is one look at all logs. It goes into a batch whole, so that no log gets ahead of another in time.
+ * <p>An entry of version 4 is only a list that is not empty, so it begins with another byte than zero.
  */
 public final class Backlog {
     private static final int HEADER_BYTES = 8;
@@ -37,18 +38,17 @@ public final class Backlog {
         public static final Range EMPTY = new Range(0, 0);
     }
 
-    private record Entry(List<Records> look, long end) {}
+    private record Entry(Reading reading, long end) {}
 
     private final Path folder;
     private final Path file;
-    private final long maxBytes;
+
     private Range range;
 
-    public Backlog(Path folder, Range range, long maxBytes) {
+    public Backlog(Path folder, Range range) {
         this.folder = folder;
         this.file = folder.resolve("backlog");
         this.range = range;
-        this.maxBytes = maxBytes;
     }
 
     public Range range() {
@@ -59,14 +59,13 @@ public final class Backlog {
         return range.start() == range.end();
     }
 
-    /** It also leaves as much room on its disk as it takes. */
-    public boolean isFull() throws IOException {
-        return range.end() >= Math.min(maxBytes, Files.getFileStore(folder).getUsableSpace());
+    public boolean isFull(long maxBytes) throws IOException {
+        return DiskRoom.isUsedUp(range.end(), maxBytes, folder);
     }
 
-    public void append(List<Records> look) throws IOException {
+    public void append(Reading reading) throws IOException {
         try (FileChannel channel = FileChannel.open(file, CREATE, WRITE).position(range.end())) {
-            write(look, channel);
+            write(reading, channel);
             channel.force(false);
             if (range.end() == 0) {
                 Disk.sync(folder);
@@ -76,27 +75,27 @@ public final class Backlog {
     }
 
     /** Takes as many of the oldest lines as make a batch. Save the checkpoint before appending again. */
-    public List<Records> take() throws IOException {
-        var batch = new ArrayList<Records>();
+    public Reading take() throws IOException {
+        var parts = new ArrayList<LogLines>();
+        long throughMillis = Reading.UNKNOWN;
         int bytes = 0;
         while (!isEmpty()) {
             Entry entry = entryAt(range.start());
-            bytes += entry.look().stream()
-                    .mapToInt(records -> records.jsonLines().length)
-                    .sum();
-            if (bytes > Lines.BATCH_BYTES && !batch.isEmpty()) {
+            bytes += entry.reading().bytes();
+            if (bytes > Lines.BATCH_BYTES && !parts.isEmpty()) {
                 break;
             }
-            batch.addAll(entry.look());
+            parts.addAll(entry.reading().parts());
+            throughMillis = Math.max(throughMillis, entry.reading().throughMillis());
             range = entry.end() == range.end() ? Range.EMPTY : new Range(entry.end(), range.end());
         }
-        return batch;
+        return new Reading(parts, throughMillis);
     }
 
-    public boolean holds(Predicate<Records> wanted) throws IOException {
+    public boolean holds(Predicate<LogLines> wanted) throws IOException {
         for (long at = range.start(); at < range.end(); ) {
             Entry entry = entryAt(at);
-            if (entry.look().stream().anyMatch(wanted)) {
+            if (entry.reading().parts().stream().anyMatch(wanted)) {
                 return true;
             }
             at = entry.end();
@@ -104,14 +103,18 @@ public final class Backlog {
         return false;
     }
 
-    /** Copies the others to the end, so that a crash leaves the old range as it was. */
-    public void discard(Predicate<Records> unwanted) throws IOException {
-        long end = range.end();
-        while (range.start() < end) {
+    public void discard(Predicate<LogLines> unwanted) throws IOException {
+        moveToEnd(range.end(), unwanted.negate());
+    }
+
+    /** Moves the wanted lines before that offset to the end, and drops the others. It copies, so that a crash leaves the old range as it was. */
+    void moveToEnd(long until, Predicate<LogLines> wanted) throws IOException {
+        while (range.start() < until) {
             Entry entry = entryAt(range.start());
-            List<Records> kept = entry.look().stream().filter(unwanted.negate()).toList();
+            List<LogLines> kept =
+                    entry.reading().parts().stream().filter(wanted).toList();
             if (!kept.isEmpty()) {
-                append(kept);
+                append(new Reading(kept, entry.reading().throughMillis()));
             }
             range = new Range(entry.end(), range.end());
         }
@@ -125,9 +128,12 @@ public final class Backlog {
         }
     }
 
-    private static void write(List<Records> look, FileChannel channel) throws IOException {
+    private static void write(Reading reading, FileChannel channel) throws IOException {
         var out = new ByteWriter();
-        byte[] bytes = out.list(look, records -> records.write(out)).toArray();
+        byte[] bytes = out.varint(0)
+                .fixed(reading.throughMillis())
+                .list(reading.parts(), part -> part.write(out))
+                .toArray();
         ByteBuffer entry = ByteBuffer.allocate(HEADER_BYTES + bytes.length)
                 .putInt(bytes.length)
                 .putInt(Disk.checksum(bytes, 0, bytes.length))
@@ -149,7 +155,14 @@ public final class Backlog {
             throw damaged("is damaged at byte " + offset);
         }
         var in = new ByteReader(bytes);
-        return new Entry(in.list(() -> Records.read(in)), offset + HEADER_BYTES + length);
+        if (bytes[0] != 0) {
+            return new Entry(
+                    new Reading(in.list(() -> LogLines.readVersion4(in)), Reading.UNKNOWN),
+                    offset + HEADER_BYTES + length);
+        }
+        in.varint();
+        long throughMillis = in.fixed();
+        return new Entry(new Reading(in.list(() -> LogLines.read(in)), throughMillis), offset + HEADER_BYTES + length);
     }
 
     private Refusal damaged(String how) {

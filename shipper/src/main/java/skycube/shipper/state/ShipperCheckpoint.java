@@ -1,94 +1,71 @@
 package skycube.shipper.state;
 
 import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Disk;
 import skycube.shipper.delivery.Batch;
+import skycube.shipper.follow.LogLines;
 import skycube.shipper.follow.Whereabouts;
 import skycube.shipper.progress.ProgressTable;
 import skycube.shipper.refusal.Refusal;
 
 /**
- * All that a shipper remembers, in one file that is replaced whole.
+ * All that a shipper remembers but for its stores of lines, in one file that is replaced whole. A change takes effect with {@link #save}.
  *
  * <pre>
- * magic, version  "SKYSHIP" 04
+ * magic, version  "SKYSHIP" 05
  * checksum        CRC-32C of what follows, in eight bytes
- * producer, sequence, site, body, progress, whereabouts, marks to set, marks to ask for, the backlog's start and end
+ * since 3         producer, sequence, site, body, progress, whereabouts, marks to set, marks to ask for
+ * since 4         the backlog's start and end
+ * since 5         the body's lines, whether a batch was ever made, standings, route, the lease's nodes, cuts
  * </pre>
- *
- * <p>Version 3, which has no backlog, no empty logs and no first times of texts, is still read.
- *
- * @param site the only site that may save the body
- * @param body the batch of that sequence, compressed, which the site may or may not have; empty once it surely has
- * @param progress as it stands after that batch and the backlog
- * @param marksToSet the marks that the site must have before it is sent the body
- * @param marksToAsk the marks of files of new logs, for which the site must be asked before anything more is sent
  */
-public record ShipperCheckpoint(
-        String producer,
-        long sequence,
-        String site,
-        byte[] body,
-        ProgressTable progress,
-        Whereabouts whereabouts,
-        List<Long> marksToSet,
-        List<Long> marksToAsk,
-        Backlog.Range backlog) {
-
+public final class ShipperCheckpoint {
     private static final long MAGIC = 0x534b_5953_4849_5000L;
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
     private static final int OLDEST_VERSION = 3;
     private static final String FILE = "checkpoint";
 
-    public static ShipperCheckpoint first(String producer) {
-        return new ShipperCheckpoint(
-                producer,
-                0,
-                Batch.NO_SITE,
-                new byte[0],
-                new ProgressTable(),
-                new Whereabouts(),
-                List.of(),
-                new ArrayList<>(),
-                Backlog.Range.EMPTY);
-    }
+    private final Path folder;
+    private final String producer;
+    private final LogStandings standings = new LogStandings();
+    private final List<Long> marksToAsk = new ArrayList<>();
+    private final Map<String, Long> cuts = new TreeMap<>();
 
-    public boolean hasBatch() {
-        return body.length > 0;
-    }
+    private long sequence;
+    private String site = Batch.NO_SITE;
+    private PendingBatch pending = PendingBatch.NONE;
+    private ProgressTable progress = new ProgressTable();
+    private Whereabouts whereabouts = new Whereabouts();
+    private Backlog backlog;
+    private boolean hasMadeBatch;
+    private String route = "";
+    private List<URI> leaseNodes = List.of();
 
-    public ShipperCheckpoint withNextBatch(byte[] next, List<Long> marks) {
-        return new ShipperCheckpoint(
-                producer, sequence + 1, site, next, progress, whereabouts, marks, marksToAsk, backlog);
-    }
+    /** What the file has of the parts that must not wait for the next batch to be saved. */
+    private List<Object> saved = List.of();
 
-    public ShipperCheckpoint withoutBatch() {
-        return new ShipperCheckpoint(
-                producer, sequence, site, new byte[0], progress, whereabouts, List.of(), marksToAsk, backlog);
-    }
-
-    public ShipperCheckpoint boundTo(String otherSite) {
-        return new ShipperCheckpoint(
-                producer, sequence, otherSite, body, progress, whereabouts, marksToSet, marksToAsk, backlog);
-    }
-
-    public ShipperCheckpoint withBacklog(Backlog.Range range) {
-        return new ShipperCheckpoint(
-                producer, sequence, site, body, progress, whereabouts, marksToSet, marksToAsk, range);
+    public ShipperCheckpoint(Path folder, String producer) {
+        this.folder = folder;
+        this.producer = producer;
+        this.backlog = new Backlog(folder, Backlog.Range.EMPTY);
     }
 
     public static Optional<ShipperCheckpoint> load(Path folder) throws IOException {
         try {
-            return Optional.of(decode(new ByteReader(Files.readAllBytes(folder.resolve(FILE)))));
+            return Optional.of(decode(folder, new ByteReader(Files.readAllBytes(folder.resolve(FILE)))));
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (CorruptException e) {
@@ -98,30 +75,138 @@ public record ShipperCheckpoint(
         }
     }
 
-    public static void delete(Path folder) throws IOException {
-        Files.delete(folder.resolve(FILE));
-        Disk.sync(folder);
+    public String producer() {
+        return producer;
     }
 
-    public void save(Path folder) throws IOException {
-        Disk.replace(folder.resolve(FILE), encode());
+    /** The number of the pending batch, or else of the next. */
+    public long openSequence() {
+        return hasBatch() ? sequence : sequence + 1;
+    }
+
+    /** Makes sure that no later batch has the {@linkplain #openSequence open number}, and returns it. */
+    public long useUpSequence() {
+        sequence = openSequence();
+        return sequence;
+    }
+
+    /** The only site that may save the pending batch. */
+    public String site() {
+        return site;
+    }
+
+    public void bindTo(String otherSite) {
+        site = otherSite;
+    }
+
+    public boolean hasBatch() {
+        return pending.body().length > 0;
+    }
+
+    public PendingBatch pending() {
+        return pending;
+    }
+
+    public void beginBatch(PendingBatch next) {
+        sequence++;
+        pending = next;
+        hasMadeBatch = true;
+    }
+
+    public void endBatch() {
+        pending = PendingBatch.NONE;
+    }
+
+    public boolean hasMadeBatch() {
+        return hasMadeBatch;
+    }
+
+    /** Whether every start so far has ended before it took a line out of the logs' past. */
+    public boolean isUnused() {
+        return !hasMadeBatch && backlog.isEmpty() && standings.anyHasPast();
+    }
+
+    /** As it stands after the pending batch and the backlog. */
+    public ProgressTable progress() {
+        return progress;
+    }
+
+    public Whereabouts whereabouts() {
+        return whereabouts;
+    }
+
+    public Backlog backlog() {
+        return backlog;
+    }
+
+    public LogStandings standings() {
+        return standings;
+    }
+
+    /** The marks of files of new logs, for which the site must be asked before anything more is sent. */
+    public List<Long> marksToAsk() {
+        return marksToAsk;
+    }
+
+    /** Notes the format and the nodes by which lines go from now on, and returns whether they differ from the last start's. */
+    public boolean changeRoute(String next) {
+        boolean isChanged = !route.equals(next);
+        route = next;
+        return isChanged;
+    }
+
+    /** The nodes of the site at which the shipper may hold a lease. */
+    public List<URI> leaseNodes() {
+        return leaseNodes;
+    }
+
+    public void setLeaseNodes(List<URI> nodes) {
+        leaseNodes = List.copyOf(nodes);
+    }
+
+    /** The length to which each file of {@link RejectedLines} is to be cut at a start. */
+    Map<String, Long> cuts() {
+        return cuts;
+    }
+
+    public void save() throws IOException {
+        byte[] content = encode();
+        Disk.replace(
+                folder.resolve(FILE),
+                new ByteWriter()
+                        .fixed(MAGIC + VERSION)
+                        .fixed(checksum(content))
+                        .raw(content, 0, content.length)
+                        .toArray());
+        saved = urgentParts();
+        backlog.deleteIfEmpty();
+    }
+
+    /** Saves if a batch has ended, the backlog has changed, or a file has been found elsewhere. */
+    public void saveIfChanged() throws IOException {
+        if (!saved.equals(urgentParts())) {
+            save();
+        }
+    }
+
+    private List<Object> urgentParts() {
+        return List.of(hasBatch(), backlog.range(), ByteBuffer.wrap(whereabouts.toBytes()));
     }
 
     private byte[] encode() {
-        var out = new ByteWriter().text(producer).varint(sequence).text(site).bytes(body);
+        var out = new ByteWriter().text(producer).varint(sequence).text(site).bytes(pending.body());
         progress.write(out);
         whereabouts.write(out);
-        out.list(marksToSet, out::fixed).list(marksToAsk, out::fixed);
-        out.varint(backlog.start()).varint(backlog.end());
-        byte[] content = out.toArray();
-        return new ByteWriter()
-                .fixed(MAGIC + VERSION)
-                .fixed(checksum(content))
-                .raw(content, 0, content.length)
+        out.list(pending.marksToSet(), out::fixed).list(marksToAsk, out::fixed);
+        out.varint(backlog.range().start()).varint(backlog.range().end());
+        out.list(pending.parts(), part -> part.write(out)).flag(hasMadeBatch);
+        standings.write(out);
+        out.text(route).list(leaseNodes, node -> out.text(node.toString()));
+        return out.list(cuts.entrySet(), cut -> out.text(cut.getKey()).varint(cut.getValue()))
                 .toArray();
     }
 
-    private static ShipperCheckpoint decode(ByteReader file) {
+    private static ShipperCheckpoint decode(Path folder, ByteReader file) {
         long version = file.fixed() - MAGIC;
         if (version < OLDEST_VERSION || version > VERSION) {
             throw new CorruptException("it is no checkpoint of version " + OLDEST_VERSION + " to " + VERSION);
@@ -132,16 +217,33 @@ public record ShipperCheckpoint(
             throw new CorruptException("expected checksum " + expected + ", found " + checksum(content));
         }
         var in = new ByteReader(content);
-        return new ShipperCheckpoint(
-                in.text(),
-                in.varint(),
-                in.text(),
-                in.bytes(),
-                ProgressTable.read(in, version),
-                Whereabouts.read(in, version),
-                in.list(in::fixed),
-                new ArrayList<>(in.list(in::fixed)),
-                version == 3 ? Backlog.Range.EMPTY : new Backlog.Range(in.varint(), in.varint()));
+        var checkpoint = new ShipperCheckpoint(folder, in.text());
+        checkpoint.read(in, version);
+        return checkpoint;
+    }
+
+    private void read(ByteReader in, long version) {
+        sequence = in.varint();
+        site = in.text();
+        byte[] body = in.bytes();
+        progress = ProgressTable.read(in, version);
+        whereabouts = Whereabouts.read(in, version);
+        List<Long> marksToSet = in.list(in::fixed);
+        marksToAsk.addAll(in.list(in::fixed));
+        backlog = version < 4 ? backlog : new Backlog(folder, new Backlog.Range(in.varint(), in.varint()));
+        if (version < 5) {
+            pending = PendingBatch.ofBody(body, marksToSet);
+            hasMadeBatch = sequence > 0;
+            return;
+        }
+        pending = new PendingBatch(body, in.list(() -> LogLines.read(in)), marksToSet);
+        hasMadeBatch = in.flag();
+        standings.read(in);
+        route = in.text();
+        leaseNodes = in.list(() -> URI.create(in.text()));
+        for (int left = in.count(); left > 0; left--) {
+            cuts.put(in.text(), in.varint());
+        }
     }
 
     private static long checksum(byte[] content) {

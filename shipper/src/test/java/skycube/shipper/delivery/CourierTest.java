@@ -1,11 +1,8 @@
 package skycube.shipper.delivery;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.ByteArrayOutputStream;
-import java.io.PrintStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,20 +65,6 @@ class CourierTest {
         assertThatThrownBy(() -> deliver(new Reply(409, "{}", 0))).hasMessageContaining("old copy");
         assertThatThrownBy(() -> deliver(new Reply(200, "<html>Welcome to nginx!", 0)))
                 .isInstanceOf(Refusal.class);
-    }
-
-    @Test
-    void itWarnsOfLinesThatAreSavedButNotCounted() throws InterruptedException {
-        var logged = new ByteArrayOutputStream();
-        PrintStream usual = System.err;
-        System.setErr(new PrintStream(logged, true, UTF_8));
-        try {
-            deliver(new Reply(200, "{\"rejected_count\": 0, \"uncounted\": 40}", 0));
-        } finally {
-            System.setErr(usual);
-        }
-
-        assertThat(logged.toString(UTF_8)).contains("saved 40 lines so far that no standing query counts");
     }
 
     private void deliver(Reply... script) throws InterruptedException {

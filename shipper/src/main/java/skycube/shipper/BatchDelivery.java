@@ -1,0 +1,55 @@
+package skycube.shipper;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.OptionalLong;
+import skycube.shipper.delivery.Batch;
+import skycube.shipper.delivery.Courier;
+import skycube.shipper.delivery.SiteMarks;
+import skycube.shipper.delivery.Verdict;
+import skycube.shipper.refusal.WhenUnsure;
+import skycube.shipper.state.PendingBatch;
+import skycube.shipper.state.ShipperCheckpoint;
+
+/** Sees the pending batch to a site that judges it. Only the site that may have saved a batch can recognise it, so it goes to another only if it is unsent. */
+record BatchDelivery(
+        ShipperCheckpoint checkpoint, Courier courier, SiteMarks marks, ReadAhead readAhead, WhenUnsure whenUnsure) {
+    /**
+     * Returns a receipt, or that the site is out of service, or the other site to which the operator does not want the batch to go.
+     *
+     * @param isUnsent whether no site can have the batch yet
+     */
+    Verdict deliver(boolean isUnsent, OptionalLong sentThroughMillis) throws IOException, InterruptedException {
+        PendingBatch pending = checkpoint.pending();
+        var batch = new Batch(
+                checkpoint.producer(), checkpoint.openSequence(), checkpoint.site(), pending.body(), sentThroughMillis);
+        Verdict verdict = readAhead.during(() -> {
+            Optional<Verdict> other = marks.set(pending.marksToSet(), batch.site());
+            return other.isPresent() ? other.get() : courier.deliver(batch);
+        });
+        if (verdict instanceof Verdict.OtherSite(String name, boolean wasFirstAttempt)
+                && (batch.site().equals(Batch.NO_SITE) || (isUnsent && wasFirstAttempt) || decideToMove(name))) {
+            bindTo(name);
+            return deliver(true, sentThroughMillis);
+        }
+        if (verdict instanceof Verdict.OutOfService) {
+            bindTo(Batch.NO_SITE);
+        }
+        return verdict;
+    }
+
+    private void bindTo(String site) throws IOException {
+        checkpoint.bindTo(site);
+        checkpoint.save();
+    }
+
+    private boolean decideToMove(String otherSite) {
+        return whenUnsure.decide(
+                "--to names a node of the site %s, but the last batch went to %s, which may have saved it"
+                        .formatted(otherSite, checkpoint.site()),
+                ("Run once more with --once and only the nodes of %s. If that site is gone, start once with"
+                                + " --when-unsure=send, which may save the batch twice, or --when-unsure=skip,"
+                                + " which may lose it")
+                        .formatted(checkpoint.site()));
+    }
+}

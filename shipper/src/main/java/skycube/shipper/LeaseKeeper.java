@@ -1,0 +1,156 @@
+package skycube.shipper;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skycube.shipper.delivery.Courier;
+import skycube.shipper.delivery.LeaseChange;
+import skycube.shipper.follow.Reading;
+import skycube.shipper.state.ShipperCheckpoint;
+
+/**
+ * Keeps the shipper's lease, by which the site makes no window final before the shipper has sent that window's lines. It claims a time
+ * only once the lines before it are done with. So a batch carries the time that its predecessor reached.
+ */
+final class LeaseKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaseKeeper.class);
+
+    /** An idle shipper delays a final by about this much. */
+    private static final long RENEWAL_MILLIS = 2_000;
+
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A site names a producer as silent that is further behind. */
+    private static final long MAX_CLOCK_LAG_MILLIS = 10_000;
+
+    private final SendOptions options;
+    private final Courier courier;
+    private final ShipperCheckpoint checkpoint;
+    private final ReadAhead readAhead;
+    private final Set<String> warnings = new HashSet<>();
+
+    /** The site keeps the greatest time that it was told, and holds its seal where it stands for a new lease with a time that is unknown. */
+    private volatile long sentThroughMillis = Reading.UNKNOWN;
+
+    private long toldMillis = Reading.UNKNOWN;
+    private long nextTryNanos = System.nanoTime();
+
+    LeaseKeeper(SendOptions options, Courier courier, ShipperCheckpoint checkpoint, ReadAhead readAhead) {
+        this.options = options;
+        this.courier = courier;
+        this.checkpoint = checkpoint;
+        this.readAhead = readAhead;
+    }
+
+    /** Takes the lease if one is wanted, and gives back one that an earlier start took at another site or that is no longer wanted. */
+    void begin() throws IOException, InterruptedException {
+        List<URI> former = checkpoint.leaseNodes();
+        boolean staysAtSite = former.isEmpty() || !Collections.disjoint(former, options.nodes());
+        if (staysAtSite && !options.takesLease()) {
+            giveBack();
+            return;
+        }
+        Optional<LeaseChange> ending = staysAtSite ? Optional.empty() : Optional.of(ending(checkpoint));
+        if (options.takesLease()) {
+            checkpoint.setLeaseNodes(staysAtSite ? options.nodes() : former);
+            checkpoint.save();
+            LeaseChange renewal = renewal();
+            note(readAhead.during(() -> courier.changeLease(renewal, true)));
+        }
+        if (ending.isPresent()) {
+            // If those are other addresses of the same site, the renewal's higher number makes it ignore this.
+            checkEnded(
+                    readAhead.during(() -> options.connect().apply(former).changeLease(ending.get(), false)), former);
+            checkpoint.setLeaseNodes(options.takesLease() ? options.nodes() : List.of());
+            checkpoint.save();
+        }
+    }
+
+    void onSentThrough(long millis) {
+        sentThroughMillis = millis == Reading.UNKNOWN ? sentThroughMillis : millis;
+    }
+
+    long sentThroughMillis() {
+        return sentThroughMillis;
+    }
+
+    /** The time for a batch to carry, which renews the lease. */
+    OptionalLong timeForBatch() {
+        toldMillis = sentThroughMillis;
+        if (!options.takesLease()) {
+            return OptionalLong.empty();
+        }
+        if (checkpoint.leaseNodes().isEmpty()) {
+            checkpoint.setLeaseNodes(options.nodes());
+        }
+        return OptionalLong.of(sentThroughMillis);
+    }
+
+    void renewIfDue() throws IOException, InterruptedException {
+        if (options.takesLease()
+                && Math.abs(sentThroughMillis - toldMillis) >= RENEWAL_MILLIS
+                && System.nanoTime() - nextTryNanos >= 0) {
+            LeaseChange renewal = renewal();
+            note(readAhead.during(() -> courier.tryChangeLease(renewal)));
+            nextTryNanos = System.nanoTime() + RETRY_NANOS;
+        }
+    }
+
+    void giveBack() throws IOException, InterruptedException {
+        if (!checkpoint.leaseNodes().isEmpty()) {
+            LeaseChange ending = ending(checkpoint);
+            checkEnded(readAhead.during(() -> courier.changeLease(ending, true)), options.nodes());
+            checkpoint.setLeaseNodes(List.of());
+            checkpoint.save();
+        }
+    }
+
+    /** @param stored as the disk has it. After a refusal, the checkpoint in memory may count lines as read that went nowhere. */
+    void giveBackAfterRefusal(ShipperCheckpoint stored) throws IOException, InterruptedException {
+        if (!Collections.disjoint(stored.leaseNodes(), options.nodes())) {
+            checkEnded(courier.changeLease(ending(stored), false), options.nodes());
+        }
+    }
+
+    private LeaseChange renewal() {
+        return new LeaseChange(checkpoint.producer(), checkpoint.openSequence(), OptionalLong.of(sentThroughMillis));
+    }
+
+    private static LeaseChange ending(ShipperCheckpoint checkpoint) throws IOException {
+        var change = new LeaseChange(checkpoint.producer(), checkpoint.useUpSequence(), OptionalLong.empty());
+        checkpoint.save();
+        return change;
+    }
+
+    private void note(Courier.Reply reply) {
+        if (reply.mayPass()) {
+            return;
+        }
+        toldMillis = sentThroughMillis;
+        long lagMillis = reply.json().path("clock").asLong() - System.currentTimeMillis();
+        if (reply.status() != 200 && warnings.add("refused")) {
+            LOG.warn("The site gives no lease, so its finals do not wait for this shipper ({})", reply.detail());
+        } else if (lagMillis > MAX_CLOCK_LAG_MILLIS && warnings.add("clock")) {
+            LOG.warn(
+                    "This machine's clock is {} s behind the site's, which delays the site's finals by as much",
+                    lagMillis / 1_000);
+        }
+    }
+
+    private void checkEnded(Courier.Reply reply, List<URI> nodes) {
+        if (reply.status() != 200 && reply.status() != 404) {
+            LOG.warn(
+                    "The lease at {} could not be given back ({}). If `skycube lease list` shows {}, end it with `skycube lease end`",
+                    nodes,
+                    reply.detail(),
+                    checkpoint.producer());
+        }
+    }
+}

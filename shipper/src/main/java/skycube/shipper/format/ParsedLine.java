@@ -1,0 +1,13 @@
+package skycube.shipper.format;
+
+/** What a format makes of one line of a log. */
+public sealed interface ParsedLine {
+    /** @param json the record, without a line feed */
+    record Request(byte[] json) implements ParsedLine {}
+
+    /** @param reason is shown at the site, so it quotes nothing of the line */
+    record Misfit(String reason) implements ParsedLine {}
+
+    /** A blank line or a header. There is nothing in it to count or to keep. */
+    record NoRequest() implements ParsedLine {}
+}

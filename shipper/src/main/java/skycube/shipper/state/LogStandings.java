@@ -1,0 +1,103 @@
+package skycube.shipper.state;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import skycube.cube.ByteReader;
+import skycube.cube.ByteWriter;
+
+/** For each log, whether its newest lines count, and which of its lines are from long before it was first followed. */
+public final class LogStandings {
+    /** Fewer bad lines in a row may be garbled requests. This many are taken for a change of the log. */
+    public static final int FAILING_LINES = 4;
+
+    public static final Duration PAST = Duration.ofHours(1);
+
+    private static final long NO_PAST = Long.MIN_VALUE;
+
+    private static final class Standing {
+        int badInRow;
+        long pastBeforeMillis = NO_PAST;
+    }
+
+    private final SortedMap<String, Standing> byLog = new TreeMap<>();
+
+    /** Forgets the logs that are no longer followed. */
+    public void follow(List<String> logs) {
+        byLog.keySet().retainAll(logs);
+        logs.forEach(log -> byLog.putIfAbsent(log, new Standing()));
+    }
+
+    /**
+     * A new log has no good line among which a bad one could lie, so its first bad line makes it fail.
+     *
+     * @param hasPast whether the lines that it holds already are to be read
+     */
+    public void begin(String log, long nowMillis, boolean hasPast) {
+        Standing standing = of(log);
+        standing.badInRow = FAILING_LINES - 1;
+        standing.pastBeforeMillis = hasPast ? nowMillis - PAST.toMillis() : NO_PAST;
+    }
+
+    public void onGoodLine(String log) {
+        of(log).badInRow = 0;
+    }
+
+    public void onBadLine(String log) {
+        Standing standing = of(log);
+        standing.badInRow = Math.min(FAILING_LINES, standing.badInRow + 1);
+    }
+
+    public void forgetFailures() {
+        failing().forEach(this::onGoodLine);
+    }
+
+    /** A log has no past once all that it held at its first start has been sent. */
+    public void onSentThrough(long millis) {
+        for (Standing standing : byLog.values()) {
+            if (standing.badInRow < FAILING_LINES && standing.pastBeforeMillis + PAST.toMillis() <= millis) {
+                standing.pastBeforeMillis = NO_PAST;
+            }
+        }
+    }
+
+    /** The logs whose newest lines do not count. */
+    public List<String> failing() {
+        return byLog.keySet().stream()
+                .filter(log -> of(log).badInRow >= FAILING_LINES)
+                .toList();
+    }
+
+    /** The time before which the log's lines are its past, for as long as it has one. */
+    public OptionalLong pastBefore(String log) {
+        long millis = of(log).pastBeforeMillis;
+        return millis == NO_PAST ? OptionalLong.empty() : OptionalLong.of(millis);
+    }
+
+    boolean anyHasPast() {
+        return byLog.keySet().stream().anyMatch(log -> pastBefore(log).isPresent());
+    }
+
+    void write(ByteWriter out) {
+        out.list(
+                byLog.entrySet(),
+                log -> out.text(log.getKey()).varint(log.getValue().badInRow).fixed(log.getValue().pastBeforeMillis));
+    }
+
+    void read(ByteReader in) {
+        for (int logs = in.count(); logs > 0; logs--) {
+            var standing = new Standing();
+            byLog.put(in.text(), standing);
+            standing.badInRow = in.below(FAILING_LINES + 1);
+            standing.pastBeforeMillis = in.fixed();
+        }
+    }
+
+    /** The backlog may hold lines of a log that is no longer followed. Nothing is noted of that. */
+    private Standing of(String log) {
+        return Objects.requireNonNullElseGet(byLog.get(log), Standing::new);
+    }
+}
