@@ -38,6 +38,11 @@ class Timeline:
         return any(spell.where == first.node and spell.what.startswith("kill") and first.sent <= spell.start <= last.got
                    for spell in self.record.spells)
 
+    def was_starved_after(self, site, end, reply):
+        """A starved link is no outage, so a window that ended before it had room again rightly names the site until it has come."""
+        return any(spell.kind == "starved" and spell.where == site and spell.start <= reply.got and end <= spell.end
+                   for spell in self.record.spells)
+
     def is_cut_off(self, site, reply):
         return any(spell.kind == "cut" and spell.where == site and reply.got < spell.end
                    and max(spell.start, self.free_since(reply, ["hub"])) + FRESH + MISSING_SLACK < reply.sent
@@ -58,7 +63,8 @@ def judge_deadlines(ledger, timeline, subject, reply, answer, check, note_worst)
         if reply.sent > owed_since + FRESH:
             note_worst("wait for coverage", wait)
             check("fresh", wait <= FRESH, lambda: f"{site} {entry} lacks a batch saved {wait} ms ago")
-            check("not-missing", site not in answer["missing"], lambda: f"{site} is healthy, but missing: {entry}")
+            if not timeline.was_starved_after(site, end, reply):
+                check("not-missing", site not in answer["missing"], lambda: f"{site} is healthy, but missing: {entry}")
         if is_calm and reply.sent < end:
             check("refresh", wait <= query.refresh * 1000 + REFRESH_SLACK,
                   lambda: f"{site} lacks a batch saved {wait} ms ago, with refresh {query.refresh} s")

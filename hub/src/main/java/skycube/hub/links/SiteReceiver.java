@@ -70,6 +70,7 @@ public final class SiteReceiver {
     private final FrameCodec codec;
     private final FrameInbox inbox = new FrameInbox();
     private final List<Message.ToSite> replies = new ArrayList<>();
+    private final OutageTracker outages = new OutageTracker(UNREACHABLE_MILLIS);
     private final Meter meter = new Meter();
     private final Backlog backlog = new Backlog();
     private final Map<Long, Meter> viewMeters = new HashMap<>();
@@ -105,7 +106,6 @@ public final class SiteReceiver {
     private long currentAt = Long.MAX_VALUE;
 
     private long distrustedUpTo = Now.LONG_AGO;
-    private long backlogBefore = Long.MIN_VALUE;
     private boolean relayed;
     private boolean leads;
     private long heardAt;
@@ -255,9 +255,14 @@ public final class SiteReceiver {
         return progressBuiltBy - progressBuiltSince;
     }
 
-    /** Whether the site had sealed that window when it came back from an outage, or from a link that was starved. */
+    /** Whether the site had sealed that window when it came back from an outage. */
     public boolean isBacklog(Span window) {
-        return window.end() <= backlogBefore;
+        return outages.isBacklog(window);
+    }
+
+    /** Bytes came on one of the site's connections at that elapsed time. */
+    void onContact(long at) {
+        outages.onContact(at);
     }
 
     /**
@@ -417,6 +422,7 @@ public final class SiteReceiver {
         hasBeenHeard = true;
         returnedAt = isReachable(now) || !isLate(now) ? returnedAt : now.elapsed();
         heardAt = now.elapsed();
+        outages.onContact(heardAt);
         if (age != 0 && facts.number() == 0 && facts.progress().position() >= knownPosition) {
             if (!chain.equals(Chain.NONE) && facts.chain().term() != chain.term()) {
                 leaderChangedAt = now.elapsed();
@@ -449,11 +455,13 @@ public final class SiteReceiver {
         wokeAt = now.elapsed();
         hasFreshNews = false;
         currentAt = Long.MAX_VALUE;
+        outages.onHubPaused();
     }
 
     /** The hub has caught up, so from now on it is not the reason if the site's reports are late. */
     void expectReports(Now now) {
         currentAt = Math.min(currentAt, now.elapsed());
+        outages.onListening(now);
     }
 
     /** Whether the site has been out of reach, or as far behind, for a reason other than the hub's own absence. */
@@ -529,7 +537,7 @@ public final class SiteReceiver {
         progressBuiltBy = frame.builtBy();
         progressBuiltSince = frame.builtSince();
         hasFreshNews |= progressBuiltBy >= wokeAt - FRESH_MILLIS;
-        backlogBefore = isLate(now) ? progress.sealedBefore() : backlogBefore;
+        outages.onFrame(progress.sealedBefore(), progressBuiltBy);
         long cutAt = progressBuiltSince - progress.cutAgeMillis();
         cutTimes.note(progress.position(), cutAt);
         currentAt = Math.max(currentAt, cutAt);

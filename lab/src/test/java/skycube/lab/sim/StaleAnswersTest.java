@@ -35,6 +35,7 @@ class StaleAnswersTest implements Seams {
 
     private boolean areCubesStuck;
     private boolean areFramesSlow;
+    private boolean areAsksLost;
     private final TwoHubs hubs = new TwoHubs(this);
     private final Timeline timeline = hubs.world().timeline();
     private final Machine west = hubs.machine(WEST).machine();
@@ -85,6 +86,39 @@ class StaleAnswersTest implements Seams {
         areCubesStuck = false;
         hubs.run(6);
         assertThat(hubs.answer(WEST, "count", WINDOW_START).missing()).isEmpty();
+    }
+
+    @Test
+    void inAWindowThatALateSiteHasSealedAndLeftBehindWithoutEverBeingOutOfReach() {
+        hubs.put(EAST, "short", "SELECT count(*) AS n FROM requests");
+        hubs.runUntil(40);
+        areCubesStuck = true;
+        hubs.runUntil(100);
+
+        areAsksLost = true;
+        areCubesStuck = false;
+        hubs.world().sites().getFirst().leader().orElseThrow().kill();
+        hubs.runUntil(115);
+
+        assertThat(hubs.status(WEST).sites().getFirst().reachable()).isTrue();
+        assertThat(hubs.answer(WEST, "short", 45).sites().getFirst().complete()).isFalse();
+        assertThat(hubs.answer(WEST, "short", 45).missing()).contains("s0");
+    }
+
+    @Test
+    void butNotInTheBacklogOfAnOutage() {
+        hubs.put(EAST, "short", "SELECT count(*) AS n FROM requests");
+        hubs.runUntil(40);
+        hubs.separate("s0", "east", "west");
+        hubs.runUntil(200);
+
+        areAsksLost = true;
+        hubs.world().sites().getFirst().leader().orElseThrow().kill();
+        hubs.join("s0", "east", "west");
+        hubs.runUntil(220);
+
+        assertThat(hubs.answer(WEST, "short", 45).sites().getFirst().complete()).isFalse();
+        assertThat(hubs.answer(WEST, "short", 45).missing()).isEmpty();
     }
 
     @Test
@@ -155,8 +189,15 @@ class StaleAnswersTest implements Seams {
                 timeline.after(SLOW_MILLIS, deliver::get);
                 return "nothing is returned";
             }
+            if (areAsksLost && isOrders(Messages.decode((byte[]) arguments[1]))) {
+                return "nothing is returned";
+            }
             return deliver.get();
         });
+    }
+
+    private static boolean isOrders(Message message) {
+        return (message instanceof Message.Relayed relayed ? relayed.message() : message) instanceof Message.Orders;
     }
 
     private static Cube.Cut withoutIncrements(Cube.Cut cut) {
