@@ -39,6 +39,9 @@ final class Registrar {
 
     private static final long CLEAR_MILLIS = 60_000;
 
+    /** A client that got no reply to its DELETE is taken to repeat it for no longer than this. */
+    private static final long REPEAT_MILLIS = 3_600_000;
+
     /** The newest deletions keep their tombstones, by which a repeated DELETE is told from a new one. */
     private static final int TOMBSTONES_KEPT = 1_000;
 
@@ -200,10 +203,12 @@ final class Registrar {
         return name.split("~", 2)[0];
     }
 
-    /** Whether a query was deleted under that name without the holder's hub knowing, or without a client being told. */
+    /** Whether a query was deleted under that name lately, or without the holder's hub knowing, or without a client being told. */
     private boolean mayRepeatAnotherDeletion(String name, Definition holder) {
         List<Definition> deleted = registry.names().deletedAs(name);
-        return registry.names().deletionsOf(name) > holder.priorDeletions()
+        return registry.names().newestDeletion(name, holder)
+                        > links.sites().time().sealed() - REPEAT_MILLIS
+                || registry.names().deletionsOf(name) > holder.priorDeletions()
                 || deleted.stream().map(Definition::id).anyMatch(unconfirmedDeletions::mayContain);
     }
 

@@ -28,6 +28,11 @@ import skycube.wire.Definition;
 
 /** Putting, listing and deleting standing queries. Any operator reads all; only its owner deletes one. */
 record QueryHandlers(HubCaller hubCaller, Schema schema) {
+    private static final String AMBIGUOUS =
+            "an earlier query named \"%1$s\" has been deleted, and another has that name now, so nothing was changed. If"
+                    + " this request was a repeat, there is nothing left to do. To delete the query that has the name now,"
+                    + " take its id from GET /v1/queries/%1$s, and send DELETE /v1/queries/%1$s?id=ID";
+
     private static final String[] KEYS = {"sql", "window", "slide", "refresh", "live", "since"};
     static final String UNCONFIRMED =
             "no second machine has confirmed it yet. It may still take effect, and asking again is safe";
@@ -85,12 +90,7 @@ record QueryHandlers(HubCaller hubCaller, Schema schema) {
             case DELETED -> call.replyNoContent();
             case UNKNOWN -> throw unknown(id.isEmpty() ? name : name + "\" with the id \"" + call.parameter("id"));
             case UNCONFIRMED -> throw new Problem(503, UNCONFIRMED);
-            case AMBIGUOUS ->
-                throw new Problem(
-                        409,
-                        "a query named \"" + name
-                                + "\" has been deleted, and another has that name now. If this request"
-                                + " was a repeat, there is nothing left to do. To delete the other, GET it and add ?id=ITS_ID");
+            case AMBIGUOUS -> throw new Problem(409, AMBIGUOUS.formatted(name));
         }
     }
 

@@ -168,7 +168,8 @@ class CatalogBoundsTest {
     private void churn(String name, int times) {
         for (int i = 0; i < times; i++) {
             var _ = register(EAST, name, COUNT);
-            var _ = hubs.hub(EAST).delete(name, OptionalLong.empty(), now(EAST));
+            long id = hubs.hub(EAST).query(name).orElseThrow().definition().id();
+            var _ = hubs.hub(EAST).delete(name, OptionalLong.of(id), now(EAST));
         }
         hubs.run(70);
     }

@@ -19,14 +19,17 @@ class OpenBugsTest {
     private static final String COUNT = "SELECT count(*) AS n FROM requests";
 
     @Test
-    @KnownBug(value = "a repeated DELETE without an id looks like a new one", failsWith = "the newer query")
-    void aDeletionByNameThatIsRepeatedSparesANewerQuery() {
+    @KnownBug(value = "hubs that are apart each take it for the first request", failsWith = "the newer query")
+    void aDeletionByNameThatIsRepeatedAtAHubThatIsApartSparesItsQuery() {
         var hubs = new TwoHubs(Seams.UNTOUCHED);
-        hubs.put(EAST, "q", COUNT);
-        deleteByName(hubs); // The client does not get this reply.
+        hubs.cut(EAST, "west", "s1", "s2");
+        hubs.cut(TwoHubs.WEST, "s0");
+        hubs.run(20);
+        hubs.put(TwoHubs.WEST, "q", COUNT);
         hubs.put(EAST, "q", COUNT + " WHERE status = 500");
+        deleteByName(hubs, TwoHubs.WEST); // The client does not get this reply.
 
-        deleteByName(hubs);
+        deleteByName(hubs, EAST);
 
         assertThat(hubs.hub(EAST).query("q")).as("the newer query").isPresent();
     }
@@ -49,7 +52,7 @@ class OpenBugsTest {
                 .hasSizeLessThan(5);
     }
 
-    private static Deletion deleteByName(TwoHubs hubs) {
-        return hubs.call(EAST, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
+    private static Deletion deleteByName(TwoHubs hubs, int at) {
+        return hubs.call(at, (hub, now) -> hub.delete("q", OptionalLong.empty(), now));
     }
 }

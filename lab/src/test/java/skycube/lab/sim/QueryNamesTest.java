@@ -54,6 +54,39 @@ class QueryNamesTest {
     }
 
     @Test
+    void aDeletionByNameThatIsRepeatedSparesANewerQueryAtEitherHubAndAfterARestart() {
+        hubs.put(EAST, "q", FIRST);
+        assertThat(delete(EAST, "q")).isEqualTo(DELETED); // The client does not get this reply.
+        hubs.put(EAST, "q", SECOND);
+
+        assertThat(delete(EAST, "q")).isEqualTo(AMBIGUOUS);
+        hubs.run(5);
+        assertThat(delete(WEST, "q")).isEqualTo(AMBIGUOUS);
+        hubs.machine(EAST).kill();
+        hubs.machine(EAST).start();
+        hubs.awaitServing(EAST);
+        assertThat(delete(EAST, "q")).isEqualTo(AMBIGUOUS);
+
+        assertBothList("q " + SECOND);
+        assertThat(delete(EAST, "q", idAt(EAST))).isEqualTo(DELETED);
+    }
+
+    @Test
+    void theNameIsEnoughAgainAnHourAfterTheEarlierDeletion() {
+        hubs.put(EAST, "q", FIRST);
+        delete(EAST, "q");
+        var hourly = new QueryRequest("q", SECOND, 3_600_000, 3_600_000, 10_000, false, OptionalLong.empty(), "test");
+        hubs.call(EAST, (hub, now) -> hub.register(hourly, now));
+
+        hubs.stopSite(1);
+        hubs.stopSite(2);
+        hubs.run(3_560);
+        assertThat(delete(EAST, "q")).isEqualTo(AMBIGUOUS);
+        hubs.run(60);
+        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+    }
+
+    @Test
     void bothQueriesCanBeDeletedByTheNamesThatAreListed() {
         clash();
         hubs.reconnect(EAST);
@@ -325,7 +358,7 @@ class QueryNamesTest {
         hubs.run(5);
         hubs.put(EAST, "q", FIRST);
         hubs.run(5);
-        assertThat(delete(EAST, "q")).isEqualTo(DELETED);
+        assertThat(delete(EAST, "q", idAt(EAST))).isEqualTo(DELETED);
         assertThat(hubs.put(WEST, "q", SECOND)).isInstanceOf(Registration.Registered.class);
 
         assertBothList("q " + SECOND);
