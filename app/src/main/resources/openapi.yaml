@@ -223,6 +223,7 @@ paths:
         - {$ref: "#/components/parameters/search"}
         - {$ref: "#/components/parameters/offset"}
         - {name: from, in: query, description: Begin with every window from this start., schema: {type: integer}}
+        - {name: Last-Event-ID, in: header, description: The last event's `id` from either hub. No final answer is then skipped., schema: {type: integer}}
       responses:
         "200":
           description: Events named `answer`, each an Answer's first page, and `deleted` if the query ends.

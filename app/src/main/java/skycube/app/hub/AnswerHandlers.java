@@ -78,7 +78,7 @@ final class AnswerHandlers {
     void stream(Call call) throws IOException, InterruptedException {
         String name = call.segment("name");
         PageRequest request = PageRequest.of(call);
-        OptionalLong from = call.number("from");
+        OptionalLong from = EventStream.firstStart(call);
         String after = call.parameter("after");
         OptionalLong id = QueryHandlers.id(call);
         if (request.selection().isSorted()) {

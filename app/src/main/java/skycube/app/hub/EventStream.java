@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import skycube.app.Clock;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.Page;
@@ -28,6 +29,7 @@ final class EventStream {
     private final AnswerPages pages;
     private final Mailbox mailbox;
     private final OutputStream out;
+    private long sentId;
     private long wroteAt = Now.LONG_AGO;
 
     EventStream(Call call, String query, PageRequest request, AnswerPages pages, Mailbox mailbox) {
@@ -42,6 +44,14 @@ final class EventStream {
         this.out = new BufferedOutputStream(call.stream("text/event-stream"), 16 << 10);
     }
 
+    /** The start of the first window that the request asks for. A reader that resumes repeats its first request's URL. */
+    static OptionalLong firstStart(Call call) {
+        OptionalLong from = call.number("from");
+        return call.header("Last-Event-ID") instanceof String id && !id.isEmpty()
+                ? OptionalLong.of(Math.max(from.orElse(0), Call.wholeNumber("Last-Event-ID", id)))
+                : from;
+    }
+
     /** @param requireRunning it throws if the hub stands still, since heartbeats would then keep the reader from the other */
     void run(Runnable requireRunning) throws IOException, InterruptedException {
         List<Span> due = List.of();
@@ -53,7 +63,7 @@ final class EventStream {
                 wasRefused |= !send(window);
             }
             if (Clock.elapsed() - wroteAt >= HEARTBEAT_MILLIS) {
-                write(":\n\n");
+                write(":\n" + (mailbox.resumeFrom() == sentId ? "" : idLine()) + "\n");
             }
             out.flush();
             if (wasRefused) {
@@ -71,11 +81,17 @@ final class EventStream {
     private boolean send(Span window) throws IOException {
         Optional<Page> page = mailbox.take(window, answer -> pages.first(query, answer, request));
         if (page.isPresent()) {
-            write("event: answer\ndata: ");
+            write("event: answer\n" + idLine() + "data: ");
             page.get().writeTo(out);
             write("\n\n");
         }
         return page.isPresent();
+    }
+
+    /** A reader takes an id only with the whole of its event, and sends the last one back when it connects again. */
+    private String idLine() {
+        sentId = mailbox.resumeFrom();
+        return "id: " + sentId + "\n";
     }
 
     private void write(String text) throws IOException {

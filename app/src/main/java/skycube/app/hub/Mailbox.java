@@ -3,6 +3,8 @@ package skycube.app.hub;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -27,6 +29,10 @@ final class Mailbox implements Follower {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
     private final LinkedHashMap<Span, Letter> waiting = new LinkedHashMap<>();
+    /** The starts of the windows whose final answers have come and were not taken. Closing does not clear it. */
+    private final SortedSet<Long> untakenFinals = new TreeSet<>();
+
+    private long settledBefore;
     private volatile boolean open = true;
     private volatile boolean ended;
     private volatile long unfinishedFrom;
@@ -47,6 +53,26 @@ final class Mailbox implements Follower {
     }
 
     @Override
+    public void onSettled(long before) {
+        lock.lock();
+        try {
+            settledBefore = open ? before : settledBefore;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** A reader that has all that was taken misses no final answer if it resumes at the window that starts then. */
+    long resumeFrom() {
+        lock.lock();
+        try {
+            return untakenFinals.isEmpty() ? settledBefore : Math.min(settledBefore, untakenFinals.first());
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    @Override
     public void onAnswer(Answer answer) {
         long now = elapsed.getAsLong();
         change(() -> {
@@ -57,6 +83,9 @@ final class Mailbox implements Follower {
                 disconnect.run();
             } else if (open) {
                 waiting.merge(answer.window(), new Letter(answer, now), (old, _) -> new Letter(answer, old.since()));
+                if (answer.isFinal()) {
+                    untakenFinals.add(answer.window().start());
+                }
             }
         });
     }
@@ -116,9 +145,17 @@ final class Mailbox implements Follower {
             return Optional.empty();
         }
         Optional<T> taken = use.apply(letter.answer());
-        taken.ifPresent(_ -> change(() -> waiting.computeIfPresent(
-                window, (_, newest) -> newest == letter ? null : new Letter(newest.answer(), elapsed.getAsLong()))));
+        taken.ifPresent(_ -> change(() -> remove(letter)));
         return taken;
+    }
+
+    private void remove(Letter taken) {
+        Span window = taken.answer().window();
+        waiting.computeIfPresent(
+                window, (_, newest) -> newest == taken ? null : new Letter(newest.answer(), elapsed.getAsLong()));
+        if (taken.answer().isFinal()) {
+            untakenFinals.remove(window.start());
+        }
     }
 
     private void change(Runnable how) {

@@ -25,6 +25,7 @@ import skycube.app.Web;
 import skycube.app.answers.AnswerPages;
 import skycube.app.answers.Answers;
 import skycube.app.answers.PageRequest;
+import skycube.app.http.Call;
 import skycube.app.http.HttpServer;
 import skycube.app.http.Problem;
 import skycube.app.http.Routes;
@@ -37,6 +38,7 @@ class EventStreamTest {
     private final CompletableFuture<Boolean> handlerEnded = new CompletableFuture<>();
     private volatile boolean isHubStalled;
     private HttpServer server;
+    private Web web;
     private BufferedReader reader;
     private Mailbox mailbox;
 
@@ -45,16 +47,19 @@ class EventStreamTest {
         var cluster = SmallCluster.in(folder, false);
         var pages = AnswerPages.start(
                 cluster.topology().schema(), Runtime.getRuntime().maxMemory() / 4, folder.resolve("cursors"));
-        server = cluster.open("east").serve(new Routes().add("GET", "/stream", Routes.Access.OPERATOR, call -> {
-                    following.complete(new Mailbox(elapsed::get, call::disconnect));
-                    try {
-                        new EventStream(call, "q", PageRequest.first(100_000), pages, following.join())
-                                .run(this::requireRunning);
-                    } finally {
-                        handlerEnded.complete(true);
-                    }
-                }));
-        Web web = Web.of(cluster, "east");
+        server = cluster.open("east")
+                .serve(new Routes()
+                        .add("GET", "/start", Routes.Access.OPERATOR, EventStreamTest::replyWithFirstStart, "from")
+                        .add("GET", "/stream", Routes.Access.OPERATOR, call -> {
+                            following.complete(new Mailbox(elapsed::get, call::disconnect));
+                            try {
+                                new EventStream(call, "q", PageRequest.first(100_000), pages, following.join())
+                                        .run(this::requireRunning);
+                            } finally {
+                                handlerEnded.complete(true);
+                            }
+                        }));
+        web = Web.of(cluster, "east");
         var body = web.client()
                 .send(web.request("/stream").build(), HttpResponse.BodyHandlers.ofInputStream())
                 .body();
@@ -151,6 +156,67 @@ class EventStreamTest {
         });
 
         assertThat(idle.await(0)).containsExactly(first.window(), second.window());
+    }
+
+    @Test
+    void anEventsIdStaysAtTheOldestFinalThatHasNotBeenSent() {
+        var idle = new Mailbox(elapsed::get, () -> {});
+        Answer older = Answers.of(5_000, "last", true, new Answers.Counting(1));
+        Answer newer = Answers.of(10_000, "last", true, new Answers.Counting(1));
+        idle.onAnswer(newer);
+        idle.onAnswer(older);
+        idle.onSettled(15_000);
+
+        idle.take(newer.window(), Optional::of);
+        assertThat(idle.resumeFrom()).isEqualTo(5_000);
+        idle.take(older.window(), Optional::of);
+        assertThat(idle.resumeFrom()).isEqualTo(15_000);
+    }
+
+    @Test
+    void norDoesItPassTheFinalsThatAClosedStreamDrops() {
+        var idle = new Mailbox(elapsed::get, () -> {});
+        idle.onSettled(5_000);
+
+        idle.close();
+        idle.onAnswer(Answers.of(5_000, "last", true, new Answers.Counting(1)));
+        idle.onSettled(10_000);
+
+        assertThat(idle.resumeFrom()).isEqualTo(5_000);
+    }
+
+    @Test
+    void aReaderIsGivenAnIdBeforeAnyAnswerAndWithEach() {
+        mailbox.onSettled(5_000);
+        assertThat(reader.lines().filter(line -> line.startsWith("id")).findFirst())
+                .contains("id: 5000");
+
+        mailbox.onAnswer(Answers.of(5_000, "r", false, new Answers.Counting(1)));
+        assertThat(reader.lines().dropWhile(line -> !line.startsWith("event")).limit(2))
+                .containsExactly("event: answer", "id: 5000");
+    }
+
+    @Test
+    void aResumedStreamBeginsAtItsLastEventIdThoughItsUrlStillHasFrom() throws Exception {
+        assertThat(firstStart("?from=5000", "20000").body()).isEqualTo("20000");
+        assertThat(firstStart("", "20000").body()).isEqualTo("20000");
+        assertThat(firstStart("?from=30000", "20000").body()).isEqualTo("30000");
+        assertThat(firstStart("", "").body()).isEqualTo("-1");
+        assertThat(firstStart("", "yesterday").statusCode()).isEqualTo(400);
+    }
+
+    private static void replyWithFirstStart(Call call) throws IOException {
+        long start = EventStream.firstStart(call).orElse(-1);
+        call.reply(200, "text/plain", Long.toString(start).getBytes(UTF_8));
+    }
+
+    private HttpResponse<String> firstStart(String parameters, String lastEventId) throws Exception {
+        return web.client()
+                .send(
+                        web.request("/start" + parameters)
+                                .header("Last-Event-ID", lastEventId)
+                                .build(),
+                        HttpResponse.BodyHandlers.ofString());
     }
 
     @Test

@@ -1,7 +1,5 @@
 package skycube.hub.answers;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -38,46 +36,10 @@ final class Query {
     /** While it is not confirmed that a window has begun, it is opened only if fewer than this are open for each query. */
     private static final int MAX_UNCONFIRMED = 256;
 
-    private static final int REPLAYED_AT_ONCE = 16;
     private static final int LOOK_BACK_WINDOWS = 1_000;
 
     /** A look back lives an hour at most, and its reader may then still page through the answer. */
     private static final long LOOK_BACK_KEPT_MILLIS = 7_200_000;
-
-    private final class Subscription {
-        final Follower follower;
-        /** It is shown no window that starts earlier. */
-        final long from;
-        /** The windows that it has yet to be shown the present answer of, up to those that had begun when it came. */
-        Series owed;
-
-        long owedUpTo;
-
-        @Nullable
-        Revision after;
-
-        Subscription(Follower follower, OptionalLong from, long time, @Nullable Revision after) {
-            this.follower = follower;
-            this.from = from.orElse(Long.MIN_VALUE);
-            owed = windows().startingFrom(from.orElse(time + 1));
-            owedUpTo = time;
-            this.after = after;
-        }
-
-        void show(Shown shown) {
-            if (shown.answer().window().start() < from
-                    || hasRenounced(shown.answer().window())) {
-                return;
-            }
-            if (after != null && after.start() == shown.answer().window().start()) {
-                if (!shown.follows(after)) {
-                    return;
-                }
-                after = null;
-            }
-            follower.onAnswer(shown.answer());
-        }
-    }
 
     private final Definition definition;
     private final SharedPlan sharedPlan;
@@ -269,79 +231,41 @@ final class Query {
     }
 
     void follow(Follower follower, OptionalLong from, @Nullable Revision after, long time) {
-        var subscription = new Subscription(follower, from, time, after);
+        var subscription = new Subscription(this, finals, follower, from, after, time);
         subscriptions.add(subscription);
         follower.onBegin(neededFrom());
         if (from.isEmpty()) {
             newestFinal(time).ifPresent(answer -> subscription.show(Shown.ofFinal(answer)));
-            questions().forEach(question -> greet(subscription, question));
+            questions().forEach(subscription::showCurrent);
         }
     }
 
     /** Lets every follower be shown the windows that have begun by then, which may have been final before it came. */
     void extendReplays(long time) {
-        subscriptions.forEach(subscription -> subscription.owedUpTo = Math.max(subscription.owedUpTo, time));
+        subscriptions.forEach(subscription -> subscription.extendReplay(time));
     }
 
     /** Forgets the followers that have gone, and shows the others some more of what they are owed. */
     void serveFollowers(Now now) {
-        subscriptions.removeIf(subscription -> !subscription.follower.isOpen());
+        subscriptions.removeIf(subscription -> !subscription.follower().isOpen());
         answerCache.poll(hasFollowers(), now);
-        for (Subscription subscription : subscriptions) {
-            for (int shown = 0;
-                    subscription.owed.first() <= subscription.owedUpTo && shown < REPLAYED_AT_ONCE;
-                    shown++) {
-                Span window = subscription.owed.window(subscription.owed.first());
-                subscription.owed = pastEmptyHours(next(subscription.owed), subscription.owedUpTo);
-                Optional.ofNullable(sharedPlan.questions().get(window))
-                        .ifPresentOrElse(
-                                question -> greet(subscription, question),
-                                () -> sharedPlan
-                                        .finalAnswer(window, finals)
-                                        .map(Shown::ofFinal)
-                                        .ifPresent(subscription::show));
-            }
-            PendingAnswer awaited = subscription.after == null
-                    ? null
-                    : sharedPlan.questions().get(windows().window(subscription.after.start()));
-            if (awaited != null) {
-                awaited.await(requireNonNull(subscription.after), now);
-            }
-        }
+        subscriptions.forEach(subscription -> subscription.serve(now));
     }
 
     void publish(Shown shown) {
-        long start = shown.answer().window().start();
-        subscriptions.stream()
-                .filter(subscription -> start < subscription.owed.first() || start > subscription.owedUpTo)
-                .forEach(subscription -> subscription.show(shown));
+        subscriptions.forEach(subscription -> subscription.publish(shown));
     }
 
     void disconnectFollowers() {
-        subscriptions.forEach(subscription -> subscription.follower.onDisconnect());
+        subscriptions.forEach(subscription -> subscription.follower().onDisconnect());
     }
 
     void end() {
-        subscriptions.forEach(subscription -> subscription.follower.onEnd());
-    }
-
-    /**
-     * Skips the windows up to that start that are neither open nor in an hour with stored finals. One of them that is opened
-     * later is published then.
-     */
-    private Series pastEmptyHours(Series owed, long upTo) {
-        Span first = owed.window(owed.first());
-        Span open = sharedPlan.questions().ceilingKey(first);
-        long stored = finals.firstEndFrom(first.end()).orElse(Long.MAX_VALUE) - owed.length();
-        return owed.startingFrom(Math.min(Math.min(stored, upTo + 1), open == null ? Long.MAX_VALUE : open.start()));
+        subscriptions.forEach(subscription -> subscription.follower().onEnd());
     }
 
     private boolean isOver(Span window) {
         return finals.has(sharedPlan.plan().fingerprint(), window) || hasGivenUp(window);
-    }
-
-    private void greet(Subscription subscription, PendingAnswer question) {
-        question.current().ifPresentOrElse(subscription::show, question::touch);
     }
 
     private Optional<Answer> newestFinal(long time) {

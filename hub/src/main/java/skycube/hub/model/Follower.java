@@ -2,7 +2,13 @@ package skycube.hub.model;
 
 /** Takes a query's answers. It must not block. */
 public interface Follower {
-    /** It comes first. All windows that start before that time are final already. */
+    /**
+     * The follower has been given every final answer that it is owed of the windows that start before that time, so it would
+     * miss none if it followed anew from there, at either hub. The time never falls.
+     */
+    default void onSettled(long before) {}
+
+    /** It comes before any answer. All windows that start before that time are final already. */
     default void onBegin(long unfinishedFrom) {}
 
     void onAnswer(Answer answer);

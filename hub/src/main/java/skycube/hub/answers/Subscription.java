@@ -1,0 +1,153 @@
+package skycube.hub.answers;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import skycube.cube.Now;
+import skycube.cube.Series;
+import skycube.cube.Span;
+import skycube.hub.model.Follower;
+
+/** One follower of one query: which windows it has yet to be shown, and from where it would have to resume. */
+final class Subscription {
+    /** It bounds the windows that one sweep replays to a follower, or passes over. */
+    private static final int WINDOWS_AT_ONCE = 16;
+
+    private final Query query;
+    private final SharedPlan sharedPlan;
+    private final Finals finals;
+    private final Follower follower;
+    /** It is shown no window that starts earlier. */
+    private final long from;
+    /** Of the windows that start by this time, it is not owed those that were final when it came. */
+    private final long joinedAt;
+
+    /** The windows that it has yet to be shown the present answer of, as far as they start by {@link #replayUpTo}. */
+    private Series replay;
+
+    private long replayUpTo;
+    /** The windows from the oldest whose final answer it may lack. */
+    private Series unsettled;
+    /** The starts of those among them whose final answers it has been shown. */
+    private final SortedSet<Long> shownFinals = new TreeSet<>();
+
+    private @Nullable Revision after;
+
+    Subscription(
+            Query query, Finals finals, Follower follower, OptionalLong from, @Nullable Revision after, long time) {
+        this.query = query;
+        this.finals = finals;
+        this.follower = follower;
+        this.after = after;
+        this.from = from.orElse(Long.MIN_VALUE);
+        sharedPlan = query.sharedPlan();
+        joinedAt = from.isPresent() ? Long.MIN_VALUE : time;
+        replay = query.windows().startingFrom(from.orElse(time + 1));
+        replayUpTo = time;
+        unsettled = query.windows().startingFrom(from.orElseGet(query::neededFrom));
+        follower.onSettled(unsettled.first());
+    }
+
+    Follower follower() {
+        return follower;
+    }
+
+    /** Shows a new answer, unless the replay has yet to get to its window. */
+    void publish(Shown shown) {
+        if (!awaitsReplay(shown.answer().window())) {
+            show(shown);
+        }
+    }
+
+    void show(Shown shown) {
+        Span window = shown.answer().window();
+        if (window.start() < from || query.hasRenounced(window)) {
+            return;
+        }
+        if (after != null && after.start() == window.start()) {
+            if (!shown.follows(after)) {
+                return;
+            }
+            after = null;
+        }
+        follower.onAnswer(shown.answer());
+        if (shown.answer().isFinal() && window.start() >= unsettled.first()) {
+            shownFinals.add(window.start());
+            settle();
+        }
+    }
+
+    /** Shows the window's present answer, or has one made. */
+    void showCurrent(PendingAnswer pending) {
+        pending.current().ifPresentOrElse(this::show, pending::touch);
+    }
+
+    /** Lets it be shown the windows that have begun by then, which may have been final before it came. */
+    void extendReplay(long time) {
+        replayUpTo = Math.max(replayUpTo, time);
+    }
+
+    /** Shows it some more of what it is owed. */
+    void serve(Now now) {
+        for (int shown = 0; replay.first() <= replayUpTo && shown < WINDOWS_AT_ONCE; shown++) {
+            Span window = replay.window(replay.first());
+            replay = pastEmptyHours(replay.endingAfter(window.end()));
+            Optional.ofNullable(sharedPlan.questions().get(window))
+                    .ifPresentOrElse(
+                            this::showCurrent,
+                            () -> sharedPlan
+                                    .finalAnswer(window, finals)
+                                    .map(Shown::ofFinal)
+                                    .ifPresent(this::show));
+        }
+        settle();
+        if (after != null
+                && sharedPlan.questions().get(query.windows().window(after.start())) instanceof PendingAnswer awaited) {
+            awaited.await(after, now);
+        }
+    }
+
+    /** Moves {@link #unsettled} past the windows of which the follower needs nothing more, and tells it so. */
+    private void settle() {
+        long before = unsettled.first();
+        unsettled = unsettled.endingAfter(query.expiredBy());
+        shownFinals.headSet(unsettled.first()).clear();
+        for (int passed = 0; passed < WINDOWS_AT_ONCE; ) {
+            Span window = unsettled.window(unsettled.first());
+            if (!shownFinals.remove(window.start())) {
+                if (!willNeverBeShown(window)) {
+                    break;
+                }
+                passed++;
+            }
+            unsettled = unsettled.endingAfter(window.end());
+        }
+        if (unsettled.first() != before) {
+            follower.onSettled(unsettled.first());
+        }
+    }
+
+    /** A window that this hub merely lacks does not count, since the other hub may supply its final answer. */
+    private boolean willNeverBeShown(Span window) {
+        if (awaitsReplay(window) || sharedPlan.questions().containsKey(window) || query.hasUnopened(window)) {
+            return false;
+        }
+        return query.hasGivenUp(window)
+                || (window.start() <= joinedAt && finals.has(sharedPlan.plan().fingerprint(), window));
+    }
+
+    private boolean awaitsReplay(Span window) {
+        return window.start() >= replay.first() && window.start() <= replayUpTo;
+    }
+
+    /** Skips the windows that are neither open nor in an hour with stored finals. One that is opened later is published then. */
+    private Series pastEmptyHours(Series windows) {
+        Span first = windows.window(windows.first());
+        Span open = sharedPlan.questions().ceilingKey(first);
+        long stored = finals.firstEndFrom(first.end()).orElse(Long.MAX_VALUE) - windows.length();
+        return windows.startingFrom(
+                Math.min(Math.min(stored, replayUpTo + 1), open == null ? Long.MAX_VALUE : open.start()));
+    }
+}
