@@ -1,6 +1,8 @@
 package skycube.wire;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -225,7 +227,8 @@ public record Fleet(
     }
 
     public Optional<FleetSite> site(String name) {
-        return sites.stream().filter(site -> site.name().equals(name)).findFirst();
+        int found = Collections.binarySearch(siteNames(), name);
+        return found < 0 ? Optional.empty() : Optional.of(sites.get(found));
     }
 
     public Optional<Hub> hub(String name) {
@@ -348,6 +351,21 @@ public record Fleet(
                 ? Stream.of(
                         entry.value().substring(1, entry.value().length() - 1).split(", "))
                 : Stream.empty();
+    }
+
+    /** A view of {@link #sites}, which are sorted by name. */
+    private List<String> siteNames() {
+        return new AbstractList<>() {
+            @Override
+            public String get(int index) {
+                return sites.get(index).name();
+            }
+
+            @Override
+            public int size() {
+                return sites.size();
+            }
+        };
     }
 
     /** A site that this version lacks is like one that never begins. */

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
-import skycube.cube.ByteReader;
 import skycube.cube.ByteWriter;
 import skycube.cube.CorruptException;
 import skycube.cube.Span;
@@ -28,32 +27,24 @@ import skycube.sql.Row;
  * part n  its rows
  * part -1 what {@link ChangedWindows} has noted of the window, which thereby expires with the answer
  * part -2 followed by a query's id, and with no value: that query has given the window up
- * 'N'     the end of the newest window with a final answer, while there are any
  * </pre>
  */
 final class Finals {
     static final long HOUR_MILLIS = 3_600_000;
 
     private static final char TABLE = 'f';
-    private static final byte[] NEWEST_KEY = {'N'};
     private static final int NOTE = -1;
     private static final int GIVEN_UP = -2;
 
     private final Store store;
     private final FinalsExpiry expiry;
-    private long newestEnd;
 
     Finals(Store store) {
         this.store = store;
         expiry = new FinalsExpiry(store);
-        newestEnd = store.get(NEWEST_KEY) instanceof byte[] stored ? new ByteReader(stored).signed() : Long.MIN_VALUE;
     }
 
-    synchronized long newestEnd() {
-        return newestEnd;
-    }
-
-    /** No stored answer has a window that ends later. Unlike {@link #newestEnd}, it also knows those of earlier releases. */
+    /** No stored answer has a window that ends later.  */
     long endOfLastHour() {
         return expiry.lastHour().map(hour -> (hour + 1) * HOUR_MILLIS).orElse(0L);
     }
@@ -72,9 +63,7 @@ final class Finals {
     }
 
     void putPart(long plan, Span window, int part, byte[] bytes) {
-        if (part == 0) {
-            noteEnd(window);
-        }
+
         expiry.write(hourOf(window), new Store.Put(key(plan, window, part), bytes));
     }
 
@@ -124,7 +113,6 @@ final class Finals {
 
     void deleteAll() {
         store.write(List.of(new Store.Delete(new byte[] {TABLE})));
-        forgetNewestEnd();
     }
 
     /** The parts of a whole answer, with the heading last. */
@@ -136,7 +124,7 @@ final class Finals {
     }
 
     void put(Span window, List<Store.Change> encoded) {
-        noteEnd(window);
+
         encoded.forEach(part -> expiry.write(hourOf(window), part));
     }
 
@@ -205,29 +193,11 @@ final class Finals {
                 Math.floorDiv(time - retentionMillis, HOUR_MILLIS),
                 time,
                 (hour, plan) -> neededUntil.applyAsLong((hour + 1) * HOUR_MILLIS, plan));
-        if (expiry.firstHourFrom(0).isEmpty()) {
-            forgetNewestEnd();
-        }
     }
 
     /** The keys of all answers whose windows end in that hour begin with this. */
     static ByteWriter prefixOf(long hour) {
         return new ByteWriter().oneByte(TABLE).fixed(hour);
-    }
-
-    private synchronized void noteEnd(Span window) {
-        if (window.end() > newestEnd) {
-            newestEnd = window.end();
-            store.write(List.of(
-                    new Store.Put(NEWEST_KEY, new ByteWriter().signed(newestEnd).toArray())));
-        }
-    }
-
-    private synchronized void forgetNewestEnd() {
-        if (newestEnd != Long.MIN_VALUE) {
-            newestEnd = Long.MIN_VALUE;
-            store.write(List.of(new Store.Delete(NEWEST_KEY)));
-        }
     }
 
     private static long hourOf(Span window) {

@@ -198,10 +198,7 @@ final class FleetChanges {
                 && open.isEmpty()) {
             return Optional.empty();
         }
-        return sitesLackedBy(next, now)
-                .map(reason -> reason + ". Bring them back, or write off each of them within "
-                        + PendingWriteOffs.LIFE.toMinutes()
-                        + " minutes: those write-offs take effect together, with the last");
+        return sitesLackedBy(next, now).map(reason -> reason + ". Bring them back, or write them off");
     }
 
     /**
@@ -211,9 +208,9 @@ final class FleetChanges {
     private void propose(Fleet next, Change change, Now now) {
         Fleet fleet = active.get();
         long seconds = (links.sites().latestTime(now) - fleet.foundedAt()) / 1_000;
-        consent.propose(
-                roll.update(next, now).succeeding(fleet, Math.max(fleet.version() + 1, check.isSure() ? 0 : seconds)),
-                now);
+        long version = Math.max(
+                fleet.version() + 1, check.sitesAwaitedUnder(fleet, now).isEmpty() ? 0 : seconds);
+        consent.propose(roll.update(next, now).succeeding(fleet, version), now);
         changes.forEach(each -> each.isProposed = each == change);
         change.mayHold = true;
         change.obstacle = "the sites have yet to vote on it";

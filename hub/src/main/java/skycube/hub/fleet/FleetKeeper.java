@@ -139,11 +139,21 @@ public final class FleetKeeper {
     }
 
     public CompletableFuture<ChangeOutcome> writeOff(String site, long from, Now now) {
-        active.get().site(site).ifPresent(_ -> pendingWriteOffs.add(site, from, now));
-        return changes.askByCommand(
-                (fleet, agreedBy, time) -> withNeededWriteOffs(
-                        fleet.with(writtenOff(siteOf(fleet, site), from, agreedBy)), agreedBy, time),
-                now);
+        FleetChanges.Edit edit = (fleet, agreedBy, time) -> {
+            Fleet edited = fleet.with(writtenOff(siteOf(fleet, site), from, agreedBy));
+            if (!edited.equals(fleet) && (changes.sitesLackedBy(edited, time).isPresent() || isRemovalWaiting(time))) {
+                pendingWriteOffs.add(site, from, now);
+            }
+            return withNeededWriteOffs(edited, agreedBy, time);
+        };
+        return changes.askByCommand(edit, now).thenApply(outcome -> pendingWriteOffs.explain(site, now, outcome));
+    }
+
+    /** Whether the topology removes the other hub, and too few sites are in reach to decide on that alone. */
+    private boolean isRemovalWaiting(Now now) {
+        return !isRequestSettled
+                && hubToRemove().isPresent()
+                && changes.sitesLackedBy(active.get(), now).isPresent();
     }
 
     /** If too few sites are in reach to decide on that version, it also writes off the absent ones for which that was asked. */

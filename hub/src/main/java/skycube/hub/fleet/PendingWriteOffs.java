@@ -11,7 +11,7 @@ import skycube.cube.Now;
  * them at once. An operator asks for one site at a time, so the last request carries out the earlier ones too.
  */
 final class PendingWriteOffs {
-    static final Duration LIFE = Duration.ofMinutes(10);
+    private static final Duration LIFE = Duration.ofMinutes(10);
 
     private record Request(long from, long askedAt) {}
 
@@ -19,6 +19,20 @@ final class PendingWriteOffs {
 
     void add(String site, long from, Now now) {
         bySite.put(site, new Request(from, now.elapsed()));
+    }
+
+    /** Says in the outcome of the request of that time if it stays noted. A request that is settled does not. */
+    ChangeOutcome explain(String site, Now asked, ChangeOutcome outcome) {
+        if (!(outcome instanceof ChangeOutcome.Unsettled(String reason))) {
+            bySite.remove(site);
+            return outcome;
+        }
+        return of(List.of(site), asked).isEmpty()
+                ? outcome
+                : new ChangeOutcome.Unsettled(
+                        ("%s. This write-off stays noted for %d minutes. Those of lost sites, and the removal of a lost hub,"
+                                        + " take effect together once they are enough")
+                                .formatted(reason, LIFE.toMinutes()));
     }
 
     /** For each of those sites that has such a request, the time from which it is to be written off. */

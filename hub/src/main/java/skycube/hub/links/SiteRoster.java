@@ -16,7 +16,6 @@ import skycube.cube.Now;
 import skycube.cube.Span;
 import skycube.hub.ledger.WindowStore;
 import skycube.hub.model.HubParts;
-import skycube.wire.Definition;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 
@@ -93,15 +92,6 @@ public final class SiteRoster {
                 .toList();
     }
 
-    /** The sites in service, those yet to begin, and those that have retired so lately that a window with them can be open. */
-    public List<SiteReceiver> thatMayCount(Now now) {
-        long latest = latestTime(now);
-        return all().stream()
-                .filter(receiver -> !isWrittenOffAt(receiver.site(), latest)
-                        && receiver.site().until() > latest - Definition.MAX_WINDOW_MILLIS)
-                .toList();
-    }
-
     /** Some version of the fleet that this process has gone by must have had that site. */
     public SiteReceiver get(String site) {
         return requireNonNull(all.getOrDefault(site, dropped.get(site)));
@@ -170,15 +160,6 @@ public final class SiteRoster {
                         .filter(receiver -> receiver.progress().sealedBefore() != Long.MIN_VALUE)
                         .mapToLong(receiver -> receiver.progress().sealedBefore() + receiver.progressAge(now)),
                 now);
-    }
-
-    /** The furthest that any site which {@linkplain #thatMayCount may count} has said that it has sealed. */
-    public long newestSeal(Now now) {
-        long newest = thatMayCount(now).stream()
-                .mapToLong(receiver -> receiver.progress().sealedBefore())
-                .max()
-                .orElse(Long.MIN_VALUE);
-        return Math.min(newest, sealedTime(now));
     }
 
     /** This hub has made no window final that ends after this time. */

@@ -26,7 +26,7 @@ public enum StoreTable {
     // Final answers.
     QUERY_PROGRESS('p'),
     FINALS('f'),
-    NEWEST_FINAL('N'),
+
     FINAL_HOURS('h'),
     FINAL_HOLDS('k'),
     FINALS_RECOVERY('R'),
@@ -52,6 +52,7 @@ public enum StoreTable {
     DOUBTFUL_FINALS('D'),
 
     // Only earlier releases wrote these, and nothing reads them.
+    NEWEST_FINAL('N'),
     FORGOTTEN_FINALS('G'),
     MISSED_REPORTS('M'),
     HIDDEN_SITES('J'),

@@ -65,6 +65,30 @@ class FleetVotesTest {
     }
 
     @Test
+    void aWriteOffThatChangedNothingDoesNotTakeEffectWithALaterOne() {
+        TwoHubs hubs = cluster(3);
+        hubs.machine(WEST).kill();
+        assertThat(writeOff(hubs, "s1"))
+                .isInstanceOfSatisfying(
+                        ChangeOutcome.Unsettled.class,
+                        outcome -> assertThat(outcome.reason()).doesNotContain("noted"));
+        hubs.machine(WEST).start();
+        List.of(0, 1, 2).forEach(hubs::stopSite);
+        hubs.run(20);
+
+        writeOff(hubs, "s0");
+        assertThat(writeOff(hubs, "s2"))
+                .isInstanceOfSatisfying(
+                        ChangeOutcome.Unsettled.class,
+                        outcome -> assertThat(outcome.reason()).contains("take effect together"));
+        assertThat(hubs.hub(EAST).fleet().version()).isEqualTo(1);
+
+        assertThat(writeOff(hubs, "s1")).isInstanceOf(ChangeOutcome.Made.class);
+        assertThat(hubs.hub(EAST).fleet().sites())
+                .allMatch(site -> site.writeOff().isPresent());
+    }
+
+    @Test
     void anEmptiedHubThatHearsOnlyAQuorumOfOverriddenSitesMakesNoFinal() {
         TwoHubs hubs = cluster(3);
         hubs.put(EAST, "rest", COUNT + " WHERE site <> 's0'");

@@ -102,7 +102,9 @@ class KeptFinalsTest {
         // The edit needs the vote of s2. The hubs refuse an emptied site's reports, so the other query goes on waiting.
         SimulatedSite s2 = hubs.world().sites().get(2);
         hubs.producer(2).onLogReplaced();
-        s2.replaceLog(new SimulatedLog());
+        var emptied = new SimulatedLog();
+        hubs.producer(2).history().onRestore(emptied);
+        s2.replaceLog(emptied);
         s2.nodes().forEach(SimulatedNode::start);
         hubs.keepFinalsFor(Duration.ofHours(6));
 
