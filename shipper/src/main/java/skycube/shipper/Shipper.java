@@ -23,6 +23,7 @@ import skycube.shipper.follow.FollowOptions;
 import skycube.shipper.follow.LogFollower;
 import skycube.shipper.follow.Reading;
 import skycube.shipper.refusal.Refusal;
+import skycube.shipper.state.Backlog;
 import skycube.shipper.state.RejectedLines;
 import skycube.shipper.state.ShipperCheckpoint;
 
@@ -46,6 +47,7 @@ public final class Shipper implements Closeable {
     private final boolean wasFailing;
 
     private String lastObstacle = "";
+    private volatile int failingLogs;
     private volatile boolean isStopping;
 
     public Shipper(FollowOptions options, SendOptions sending, Limits limits) throws IOException {
@@ -99,6 +101,18 @@ public final class Shipper implements Closeable {
         }
     }
 
+    /** Any thread may call it. */
+    public ShipperStats stats() {
+        Backlog.Range backlog = checkpoint.backlog().range();
+        return new ShipperStats(
+                checkpoint.producer(),
+                accounts.countedLines(),
+                accounts.keptLines(),
+                failingLogs,
+                backlog.end() - backlog.start(),
+                lease.sentThroughMillis());
+    }
+
     /** Makes {@link #run} return once the batch under way is saved. Any thread may call it. */
     public void stop() {
         isStopping = true;
@@ -145,7 +159,8 @@ public final class Shipper implements Closeable {
 
     /** Returns whether the run is over. */
     private boolean shipBatch(boolean once) throws IOException, InterruptedException {
-        if (!accounts.isAnyLogFailing()) {
+        failingLogs = checkpoint.standings().failing().size();
+        if (failingLogs == 0) {
             rejected.deleteExpired(Instant.now());
         }
         if (rejected.isFull(limits.maxRejectedBytes())) {

@@ -1,6 +1,7 @@
 package skycube.shipper;
 
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skycube.cube.Disk;
+import skycube.shipper.accounting.OldLines;
 import skycube.shipper.delivery.Courier;
 import skycube.shipper.format.LineFormat;
 import skycube.shipper.format.NginxFormat;
@@ -260,6 +262,34 @@ class ChangedArgumentsTest extends ShippingFixture {
         ship();
 
         assertThat(site.records()).containsExactly("{\"ts\":3}", "{\"ts\":4}");
+    }
+
+    /** That shipper was killed with its first line in a batch and its second in the backlog, both as records. */
+    @Test
+    void aStateOfVersionFourIsReadOn() throws Exception {
+        Files.write(state.resolve("checkpoint"), Base64.getMimeDecoder().decode("""
+                U0tZU0hJUAQAAAAA5utM8xVzaGlwLWJmNDM5ZWY5ZmRkNmM0MGUBA2ZyYVkotS/9IFeFAgAyBRIacEuaAwjzltIx0kJFXFBVJZQJ
+                4hxcSj/4ZwLIo23ZqBAWQ3LyFJPAxpNLYWoDNip5idMF2EbkNaZvO0ncgnGY2laNGZSNuSMBAAHwAto+AX0n3+oH/c9aAgAgfSff
+                6gf9z1ogIDhqXgaNnbQJAAAAAAAlJzoBIAAXL3RtcC9sb2dzLXY0L2FjY2Vzcy5sb2cABmSOoi2vowAAAAAAAAAA2j4CACB9J9/q
+                B/3PWiAgOGpeBo2dtAkBACB9J9/qB/3PWg0xNzk5MDAwMDAyMDAwQAEXL3RtcC9sb2dzLXY0L2FjY2Vzcy5sb2cXL3RtcC9sb2dz
+                LXY0L2FjY2Vzcy5sb2cAAAGi9WkohAAAAaL1aSmNABcvdG1wL2xvZ3MtdjQvYWNjZXNzLmxvZwEAAAGi3MGJ6AEXL3RtcC9sb2dz
+                LXY0L2FjY2Vzcy5sb2cAAAABFRNpP8fvCEQAAHQ=
+                """));
+        Files.write(state.resolve("backlog"), Base64.getMimeDecoder().decode("""
+                AAAAbDgtIHcBWCi1L/0gV30CADLFERmAS9IBqFftH4GDeAyyYCTu5GFDSDjqqKT3gEfbYiNCSAwJ5SkugY0ok8LVGhuRvMRrE9hG
+                5DWubzslbsE4XG1NzxkUG3NHAQAB8AICFRNpP8fvCETLmrjPgoMmjgA=
+                """));
+        format = new NginxFormat("$msec $host $uri $status $bytes_sent $request_time", Map.of());
+        oldLines = OldLines.REFUSE;
+        for (int line = 1; line <= 3; line++) {
+            Files.writeString(log, "179900000%d.000 a /%1$d 200 6 0.001\n".formatted(line), CREATE, APPEND);
+        }
+
+        assertThat(ship()).isEmpty();
+
+        assertThat(site.saved)
+                .map(record -> record.replaceAll(".*\"(/\\d)\".*", "$1"))
+                .containsExactly("/1", "/2", "/3");
     }
 
     /** Of the rotated file and of the log, the first ten lines were saved and the next ten were not. */

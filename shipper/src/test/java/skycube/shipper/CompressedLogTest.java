@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -55,6 +57,27 @@ class CompressedLogTest extends ShippingFixture {
     }
 
     @Test
+    void soAreThoseOfALongGzipLogThatIsOneUnfinishedMember() throws Exception {
+        try (var server = new GZIPOutputStream(Files.newOutputStream(log), true)) {
+            flushInto(server, Compression.GZIP.stepBytes() * 5 / 4);
+            ship();
+
+            try (var follower = followerFromState()) {
+                follower.begin(false);
+                int parts = 0;
+                for (int look = 0; look < 4; look++) {
+                    flushInto(server, 1_000);
+                    parts += follower.read(LogFollower.Mode.FOLLOW)
+                            .reading()
+                            .parts()
+                            .size();
+                }
+                assertThat(parts).isGreaterThan(1);
+            }
+        }
+    }
+
+    @Test
     void aLookReadsOnlyWhatALongLogHasGained() throws Exception {
         flush(8 << 20, Compression.GZIP);
         ship();
@@ -92,6 +115,9 @@ class CompressedLogTest extends ShippingFixture {
             byte[] start = Arrays.copyOf(member, tear.startsWith("cut") ? member.length / 2 : 0);
             Files.write(log, Arrays.copyOf(start, tear.endsWith("zeros") ? member.length : start.length), APPEND);
             assertThat(ship()).singleElement().asString().contains("is damaged");
+            assertThat(site.saved.size() > soundLines)
+                    .as("the start of the torn write is saved")
+                    .isEqualTo(start.length > 0);
         }
         List<String> torn = List.copyOf(written.subList(soundLines, written.size()));
         flush(3_000, Compression.GZIP);
@@ -128,6 +154,14 @@ class CompressedLogTest extends ShippingFixture {
         Path buffer = home.resolve("buffer");
         writeBytes(buffer, bytes);
         Files.write(log, FileTools.compress(Files.readAllBytes(buffer), compression), CREATE, APPEND);
+        Files.delete(buffer);
+    }
+
+    private void flushInto(OutputStream server, int bytes) throws IOException {
+        Path buffer = home.resolve("buffer");
+        writeBytes(buffer, bytes);
+        Files.copy(buffer, server);
+        server.flush();
         Files.delete(buffer);
     }
 }

@@ -162,7 +162,9 @@ class EasilyMissedLinesTest extends TimedLogFixture {
     }
 
     @Test
-    @KnownBug(value = "a file that comes and goes while the shipper is stopped leaves no trace", failsWith = "lost")
+    @KnownBug(
+            value = "a file that comes and goes while the shipper is stopped takes its lines along",
+            failsWith = "lost")
     void theLinesOfAFileThatCameAndWentWhileTheShipperWasStoppedAreSaved() throws Exception {
         write(log, 10);
         ship();

@@ -1,5 +1,8 @@
 package skycube.app.ship;
 
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skycube.app.DataFolder;
@@ -25,6 +29,8 @@ import skycube.app.Failure;
 import skycube.app.Subcommand;
 import skycube.app.security.Secrets;
 import skycube.app.security.Tls;
+import skycube.app.topology.Address;
+import skycube.shipper.DryRun;
 import skycube.shipper.Limits;
 import skycube.shipper.SendOptions;
 import skycube.shipper.Shipper;
@@ -53,21 +59,20 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "A log. Its rotated files are found beside it.")
     private List<Path> files = List.of();
 
-    @Option(names = "--to", required = true, split = ",", paramLabel = "URL", description = "The nodes of one site.")
+    @Option(names = "--to", split = ",", paramLabel = "URL", description = "The nodes of one site.")
     private List<URI> nodes = new ArrayList<>();
 
-    @Option(names = "--token-file", required = true, paramLabel = "FILE", description = "The cluster's ingest.token.")
-    private Path tokenFile = Path.of("");
+    @Option(names = "--token-file", paramLabel = "FILE", description = "The cluster's ingest.token.")
+    private @Nullable Path tokenFile;
 
     @Option(names = "--ca", paramLabel = "FILE", description = "The cluster's ca.pem, for HTTPS.")
     private @Nullable Path authority;
 
     @Option(
             names = "--state",
-            required = true,
             paramLabel = "DIR",
             description = "Where the shipper remembers what it has sent. Each shipper needs its own.")
-    private Path state = Path.of("");
+    private @Nullable Path state;
 
     @Option(names = "--format", description = "json (the default), for a record on each line, or nginx.")
     private Format format = Format.JSON;
@@ -105,8 +110,7 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     private WhenUnsure whenUnsure = WhenUnsure.REFUSE;
 
     // "send" counts a new log's past, but in the present window, whose totals are then too high. Choose it for a
-    // one-time load.
-    // Nothing was measured; journal/shipper-keeps-every-line.md has the reasons.
+    // one-time load. Nothing was measured; journal/shipper-keeps-every-line.md has the reasons.
     @Option(
             names = "--old-lines",
             paramLabel = "WHAT",
@@ -114,55 +118,97 @@ public final class ShipCommand implements Subcommand, Callable<Integer> {
     private OldLines oldLines = OldLines.REFUSE;
 
     // Saves lines that the site would now take, as after its schema or its clock was mended. It is off because most
-    // such lines would
-    // only be rejected again. journal/shipper-keeps-every-line.md has the reasons.
+    // such lines would only be rejected again. journal/shipper-keeps-every-line.md has the reasons.
     @Option(names = "--resend-rejected", description = "Send the lines in --state's folder rejected again.")
     private boolean resendRejected;
 
     // Keeps a stopped shipper from delaying the site's finals. It is off because the lines of such a stop are then
-    // booked late, into
-    // other windows. Turn it on for a log that no final depends on. journal/shipper-lease.md has the totals either way.
+    // booked late, into other windows. Turn it on for a log that no final depends on. journal/shipper-lease.md has
+    // the totals either way.
     @Option(names = "--no-lease", description = "Do not make the site's finals wait for this shipper.")
     private boolean noLease;
+
+    @Option(
+            names = "--metrics",
+            paramLabel = "HOST:PORT",
+            converter = AddressConverter.class,
+            description = "Serve /metrics there, over plain HTTP.")
+    private @Nullable Address metricsAddress;
+
+    @Option(
+            names = "--dry-run",
+            description = "With --once: print the files' records instead. It needs no --to, --token-file or --state.")
+    private boolean dryRun;
+
+    static final class AddressConverter implements ITypeConverter<Address> {
+        @Override
+        public Address convert(String text) {
+            return Address.parse(text);
+        }
+    }
 
     @Override
     public Integer call() throws InterruptedException {
         try {
-            return ship();
+            List<String> problems = dryRun ? printRecords() : ship();
+            if (!problems.isEmpty()) {
+                throw new Failure(String.join("\n", problems));
+            }
+            return 0;
         } catch (Refusal refusal) {
             throw new Failure(
                     refusal.by() == Refusal.By.SITE ? Failure.REFUSED : Failure.MISCONFIGURED,
                     Objects.requireNonNull(refusal.getMessage()));
+        } catch (IOException e) {
+            throw new Failure(Failure.BROKEN, "cannot go on shipping: " + e);
         }
     }
 
-    private int ship() throws InterruptedException {
+    private List<String> printRecords() throws IOException {
+        if (!once) {
+            throw new Failure("--dry-run needs --once");
+        }
+        var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
+        var run = new DryRun(lineFormat(), out);
+        var problems = new ArrayList<String>();
+        for (Path file : files) {
+            problems.addAll(run.print(file));
+            out.flush();
+        }
+        return problems;
+    }
+
+    private List<String> ship() throws IOException, InterruptedException {
+        if (nodes.isEmpty() || tokenFile == null || state == null) {
+            throw new Failure("give --to, --token-file and --state, or else --dry-run --once");
+        }
         LineFormat lineFormat = lineFormat();
         String token = Secrets.read(tokenFile);
+        SendOptions sending = sendOptions(token);
+        DataFolder folder = DataFolder.lock(state, "shipper");
+        var options = new FollowOptions(files, folder.path(), token, lineFormat, fromEnd, whenUnsure);
+        var ended = new CountDownLatch(1);
+        try (var shipper = new Shipper(options, sending, Limits.USUAL);
+                var _ = metricsAddress == null
+                        ? null
+                        : ShipperMetrics.serve(metricsAddress, folder.path(), shipper::stats)) {
+            files.stream().filter(Files::notExists).forEach(file -> LOG.warn("{} does not exist yet", file));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(shipper, ended)));
+            return shipper.run(once);
+        } finally {
+            ended.countDown();
+        }
+    }
+
+    private SendOptions sendOptions(String token) {
         Collections.shuffle(nodes); // so that shippers spread over them
         SSLContext tls = authority == null ? null : Tls.forClients(authority);
-        var sending = new SendOptions(
+        return new SendOptions(
                 nodes,
                 some -> new Courier(SiteClient.connect(some, token, tls), Thread::sleep),
                 !noLease,
                 oldLines,
                 resendRejected);
-        DataFolder folder = DataFolder.lock(state, "shipper");
-        var options = new FollowOptions(files, folder.path(), token, lineFormat, fromEnd, whenUnsure);
-        var ended = new CountDownLatch(1);
-        try (var shipper = new Shipper(options, sending, Limits.USUAL)) {
-            files.stream().filter(Files::notExists).forEach(file -> LOG.warn("{} does not exist yet", file));
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(shipper, ended)));
-            List<String> problems = shipper.run(once);
-            if (!problems.isEmpty()) {
-                throw new Failure(String.join("\n", problems));
-            }
-            return 0;
-        } catch (IOException e) {
-            throw new Failure(Failure.BROKEN, "cannot go on shipping: " + e);
-        } finally {
-            ended.countDown();
-        }
     }
 
     /** A shipper that stops with no batch under way is free to start again at another site. */

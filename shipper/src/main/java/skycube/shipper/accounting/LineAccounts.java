@@ -30,10 +30,10 @@ public final class LineAccounts {
     private final RejectedLines rejected;
     private final Map<String, String> lastReasons = new HashMap<>();
 
-    // These count from the start of the process.
-    private long countedLines;
-    private long keptLines;
-    private long keptAgainLines;
+    // These count from the start of the process. Only the shipper's thread writes them.
+    private volatile long countedLines;
+    private volatile long keptLines;
+    private volatile long keptAgainLines;
 
     public LineAccounts(ShipperCheckpoint checkpoint, RejectedLines rejected) {
         this.checkpoint = checkpoint;

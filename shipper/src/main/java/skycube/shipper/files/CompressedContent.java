@@ -27,7 +27,7 @@ public final class CompressedContent implements Content {
     private final Compression compression;
     private final Content source;
     private final GzipMembers.Index members = new GzipMembers.Index();
-    private final long stepBytes;
+    private long stepBytes;
     /** A comparison that was interrupted by {@link NotReached} is repeated, and must not make the reader start over. */
     private final LinkedHashMap<SampledLine, SampledLine.Found> found = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -36,6 +36,8 @@ public final class CompressedContent implements Content {
     private @Nullable String damage;
     /** How much of the text has been decompressed. */
     private long position;
+    /** The most that has been. */
+    private long furthest;
     /** The text just before the position. */
     private byte[] recent = {};
 
@@ -57,10 +59,17 @@ public final class CompressedContent implements Content {
         return members.tears();
     }
 
-    /** Keeps what is known of the file although bytes were added to it, or returns false if this format must start over. */
-    boolean tryGrow() throws IOException {
+    /**
+     * Keeps what is known of the file although bytes were added to it, or returns false if this format must start over.
+     *
+     * @param isLog whether it may grow for ever. If it is one long member, steps would then never reach its end.
+     */
+    boolean tryGrow(boolean isLog) throws IOException {
         if (compression != Compression.GZIP || source instanceof CompressedContent) {
             return false;
+        }
+        if (isLog && furthest - members.startFor(furthest) >= stepBytes / 2) {
+            stepBytes = Long.MAX_VALUE;
         }
         close();
         found.values().removeIf(result -> result != SampledLine.Found.SAME);
@@ -138,6 +147,7 @@ public final class CompressedContent implements Content {
             }
             out.write(buffer, 0, count);
             position += count;
+            furthest = Math.max(furthest, position);
         }
     }
 

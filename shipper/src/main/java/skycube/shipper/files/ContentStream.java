@@ -7,7 +7,7 @@ import java.io.InputStream;
 final class ContentStream extends InputStream {
     private static final int BUFFER_BYTES = 64 << 10;
     /** More than a decompressor reads beyond the end of its data. */
-    private static final int KEPT_BYTES = 16 << 10;
+    static final int KEPT_BYTES = 16 << 10;
 
     private final Content content;
     private byte[] buffer = {};

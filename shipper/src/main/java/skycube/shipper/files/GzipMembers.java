@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 import skycube.shipper.format.Lines;
@@ -53,7 +52,7 @@ final class GzipMembers extends InputStream {
     private final ContentStream raw;
     private InputStream checked = InputStream.nullInputStream();
     /** The rest of a member that is too large to check first. */
-    private @Nullable InputStream unchecked;
+    private @Nullable GzipCompressorInputStream unchecked;
 
     private long memberStart;
     private long position;
@@ -103,6 +102,7 @@ final class GzipMembers extends InputStream {
             return false;
         }
         boolean isFirstPart = unchecked == null;
+        long soundUntil = isFirstPart ? memberStart : Math.max(memberStart, raw.position() - ContentStream.KEPT_BYTES);
         var text = new ByteArrayOutputStream();
         try {
             unchecked = unchecked == null ? new GzipCompressorInputStream(raw) : unchecked;
@@ -113,7 +113,10 @@ final class GzipMembers extends InputStream {
             checked = new ByteArrayInputStream(text.toByteArray());
         } catch (IOException e) {
             close();
-            skipTornMember(isFirstPart, e instanceof EOFException ? text.toByteArray() : new byte[0]);
+            skipTornMember(
+                    nextHeaderAfter(soundUntil),
+                    isFirstPart,
+                    e instanceof EOFException ? text.toByteArray() : new byte[0]);
         }
         return true;
     }
@@ -137,9 +140,9 @@ final class GzipMembers extends InputStream {
     }
 
     /** @param cutShort what a large member gave before the file ended */
-    private void skipTornMember(boolean isSmall, byte[] cutShort) throws IOException {
+    private void skipTornMember(long next, boolean isSmall, byte[] cutShort) throws IOException {
         tornAt = tornAt < 0 ? memberStart : tornAt;
-        long next = nextHeaderAfter(memberStart);
+
         raw.seek(next);
         byte[] text = isSmall ? salvage(next) : raw.isAtEnd() ? cutShort : new byte[0];
         text = Arrays.copyOf(text, Lines.wholeLength(text));
@@ -155,7 +158,7 @@ final class GzipMembers extends InputStream {
             length--;
         }
         var text = new ByteArrayOutputStream();
-        try (var member = new GZIPInputStream(new ByteArrayInputStream(bytes, 0, length))) {
+        try (var member = new GzipCompressorInputStream(new ByteArrayInputStream(bytes, 0, length))) {
             decode(member, text);
         } catch (IOException e) {
             return e instanceof EOFException ? text.toByteArray() : new byte[0];
@@ -164,14 +167,18 @@ final class GzipMembers extends InputStream {
     }
 
     /** Returns whether the member has ended, with the right checksum. */
-    private static boolean decode(InputStream member, ByteArrayOutputStream text) throws IOException {
+    private static boolean decode(GzipCompressorInputStream member, ByteArrayOutputStream text) throws IOException {
         byte[] buffer = new byte[16 << 10];
         while (text.size() < MAX_CHECKED_BYTES) {
-            int count = member.read(buffer);
-            if (count < 0) {
-                return true;
+            long before = member.getBytesRead();
+            try {
+                if (member.read(buffer) < 0) {
+                    return true;
+                }
+            } finally {
+                text.write(
+                        buffer, 0, (int) (member.getBytesRead() - before)); // A read that fails may have filled a part.
             }
-            text.write(buffer, 0, count);
         }
         return false;
     }

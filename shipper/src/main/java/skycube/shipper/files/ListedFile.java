@@ -49,7 +49,7 @@ public record ListedFile(
     }
 
     /** Empty if the path leads to no regular file, which in the midst of a rotation is usual. */
-    static Optional<ListedFile> at(Path path, Path log, Role role) throws IOException {
+    public static Optional<ListedFile> at(Path path, Path log, Role role) throws IOException {
         long nowMillis = System.currentTimeMillis() - TICK_MILLIS;
         try {
             Map<String, Object> attributes =

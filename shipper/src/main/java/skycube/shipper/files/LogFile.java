@@ -26,7 +26,7 @@ public final class LogFile implements Closeable {
     private long fingerprint;
     private long fingerprintedSize;
 
-    LogFile(FileChannel channel, ListedFile listed) {
+    public LogFile(FileChannel channel, ListedFile listed) {
         this.channel = channel;
         this.listed = listed;
     }
@@ -104,7 +104,7 @@ public final class LogFile implements Closeable {
         boolean hasGrown = content instanceof CompressedContent compressed
                 && size > fingerprintedSize
                 && fingerprintUpTo(fingerprintedSize) == fingerprint
-                && compressed.tryGrow();
+                && compressed.tryGrow(isCompressedLog());
         fingerprint = now;
         fingerprintedSize = size;
         if (!hasGrown) {

@@ -29,6 +29,8 @@ public final class OpenFiles implements Closeable {
     /** A rotation may set a new file's owner only after making it, so a denial is fatal only at first or if it lasts. */
     private long deniedUntilLook;
 
+    private boolean wasDenied;
+
     public OpenFiles(LogFinder finder, LogLocks locks) {
         this.locks = locks;
         this.finder = finder;
@@ -53,6 +55,11 @@ public final class OpenFiles implements Closeable {
         lastNeeded.put(file.listed().id(), looks);
     }
 
+    /** Whether the last look found a file that it was not allowed to open. */
+    public boolean wasDenied() {
+        return wasDenied;
+    }
+
     @Override
     public void close() throws IOException {
         for (LogFile file : open.values()) {
@@ -68,7 +75,7 @@ public final class OpenFiles implements Closeable {
     }
 
     private void openListedFiles() throws IOException {
-        boolean wasDenied = false;
+        wasDenied = false;
         for (ListedFile listed : finder.find()) {
             try {
                 openIfNew(listed);

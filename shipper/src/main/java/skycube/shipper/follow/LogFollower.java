@@ -95,7 +95,8 @@ public final class LogFollower implements Closeable {
         hasFoundFile |= findVanished(batch, mode == Mode.ONCE);
         LinesRead lines = batch.lines();
         missingLines.afterLook(batch);
-        long throughMillis = hasFoundFile ? Reading.UNKNOWN : oldestUnread.among(batch.unfinished(), nowMillis);
+        long throughMillis =
+                hasFoundFile || files.wasDenied() ? Reading.UNKNOWN : oldestUnread.among(batch.unfinished(), nowMillis);
         return new Look(
                 new Reading(lines.parts().stream().map(this::toLogLines).toList(), throughMillis),
                 lines.size() >= Lines.BATCH_BYTES / 2,

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import skycube.shipper.files.Content;
 import skycube.shipper.files.LogFile;
 import skycube.shipper.format.LineFormat;
@@ -20,6 +22,8 @@ final class OldestUnread {
 
     private final ProgressTable table;
     private final LineFormat format;
+    /** Of compressed files that have not been begun. */
+    private final Map<Content, Optional<Long>> firstTimes = new WeakHashMap<>();
 
     OldestUnread(ProgressTable table, LineFormat format) {
         this.table = table;
@@ -59,12 +63,15 @@ final class OldestUnread {
 
     /** Looking ahead in a compressed file would make it start over, so its last line that was read stands for the next. */
     private Optional<Long> nextIn(LogFile file, Optional<FileProgress> text) throws IOException {
-        if (text.isPresent() && file.isCompressed()) {
-            return text.get().lastMillis();
+        Optional<Long> lastRead = text.flatMap(FileProgress::lastMillis);
+        if (!file.isCompressed()) {
+            byte[] next = file.content().read(text.map(FileProgress::end).orElse(0L), PEEKED_BYTES);
+            return TimeSpan.firstIn(Lines.whole(next), format).or(() -> lastRead);
         }
-        try (Content content = file.content()) {
-            byte[] next = content.read(text.map(FileProgress::end).orElse(0L), PEEKED_BYTES);
-            return TimeSpan.firstIn(Lines.whole(next), format).or(() -> text.flatMap(FileProgress::lastMillis));
+        if (text.isEmpty() && !firstTimes.containsKey(file.content())) {
+            firstTimes.put(file.content(), TimeSpan.firstIn(file, format));
+            file.content().close();
         }
+        return text.isPresent() ? lastRead : firstTimes.getOrDefault(file.content(), Optional.empty());
     }
 }

@@ -43,7 +43,7 @@ public final class Backlog {
     private final Path folder;
     private final Path file;
 
-    private Range range;
+    private volatile Range range;
 
     public Backlog(Path folder, Range range) {
         this.folder = folder;
