@@ -19,7 +19,6 @@ import skycube.cube.CorruptException;
 import skycube.cube.Digest;
 import skycube.cube.Schema;
 import skycube.wire.vote.Claims;
-import skycube.wire.vote.Frontier;
 
 /**
  * The one description of the cluster that decides what an answer is about. It travels in the {@link Catalog}, so both
@@ -126,14 +125,6 @@ public record Fleet(
 
     public Claims claims() {
         return voting.map(Voting::claims).orElse(Claims.NONE);
-    }
-
-    /** What hubs of an earlier release may have made final, if they lost their disks at that time. They made no claims. */
-    public Claims claimsOfLostDisks(long lostAt) {
-        var heardUpTo = new TreeMap<String, Long>();
-        sites.forEach(site -> site.writeOff()
-                .ifPresent(off -> heardUpTo.put(site.name(), Math.max(off.heardUpTo(), off.lostUpTo()))));
-        return Claims.of(Claims.UNKNOWN_CLAIMANT, new Frontier(lostAt, heardUpTo));
     }
 
     public Fleet withVoting(List<String> voters, Claims claims) {

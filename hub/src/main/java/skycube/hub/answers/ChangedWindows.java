@@ -11,7 +11,6 @@ import skycube.hub.links.DiskLosses;
 import skycube.wire.Fleet;
 import skycube.wire.FleetSite;
 import skycube.wire.Message.HubState;
-import skycube.wire.vote.Claims;
 import skycube.wire.vote.Frontier;
 
 /**
@@ -50,7 +49,7 @@ final class ChangedWindows {
     }
 
     /** Whether the other hub has yet to say that it has no final of the window from an earlier version of the fleet. */
-    boolean awaitsPeer(PendingAnswer pending) {
+    private boolean awaitsPeer(PendingAnswer pending) {
         return fleet.hubs().size() > 1
                 && pending.needsPeersWord()
                 && (pending.isUnsettledAtPeer()
@@ -58,14 +57,20 @@ final class ChangedWindows {
                                 .isEmpty());
     }
 
+    /** Whether the window may be made final under the present fleet. One of an earlier release has yet to be given its claims. */
+    boolean isFree(PendingAnswer pending) {
+        return !pending.needsPeersWord()
+                || (fleet.voting().isPresent() && !awaitsPeer(pending) && !isClaimedByLostHub(pending));
+    }
+
     /** Whether a hub that is gone, or has lost its disk, may have shown another final than the window would get now. */
-    boolean isClaimedByLostHub(PendingAnswer pending) {
+    private boolean isClaimedByLostHub(PendingAnswer pending) {
         return pending.needsPeersWord()
-                && earlierClaims().byClaimant().entrySet().stream()
+                && fleet.claims().byClaimant().entrySet().stream()
                         .anyMatch(claim -> !isPresent(claim.getKey()) && covers(claim.getValue(), pending));
     }
 
-    /** Whether that is so, and the other hub has said that it has no copy. */
+    /** Whether the window is claimed by a lost hub, and the other hub has said that it has no copy. */
     boolean isLost(PendingAnswer pending) {
         return !awaitsPeer(pending) && isClaimedByLostHub(pending);
     }
@@ -105,11 +110,6 @@ final class ChangedWindows {
             hasUnsyncedNotes = false;
             finals.sync();
         }
-    }
-
-    /** An earlier release made no claims, so any window that had ended when a hub last lost its disk may have been final there. */
-    private Claims earlierClaims() {
-        return fleet.voting().isPresent() ? fleet.claims() : fleet.claimsOfLostDisks(diskLosses.atEitherHub());
     }
 
     private boolean isPresent(long claimant) {

@@ -135,11 +135,7 @@ final class FinalPublisher {
 
     /** Whether something other than its claim keeps the window from becoming final. That can begin at any time. */
     boolean isBlocked(PendingAnswer pending) {
-        return fleet.isDraft()
-                || !isSureOfFleet
-                || changed.awaitsPeer(pending)
-                || changed.isClaimedByLostHub(pending)
-                || isDisputed(pending);
+        return fleet.isDraft() || !isSureOfFleet || !changed.isFree(pending) || isDisputed(pending);
     }
 
     private boolean isCurrent(PendingAnswer pending, long fleetVersion) {

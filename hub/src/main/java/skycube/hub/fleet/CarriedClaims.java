@@ -19,21 +19,23 @@ final class CarriedClaims {
     private final ActiveFleet active;
     private final Links links;
     private final SentClaims sent;
+    private final EarlierFinals earlier;
 
-    CarriedClaims(ActiveFleet active, Links links, SentClaims sent) {
+    CarriedClaims(ActiveFleet active, Links links, SentClaims sent, EarlierFinals earlier) {
         this.active = active;
         this.links = links;
         this.sent = sent;
+        this.earlier = earlier;
     }
 
-    /** An earlier release made no claims, so until the first vote a hub claims every window that has ended. */
     Claims ofThisHub(Now now) {
-        return active.get().voting().isPresent()
-                ? sent.all()
-                : sent.all()
-                        .with(Claims.of(
-                                sent.claimant(),
-                                Frontier.everythingBy(links.sites().latestTime(now))));
+        if (active.get().voting().isPresent()) {
+            return sent.all();
+        }
+        long lostAt = links.membership().diskLosses().atEitherHub();
+        return sent.all()
+                .with(earlier.claims(
+                        active.get(), sent.claimant(), links.sites().latestTime(now), lostAt));
     }
 
     /** Whether the voters that have granted the fence know of every claim, so that the hubs need not stand in for any. */
@@ -48,7 +50,7 @@ final class CarriedClaims {
     Claims collect(Map<String, Claims> byVoter, Optional<Consent> consent, Now now) {
         Claims all = ofThisHub(now).with(consent.map(Consent::claims).orElse(Claims.NONE));
         all = byVoter.values().stream().reduce(all, Claims::with);
-        if (!areKnownTo(byVoter)) {
+        if (active.get().voting().isPresent() && !areKnownTo(byVoter)) {
             long lostAt = consent.map(Consent::diskLostAt).orElse(Long.MIN_VALUE);
             all = all.with(
                     ofLostDisks(Math.max(lostAt, links.membership().diskLosses().atEitherHub()), trusted(byVoter)));
@@ -74,9 +76,7 @@ final class CarriedClaims {
      */
     private Claims ofLostDisks(long lostAt, List<String> trusted) {
         Fleet fleet = active.get();
-        if (fleet.voting().isEmpty()) {
-            return fleet.claimsOfLostDisks(lostAt);
-        }
+
         var spared = new TreeMap<String, Long>();
         if (fleet.voters().size() == 2) {
             trusted.forEach(voter -> spared.put(voter, Frontier.NEVER));

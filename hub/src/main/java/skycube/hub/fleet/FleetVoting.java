@@ -17,6 +17,7 @@ public final class FleetVoting {
     private final Links links;
     private final Answers answers;
     private final ClaimSender claims;
+    private final EarlierFinals earlier;
     private final MissedChangeCheck check;
     private final OpenProposals open;
     private final HubConsent consent;
@@ -30,9 +31,10 @@ public final class FleetVoting {
         this.links = links;
         this.answers = answers;
         this.claims = claims;
+        earlier = new EarlierFinals(parts.store());
         check = new MissedChangeCheck(parts, links, active.get());
         open = new OpenProposals(parts.store());
-        var carried = new CarriedClaims(active, links, claims.sent());
+        var carried = new CarriedClaims(active, links, claims.sent(), earlier);
         consent = new HubConsent(parts.name(), active, links, answers, open, carried);
         proposer = new FleetProposer(parts, active, links, open, consent, carried, check);
         changes = new FleetChanges(active, links, open, consent, proposer, check);
@@ -92,6 +94,9 @@ public final class FleetVoting {
         if (!isExpected) {
             check.onDiskInDoubt();
             answers.onDiskFoundOld(now);
+            if (fleet.voting().isEmpty()) {
+                earlier.onDiskFoundOld(links.sites().latestTime(now));
+            }
         }
         adopt(fleet, now);
     }

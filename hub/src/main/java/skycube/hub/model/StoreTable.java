@@ -51,7 +51,7 @@ public enum StoreTable {
 
     DOUBTFUL_FINALS('D'),
 
-    // Only earlier releases wrote these, and nothing reads them.
+    // These are of earlier releases. Only the first vote on such a release's fleet still uses some of them.
     NEWEST_FINAL('N'),
     FORGOTTEN_FINALS('G'),
     MISSED_REPORTS('M'),

@@ -10,37 +10,30 @@ import static skycube.lab.sim.TwoHubs.at;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skycube.cube.ByteWriter;
 import skycube.hub.model.HubParts;
+import skycube.hub.model.Lookup;
 import skycube.hub.model.Store;
 import skycube.hub.model.StoreTable;
 import skycube.lab.sim.world.Seams;
+import skycube.wire.Endpoint;
 import skycube.wire.Fleet;
+import skycube.wire.FleetSite;
+import skycube.wire.VoteRequest;
 
 /** Both hubs start with a fleet as an earlier release stored it, without voters or claims. */
 @Execution(CONCURRENT)
 class FirstVoteTest {
-    private final Seams earlierRelease = new Seams() {
-        private final Set<String> started = new HashSet<>();
-
-        @Override
-        public HubParts hub(HubParts parts) {
-            if (started.add(parts.name())) {
-                Fleet file = parts.draft();
-                var out = new ByteWriter();
-                new Fleet(4, at(-3_600), file.schema(), file.hubs(), file.sites(), file.finalsMillis(), file.history())
-                        .write(out);
-                parts.store().write(List.of(new Store.Put(StoreTable.FLEET.prefix(), out.toArray())));
-            }
-            return parts;
-        }
-    };
+    private final LostMotions motions = new LostMotions();
 
     @Test
     void theSitesVoteOnItAndAllThatHasEndedCountsAsClaimed() {
-        var hubs = new TwoHubs(earlierRelease);
+        var hubs = new TwoHubs(earlierRelease(fleet -> fleet, List.of()));
         hubs.put(EAST, "all", COUNT);
         hubs.runUntil(50);
 
@@ -52,5 +45,60 @@ class FirstVoteTest {
                 .hasSize(3)
                 .allMatch(frontier -> frontier.covers(voted.voters(), at(-5)));
         assertThat(hubs.answer(WEST, "all", 30).isFinal()).isTrue();
+    }
+
+    @ParameterizedTest(name = "the hubs had noted that their disks lack finals: {0}")
+    @ValueSource(booleans = {false, true})
+    void aWindowThatItsWriteOffHadLeftOpenIsLostOnlyIfThatReleaseSuspectedAFinal(boolean isSuspected) {
+        var note = new Store.Put(
+                StoreTable.FORGOTTEN_FINALS.prefix(),
+                new ByteWriter().signed(at(60)).toArray());
+        var writeOff = new FleetSite.WriteOff(at(20), at(60));
+        motions.lose(VoteRequest.Fence.class);
+        var hubs = new TwoHubs(earlierRelease(
+                fleet -> fleet.with(fleet.site("s1").orElseThrow().with(writeOff)),
+                isSuspected ? List.of(note) : List.of()));
+        hubs.put(EAST, "all", COUNT);
+        hubs.runUntil(70);
+        for (int hub : List.of(EAST, WEST)) {
+            hubs.restartOn(hub, hubs.machine(hub).copyOfDisk());
+        }
+        motions.loseNone();
+        hubs.runUntil(150);
+
+        Lookup found = hubs.read(WEST, "all", 40);
+        assertThat(found instanceof Lookup.Found(var answer) && answer.isFinal())
+                .isEqualTo(!isSuspected);
+        assertThat(found instanceof Lookup.Expired).isEqualTo(isSuspected);
+    }
+
+    private Seams earlierRelease(UnaryOperator<Fleet> edit, List<Store.Change> notes) {
+        Set<String> started = new HashSet<>();
+        return new Seams() {
+            @Override
+            public HubParts hub(HubParts parts) {
+                if (started.add(parts.name())) {
+                    Fleet file = edit.apply(parts.draft());
+                    var out = new ByteWriter();
+                    new Fleet(
+                                    4,
+                                    at(-3_600),
+                                    file.schema(),
+                                    file.hubs(),
+                                    file.sites(),
+                                    file.finalsMillis(),
+                                    file.history())
+                            .write(out);
+                    parts.store().write(List.of(new Store.Put(StoreTable.FLEET.prefix(), out.toArray())));
+                    parts.store().write(notes);
+                }
+                return parts;
+            }
+
+            @Override
+            public Endpoint endpoint(Endpoint real) {
+                return motions.endpoint(real);
+            }
+        };
     }
 }
